@@ -605,3 +605,11 @@ The simulation makes its exchange with `Apply`, and also fails if a state is not
 The tests of flipped bits keep their flips and their assertions. Their fetches now take several payloads in a call, and `TestAnEarlierListInWhichABitFlipsAsItIsBlendedGivesNoLabels` flips its bit at the blend's first permit, where it used the lending of a turn.
 Kept totals no longer have a checksum. `TestSumsInWhichABitHasFlippedGiveNoWrongLabels` still passes for them only because it flips the lowest bit, so `TestTwinsFindAnyBitThatFlipsInTotalsOrKeysBetweenTwoVersions` flips every bit.
 The tests of `internal/node` turn off the loop that blends ahead of readers, since they look into the cache, and call its steps themselves.
+
+## One rule for who leads
+
+- STALL-11's two tests no longer accept late labels, which undoes the loosening above. The tests of STALL-14 to STALL-18 have lost their marks.
+- `needSnapshot` failed if the node was ready within 2 s, which the fix can achieve. It now requires that every other node's log begins after the end of that node's.
+- `TestALeaderWhoseSnapshotsFailLetsAnotherTryInTime` keeps its 3 s, and sets `repairsInTurn` as other timed tests do. The simulation otherwise repairs at random times, with no bound.
+- The simulation's clean shutdown now hands over first, as a node does. `TestARollCallThroughAnotherNodeClaimsTheDeposit` skips that step, so that its scene is the same as before.
+- The test of shedding went with shedding. Two tests of congestion no longer set the flag `HeldUp`; one gives the measurements from which it followed.

@@ -1,6 +1,6 @@
 # STALL-14. A leader kept the lead although the majority that it reached could not write
 
-State: partly fixed. Some waits exceed 3 s, and a leader that has not yet committed in its term still keeps the lead.
+State: fixed by [one rule of fitness](../who-leads.md). The tests below that were expected to fail now pass. The rest of this file describes the rules that it replaced.
 
 **How it showed.** Found by an independent tester of the ledger. The leader of three had a disk that was full to the last byte, and had lost its link to one follower. The two healthy nodes gave no receipt in 30 s, in 3 runs of 3.
 Five nodes did the same when the leader was cut from two and a third's disk hung. Killing the leader ended each outage. Nothing was lost.

@@ -1,6 +1,6 @@
 # STALL-15. A power cut beside a node with a full or hung disk stopped the cluster for good
 
-State: partly fixed. The outage ends, but only after about 10 s.
+State: fixed by [one rule of fitness](../who-leads.md). The tests below that were expected to fail now pass. The rest of this file describes the rules that it replaced.
 
 **How it showed.** Found by an independent tester of the ledger. One node of three could not write its log, and a healthy follower came back from a power cut. There was no receipt in 25 s, in 9 runs of 9, until the leader was restarted. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # STALL-16. A leader with a bad link kept the lead while a rebooted node needed a snapshot
 
-State: partly fixed. The outage ends, but later than it would if the leader had died, and a snapshot that only crawls still holds up receipts.
+State: fixed by [one rule of fitness](../who-leads.md). The tests below that were expected to fail now pass. The rest of this file describes the rules that it replaced.
 
 **How it showed.** Found by an independent tester of the ledger. A rebooted node was being sent a snapshot of 40 MB when the leader's link began to lose large packets, or narrowed to 1.5 Mbit/s.
 There were almost no receipts for the 40 s that the fault lasted, in 5 runs of 5. With the leader dead instead, they returned in 12 s. Nothing was lost.

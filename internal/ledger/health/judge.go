@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/timing"
 )
 
 const (
@@ -237,11 +239,14 @@ func (s Sample) starves(own row) bool {
 	return own.Processor > starvedAfter && s.slowestReceipts(own) > lateAfter/3
 }
 
-// idleBytesPerS is what this node's link can carry, if it is a starved peer that keeps the payloads few.
-// Otherwise it is 0: payloads would fill the link, or this node's reads take the processor from them.
+// idleBytesPerS is what this node's link can carry, if it is a starved node that keeps the payloads few.
+// Otherwise it is 0, since payloads would fill the link.
 func (s Sample) idleBytesPerS(own row) float64 {
-	if !s.needsStarved(own) || own.Processor > starvedAfter {
+	if !s.needsStarved(own) {
 		return 0
+	}
+	if own.Processor > starvedAfter { // its probes time its own pauses, and say nothing of the link
+		return timing.LeastBytesPerS
 	}
 	bestTrip := unknown
 	for _, l := range s.Links {

@@ -161,8 +161,8 @@ func TestReadsGetTheIdleLinkOnlyWhileAStarvedPeerIsNeeded(t *testing.T) {
 	if s.idleBytesPerS(row{}) == 0 {
 		t.Error("the other peer is dead")
 	}
-	if s.idleBytesPerS(row{Averages: starved}) != 0 {
-		t.Error("this node is starved too")
+	if s.idleBytesPerS(row{Averages: starved}) == 0 {
+		t.Error("a starved node takes its own pauses for a narrow link, and holds its reads to a trickle")
 	}
 }
 

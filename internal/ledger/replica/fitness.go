@@ -274,6 +274,9 @@ func (r *Replica) fittestVoter(own fitness) (fittest uint64) {
 		if r.now-p.heardAt >= quorumTicks || p.hungUp || p.Trust < fence.Voting || p.Hung || p.CannotCommit {
 			return
 		}
+		if !r.reaches(p) && !r.othersCanLead() { // it could lead only over the same bad link
+			return
+		}
 		if f := p.fitness(); cmp.Or(f.compare(best), cmp.Compare(progress.Match, longest)) > 0 {
 			fittest, best, longest = id, f, progress.Match
 		}
