@@ -47,3 +47,9 @@ A repeat now leaves out what is on its way, and a rejection shows a loss. Append
 
 The simulation showed a second cause: the queue made the follower take the entries for a deposed leader's, and drop them.
 Excusing them only if all peers were late failed where just one link was narrow. Entries that are already committed are now excused.
+
+## A planned stop
+
+The handover took 11 to 61 ms in three runs. At first it made one scene worse: beside a node with 1 Mbit/s, the successor lost its majority while the old leader rebooted,
+and then waited a second before it stood again, though only it could win. A site waited 4.2 s. A former leader now stands as soon as a voter with a shorter log asks for its vote.
+Two runs on busy cores then had 1.7 and 2.8 s.

@@ -29,7 +29,8 @@ Traces of those runs found no single wait to remove. Saving a batch took 0.1 to 
 Leaving out the second barrier of a score made no difference that two runs could show, so it stays.
 The node is also no better protected from readers that do not space their handshakes, since it cannot tell a reader from a site before one. Without the readers' part, 550100018 still had 4.4 to 5.5 s in three runs, and 550100003 had 3.5 and 3.6 s.
 
-The labels can be late too: one run of 7400110 had them after 20.7 s, beside a gap of 3.6 s. The cause was not traced.
+One run of 7400110 had its labels only after 20.7 s. Four traced runs did not repeat that, but showed a likely cause. The starved nodes took their own pauses for a narrow link,
+and limited their reads to 180 to 1,300 kB/s, and once to 71. The later the receipts, the lower that limit fell. Such a node now assumes a link of 8 Mbit/s, of which reads get up to three quarters.
 
 **Cost.** On such a leader, which may be one near its peak, a warning about a site can take over a minute in place of 10 s, or several minutes if it has a fraction of a core. A Go reader opens only two connections a second to a node whose handshake takes 0.1 s or more.
 
