@@ -12,6 +12,8 @@ from ._exchange import Exchange, Shard
 
 FOLDER = "logitx-manifest"
 INDEX = f"{FOLDER}/index.sha256"
+NAME_AT = 66
+"""Where a line of the manifest has its path."""
 
 
 @dataclass(frozen=True)
@@ -62,7 +64,7 @@ def parse_part(root: Path, name: str, content: bytes) -> list[Item]:
     """A line with an asterisk before its path is a further file of the item above."""
     items: list[Item] = []
     for line in content.decode().split("\n")[:-1]:
-        file = File(line[66:], line[:64])
+        file = File(line[NAME_AT:], line[:64])
         # Even the operator's own manifest may not make a site read or write files outside the folder.
         if "\\" in file.name or ":" in file.name or not {"", ".."}.isdisjoint(file.name.split("/")):
             raise ManifestError(f"{root / name} lists {file.name!r}, which is not inside the folder")

@@ -13,7 +13,7 @@ from .._answers import parse_standing
 from .._errors import LogitxError, ManifestError, UnreachableError
 from .._reader import OFFLINE_S, Reader
 from . import cases as case_table
-from . import environment, export, items, models, records, trainers
+from . import devices, environment, export, items, models, records, trainers
 from .context import Context
 from .downloads import Limits
 from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain
@@ -200,7 +200,23 @@ class _Trial:
         if not settings.learner:
             context.warn_if_too_slow(context.generation, pass_s, shards)
         estimate = f"{count(shards, 'shard')} will take about {duration(max(pass_s, 1))}"
-        return f"{settings.model.file} works on {count(len(rows), 'item')}. {estimate}."
+        where = ""
+        if isinstance(network, models.Onnx):
+            where = f", on a GPU ({network.gpu})" if network.gpu else ""
+            self._note_doubts(network, paths)
+        return f"{settings.model.file} works on {count(len(rows), 'item')}{where}. {estimate}."
+
+    def _note_doubts(self, network: models.Onnx, paths: list[Path]) -> None:
+        context, file, steps = self._context, self._settings.model.file, self._settings.preprocess
+        if network.lost_gpu:
+            context.warn(f"No GPU could be started, so {file} runs on the processor. {devices.ADVICE}")
+        is_plain = (steps.scale, steps.mean, steps.std, steps.standardise) == (1, (0,), (1,), False)
+        has_images = any(path.suffix.lower() != ".npy" and not records.is_record(path) for path in paths)
+        if is_plain and has_images and "preprocess" not in network.metadata:
+            context.warn(
+                f"Neither {file} nor [preprocess] states a normalisation, so the model is given images from 0 to 1. "
+                "Most pretrained networks need a mean and a std, and do worse without. Ask its author."
+            )
 
 
 def _refuse_too_many(network: models.Network, name: str, paths: list[Path]) -> None:

@@ -11,7 +11,7 @@ from .._errors import RefusedError, UnavailableShardsError, UnreachableError
 from .._reader import OFFLINE_S, Reader
 from .._support import Counts
 from .._values import COARSE, FINE
-from . import models
+from . import devices, models
 from .outputs import Outputs, Table
 from .problems import TooManyUnreadableError, count, duration
 from .record import Record
@@ -222,6 +222,8 @@ class Context:
             except BaseException:
                 network.close()
                 raise
+        if isinstance(network := self._outputs.network, models.Onnx) and network.lost_gpu:
+            self.warn(f"No GPU could be started, so {settings.model.file} runs on the processor. {devices.ADVICE}")
         return self._outputs
 
     def accept(self, subject: str, table: Table) -> Table:

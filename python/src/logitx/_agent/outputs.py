@@ -9,6 +9,7 @@ import time
 import zlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -24,8 +25,6 @@ from .problems import ProblemError, UnreadableError
 from .room import NoRoomError, Room
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS outputs (item TEXT NOT NULL UNIQUE, output BLOB NOT NULL);"
-_BATCH = 16
-"""How many items are saved at a time, and so the most work that a crash can undo."""
 _PAGE_BYTES = 4096
 _CHECKSUM_BYTES = 4
 _ROW_BYTES = 50 + _CHECKSUM_BYTES
@@ -94,7 +93,7 @@ class Outputs:
 
     def sample(self, items: Sequence[Item]) -> None:
         """Computes a few outputs, to learn `seconds_per_item`."""
-        self.table(items[:_BATCH])
+        self.table(items[: self.network.batch])
 
     def table(self, items: Sequence[Item | Case], on_batch: Callable[[], None] = lambda: None) -> Table:
         """Computes the outputs that it lacks. An item is checked against the manifest just before it is read."""
@@ -110,12 +109,17 @@ class Outputs:
         lacking = [i for i in range(len(items)) if i not in rows]
         unreadable: dict[int, str] = {}
         is_saved = True
-        for start in range(0, len(lacking), _BATCH):
-            began = time.monotonic()
-            computed = self._compute({i: items[i] for i in lacking[start : start + _BATCH]}, unreadable)
+        began, places = time.monotonic(), iter(lacking)
+        for batch in self.network.batches(partial(_checked_path, items[i]) for i in lacking):
+            computed = {}
+            for row, i in zip(batch, places, strict=False):
+                if isinstance(row, UnreadableError):
+                    unreadable[i] = str(row)
+                else:
+                    rows[i] = computed[keys[i]] = row
             if computed:
-                is_saved &= self._save({keys[i]: row for i, row in computed.items()}, time.monotonic() - began)
-            rows.update(computed)
+                is_saved &= self._save(computed, time.monotonic() - began)
+            began = time.monotonic()
             on_batch()
         widths = {len(row) for row in rows.values()}
         if len(widths) > 1:
@@ -129,23 +133,6 @@ class Outputs:
         if rows:
             self.network.check(next(iter(rows.values())))  # the settings may have changed since they were saved
         return Table(table, unreadable, is_saved)
-
-    def _compute(self, batch: dict[int, Item | Case], unreadable: dict[int, str]) -> dict[int, Floats]:
-        paths: dict[int, Path] = {}
-        for i, item in batch.items():
-            try:
-                if isinstance(item, Item):
-                    item.verify()
-                paths[i] = item.path
-            except ManifestError as error:
-                unreadable[i] = str(error)
-        computed = {}
-        for i, row in zip(paths, self.network.run(list(paths.values())) if paths else [], strict=True):
-            if isinstance(row, UnreadableError):
-                unreadable[i] = str(row)
-            else:
-                computed[i] = row
-        return computed
 
     def _save(self, rows: dict[str, Floats], took_s: float) -> bool:
         """Returns False if there is no room. That costs only time, so it must not stop the site."""
@@ -163,6 +150,15 @@ class Outputs:
             db.executemany("INSERT OR REPLACE INTO outputs VALUES (?, ?)", saved)
             notes.put(db, "seconds_per_item", self.seconds_per_item)
         return True
+
+
+def _checked_path(item: Item | Case) -> Path:
+    try:
+        if isinstance(item, Item):
+            item.verify()
+    except ManifestError as error:
+        raise UnreadableError(str(error)) from error
+    return item.path
 
 
 def saved_bytes(width: int) -> int:

@@ -2,21 +2,33 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import os
+from collections.abc import Callable, Container
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from .._errors import ManifestError
 from .._exchange import Exchange
-from .._reference import INDEX, File, Reference
+from .._reference import INDEX, NAME_AT, File, Reference
 from . import archives
 from .downloads import Downloader, Limits
+from .models import stamps
 from .problems import ProblemError
 from .room import Room
 from .settings import ExchangeSettings
 
 MOST_UNREADABLE = 0.1
 """The share of a shard's items that may be missing or unreadable. One always may."""
+_SAMPLED = 8
+
+
+class _Survey(NamedTuple):
+    """What is remembered of a shard's listing."""
+
+    stamp: object
+    sample: list[str]
+    has_records: bool
 
 
 def too_many(unreadable: int, items: int) -> bool:
@@ -33,7 +45,10 @@ class Stock:
         room: Room,
         between_pieces: Callable[[], None],
         on_speed: Callable[[int, float], None],
+        in_doubt: Container[int] = (),
     ) -> None:
+        self._in_doubt = in_doubt
+        self._surveys: dict[File, _Survey] = {}
         self._root = settings.reference
         self._room = room
         self._between_pieces = between_pieces
@@ -72,11 +87,36 @@ class Stock:
         return True
 
     def holds(self, reference: Reference, shard: int) -> bool:
-        """A shard with a few files missing counts as held. They are dealt with like any other unreadable item."""
-        if not self.has(reference.part(shard)):
+        """A shard with a few files missing counts as held. They are dealt with like any other unreadable item.
+
+        To look for 2 million files takes minutes. So it looks for a sample, and for all only if one of those is
+        missing, or the shard is in doubt. Every file is checked anyway, just before it is used.
+        """
+        part = reference.part(shard)
+        if (survey := self._survey(part)) is None:
             return False
+        root = os.fspath(self._root)
+        if shard not in self._in_doubt and all(os.access(f"{root}/{name}", os.F_OK) for name in survey.sample):
+            return True
         items = reference.items(shard)
         return not too_many(sum(not item.is_present() for item in items), len(items))
+
+    def may_list_records(self, listing: File) -> bool:
+        survey = self._survey(listing)
+        return survey is None or survey.has_records
+
+    def _survey(self, listing: File) -> _Survey | None:
+        """It reads a listing again only if its file has changed. It gives None if that is missing or damaged."""
+        stamp = stamps([self._root / listing.name])
+        if listing not in self._surveys or self._surveys[listing].stamp != stamp:
+            try:
+                content = listing.read(self._root)
+            except ManifestError:
+                return None
+            lines = content.split(b"\n")[:-1]
+            sample = [line[NAME_AT:].decode() for line in (*lines[:: len(lines) // _SAMPLED + 1], *lines[-1:])]
+            self._surveys[listing] = _Survey(stamp, sample, b".hea\n" in content.lower())
+        return self._surveys[listing]
 
     def fetch(self, listing: File, limits: Limits) -> None:
         """Gets the files of a listing. It also mends those that are damaged."""

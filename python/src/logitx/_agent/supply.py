@@ -68,7 +68,9 @@ class Supply:
         if self._stock is None or url != self._url:
             self.close()
             self._url = url
-            self._stock = Stock(context.settings, url, context.room, self._between_pieces, context.note_speed)
+            self._stock = Stock(
+                context.settings, url, context.room, self._between_pieces, context.note_speed, context.record.in_doubt
+            )
         return self._stock
 
     def allow(self, fetching_s: float) -> None:
