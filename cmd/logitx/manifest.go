@@ -145,20 +145,31 @@ func manifestPackCommand() *cobra.Command {
 		Long: `Pack the items in FOLDER into one zip file for each shard, and one for each validation set. Put ARCHIVES on any
 static web server and record its URL with "logitx exchange set X --archives URL", or copy it to a USB drive.
 Sites check every file against the manifest, so the server need not be trusted. It is sent no token: anyone who can
-reach it can have the items. A command that was cut short goes on where it stopped.`,
+reach it can have the items. A command that was cut short goes on where it stopped.
+
+With --small, it also writes a smaller copy of the images into FOLDER/logitx-manifest/small, and packs that into
+ARCHIVES/small. "logitx manifest pin" then pins the copy too, and a site takes it with "logitx-site init --small".`,
 		Example: "  logitx manifest pack reference --out /srv/www/xray",
 	}
 	out := requiredFlag(cmd, "out", "the `FOLDER` to write")
 	asJSON := jsonFlag(cmd)
+	side := cmd.Flags().Uint16("small", 0, "also make a copy for slow links, whose images have so many `PIXELS` on their shorter side")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		packed, err := manifest.Pack(cmd.Context(), args[0], *out)
+		if err == nil && *side > 0 {
+			packed.SmallBytes, err = manifest.PackSmall(cmd.Context(), args[0], *out, int(*side))
+		}
 		if err != nil {
 			return err
 		}
 		if *asJSON {
 			return console.PrintJSON(cmd.OutOrStdout(), packed)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has %d archives, of %s in all\n", *out, packed.Archives, console.FormatBytes(packed.Bytes))
+		text := fmt.Sprintf("%s has %d archives, of %s in all", *out, packed.Archives, console.FormatBytes(packed.Bytes))
+		if *side > 0 {
+			text += fmt.Sprintf(", and a small copy of %s; pin that with \"logitx manifest pin\"", console.FormatBytes(packed.SmallBytes))
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), text)
 		return err
 	}
 	return cmd
@@ -199,8 +210,20 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 				return err
 			}
 		}
+		if err := pinSmallCopy(ctx, c, x.Name, args[0], validation); err != nil {
+			return err
+		}
 		return manifestReport{m, validation}.print(cmd.OutOrStdout(), *asJSON)
 	})
+}
+
+// pinSmallCopy does nothing if root has none.
+func pinSmallCopy(ctx context.Context, c *client.Client, exchange, root string, validation manifest.Validation) error {
+	small, err := manifest.DescribeSmall(root, validation)
+	if small != nil {
+		_, err = c.ChangeExchange(ctx, exchange, wire.ExchangeChange{SmallCopy: small})
+	}
+	return err
 }
 
 // describeValidationItems is empty if the manifest does not list the items of the exchange's validation set.

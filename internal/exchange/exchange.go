@@ -69,7 +69,8 @@ type Progress struct {
 	FirstEra uint32
 	Manifest wire.Digest
 	// ValidationManifest lists the items of the present validation set. Replacing the set clears it.
-	ValidationManifest wire.Digest `json:",omitzero"`
+	ValidationManifest wire.Digest    `json:",omitzero"`
+	SmallCopy          wire.SmallCopy `json:",omitzero"`
 	// Archives is the URL of the folder from which sites fetch the items.
 	Archives          string `json:",omitempty"`
 	ForbidFixedModels bool   `json:",omitempty"`
@@ -109,7 +110,7 @@ func (e *Exchange) Describe() wire.Exchange {
 		Settings: settings, Generation: e.Clock(), Manifest: e.Manifest,
 		ValidationItems: uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
 		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,
-		WithdrawalMarks: e.withdrawalMarks(), Identity: e.Identity,
+		WithdrawalMarks: e.withdrawalMarks(), Identity: e.Identity, SmallCopy: e.SmallCopy,
 	}
 }
 

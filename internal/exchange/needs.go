@@ -13,6 +13,8 @@ func (s *State) CheckLevel(a *Act) *wire.Refusal {
 		return s.Require(wire.Level1, "changing a site's kind or region")
 	case a.Amend != nil && a.Amend.Mute != nil:
 		return s.Require(wire.Level1, "muting a site")
+	case a.Change != nil && a.Change.SmallCopy != nil:
+		return s.Require(wire.Level1, "pinning a small copy of the items")
 	case a.Audit != nil:
 		return s.Require(wire.Level1, "an audit")
 	case a.Create != nil && slices.Contains(a.Create.ValidationLabels, wire.NotLabelled),

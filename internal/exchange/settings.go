@@ -35,6 +35,10 @@ func (e *Exchange) change(c *wire.ExchangeChange) (string, *wire.Refusal) {
 		e.ValidationManifest = pin.Digest
 		done = append(done, fmt.Sprintf("pinned the items of the validation set %s to %s", pin.Set, pin.Digest))
 	}
+	if c.SmallCopy != nil && *c.SmallCopy != e.SmallCopy {
+		e.SmallCopy = *c.SmallCopy
+		done = append(done, fmt.Sprintf("pinned the small copy of the items to %s", e.SmallCopy.Manifest))
+	}
 	if len(done) > 0 {
 		e.saveProgress()
 	}
@@ -47,6 +51,9 @@ func (e *Exchange) checkChange(c *wire.ExchangeChange) *wire.Refusal {
 	}
 	if c.Archives != nil && *c.Archives != "" && !isFolderURL(*c.Archives) {
 		return wire.Refuse(wire.Malformed, "the archives are at an http:// or https:// URL with no password, query or space, of at most %d bytes", maxArchivesBytes)
+	}
+	if c.SmallCopy != nil && (c.SmallCopy.Manifest == wire.Digest{} || e.Manifest == wire.Digest{}) {
+		return wire.Refuse(wire.Malformed, "small_copy needs the digest of its manifest, and an exchange that is pinned to the original")
 	}
 	if c.ValidationManifest != nil {
 		if c.ValidationManifest.Digest == (wire.Digest{}) {

@@ -32,6 +32,15 @@ type ExchangeChange struct {
 	Archives           *string             `json:"archives,omitempty"`
 	ForbidFixedModels  *bool               `json:"forbid_fixed_models,omitempty"`
 	ValidationManifest *ValidationManifest `json:"validation_manifest,omitempty"`
+	SmallCopy          *SmallCopy          `json:"small_copy,omitempty"`
+}
+
+// SmallCopy pins a copy of the reference set whose images are smaller. It needs level 1.
+type SmallCopy struct {
+	Manifest Digest `json:"manifest"`
+	// ValidationManifest lists the copies of the items that OfValidationManifest lists. It serves while that is the exchange's.
+	ValidationManifest   Digest `json:"validation_manifest,omitzero"`
+	OfValidationManifest Digest `json:"of_validation_manifest,omitzero"`
 }
 
 // ValidationManifest names the part of the manifest that lists the items of a validation set.
@@ -59,7 +68,8 @@ type Exchange struct {
 	// Manifest is the digest of the reference set, if the exchange is pinned to one.
 	Manifest Digest `json:"manifest,omitzero"`
 	// ValidationManifest is the digest of the list of the validation set's items, if the operator has pinned one.
-	ValidationManifest Digest `json:"validation_manifest,omitzero"`
+	ValidationManifest Digest    `json:"validation_manifest,omitzero"`
+	SmallCopy          SmallCopy `json:"small_copy,omitzero"`
 	// Archives is the URL of the folder from which sites fetch the items, if there is one.
 	Archives          string `json:"archives,omitempty"`
 	ForbidFixedModels bool   `json:"forbid_fixed_models,omitempty"`

@@ -21,6 +21,8 @@ import (
 type Packed struct {
 	Archives int   `json:"archives"`
 	Bytes    int64 `json:"bytes"`
+	// SmallBytes is the size of the small copy's archives, if one was asked for.
+	SmallBytes int64 `json:"small_bytes,omitempty"`
 }
 
 // Pack writes into out a zip file for each part of root's manifest, with the part and its files, and one with the index.
@@ -30,20 +32,9 @@ func Pack(ctx context.Context, root, out string) (Packed, error) {
 	if err != nil {
 		return Packed{}, err
 	}
-	parts, err := read(root, top)
+	parts, _, err := partsOf(root, top)
 	if err != nil {
 		return Packed{}, err
-	}
-	validationParts, err := fs.Glob(os.DirFS(root), validationName("*"))
-	if err != nil {
-		return Packed{}, err
-	}
-	for _, name := range validationParts {
-		part, err := hash(root, name)
-		if err != nil {
-			return Packed{}, err
-		}
-		parts = append(parts, part)
 	}
 	if err := os.MkdirAll(out, 0o755); err != nil {
 		return Packed{}, err
@@ -63,6 +54,27 @@ func Pack(ctx context.Context, root, out string) (Packed, error) {
 	}
 	size, err := packListing(root, out, top, nil)
 	return Packed{Archives: len(parts) + 1, Bytes: total.Load() + size}, err
+}
+
+// partsOf gives the parts of the shards, followed by those of the validation sets.
+func partsOf(root string, top line) (parts []line, shards int, err error) {
+	parts, err = read(root, top)
+	if err != nil {
+		return nil, 0, err
+	}
+	shards = len(parts)
+	validationParts, err := fs.Glob(os.DirFS(root), validationName("*"))
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, name := range validationParts {
+		part, err := hash(root, name)
+		if err != nil {
+			return nil, 0, err
+		}
+		parts = append(parts, part)
+	}
+	return parts, shards, nil
 }
 
 // packListing writes one archive, unless it is already there, and gives its size. An archive's comment is the digest

@@ -39,6 +39,10 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if err != nil {
 		return err
 	}
+	cells, err := wire.ParseSketch(params.Get("sketch"), form, charter.Shape())
+	if err != nil {
+		return err
+	}
 	var queries []node.Query
 	for field := range strings.SplitSeq(params.Get("shards"), ",") {
 		shard, err := strconv.ParseUint(field, 10, 32)
@@ -75,7 +79,7 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 			ordinary = append(ordinary, i)
 		}
 	}
-	request := &labelsRequest{api: a, caller: c, barrier: barrier, queries: queries, stride: stride, parts: make([][]byte, len(queries))}
+	request := &labelsRequest{api: a, caller: c, barrier: barrier, queries: queries, stride: stride, cells: cells, parts: make([][]byte, len(queries))}
 	if err := request.readOrdinary(r.Context(), ordinary); err != nil {
 		return err
 	}
@@ -92,6 +96,7 @@ type labelsRequest struct {
 	barrier node.Barrier
 	queries []node.Query
 	stride  int
+	cells   int
 	parts   [][]byte
 }
 
@@ -178,11 +183,11 @@ func (l *labelsRequest) readPart(ctx context.Context, index int, resize func(*ad
 	defer working.Release()
 	q := l.queries[index]
 	q.Reserve = func(shape wire.Shape, receipts int) error {
-		return resize(&working, versionBytes(q, shape, receipts)+wire.CoarsenBytes(shape, l.stride))
+		return resize(&working, versionBytes(q, shape, receipts)+wire.CoarsenBytes(shape, l.stride)+wire.SketchBytes(shape, l.cells))
 	}
 	err := l.api.node.Version(l.barrier, l.caller, q, func(v *wire.Version) {
 		l.api.node.Recent.Read()
-		v = v.Coarsen(l.stride)
+		v = v.Coarsen(l.stride).Sketch(l.cells)
 		part := wire.AppendVersion(make([]byte, 4, 4+v.EncodedBytes()), v)
 		binary.LittleEndian.PutUint32(part, uint32(len(part)-4))
 		l.parts[index] = part

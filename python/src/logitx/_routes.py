@@ -17,6 +17,7 @@ import httpx
 from httpcore._backends.sync import SyncStream
 
 from ._errors import ProxyError
+from ._traffic import TRAFFIC, CountedStream
 
 _NEXT_ADDRESS_S = 0.25
 """How long one of a name's addresses has to itself, as in RFC 8305."""
@@ -86,13 +87,14 @@ class _Racing(httpcore.SyncBackend):
         local_address: str | None = None,
         socket_options: Iterable[Any] | None = None,
     ) -> httpcore.NetworkStream:
+        TRAFFIC.check()
         try:
             connected = _first_to_answer(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM), timeout)
         except TimeoutError as error:
             raise httpcore.ConnectTimeout(error) from error
         except OSError as error:
             raise httpcore.ConnectError(error) from error
-        return SyncStream(connected)
+        return CountedStream(SyncStream(connected))
 
 
 def _connect(address: Any, timeout_s: float | None) -> socket.socket:

@@ -16,7 +16,7 @@ from ._values import FINE, Floats
 
 MEDIA_VERSION = "application/vnd.logitx.version"
 
-_NO_LABELS, _EXACT, _COMPACT = 0, 1, 2
+_NO_LABELS, _EXACT, COMPACT, SKETCHED = 0, 1, 2, 3
 _NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW = 0, 2, 3
 _WITHHELD_POOL = 255
 _HEADER = struct.Struct("<BBBBIQIIIII")
@@ -117,6 +117,18 @@ def is_exact(data: bytes) -> bool:
     return bool(_HEADER.unpack_from(data)[1] == _EXACT)
 
 
+def labels_in(data: bytes) -> tuple[int, int, bytes]:
+    """The shard of a version that has no list, the form of its labels, and their bytes."""
+    _, form, _, _, shard, *_, size = _HEADER.unpack_from(data)
+    return shard, form, data[len(data) - size :]
+
+
+def with_compact_labels(data: bytes, packed: bytes) -> bytes:
+    """A version that has no list, with these labels in place of its own."""
+    format_, _, *rest, size = _HEADER.unpack_from(data)
+    return _HEADER.pack(format_, COMPACT, *rest, len(packed)) + data[_HEADER.size : len(data) - size] + packed
+
+
 def split_versions(data: bytes) -> list[bytes]:
     """The versions in an answer that has many, each after its length."""
     versions, at = [], 0
@@ -129,7 +141,7 @@ def split_versions(data: bytes) -> list[bytes]:
 
 def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, HeldList | None]:
     format_, form, has_list, rule, shard, number, generation, items, classes, count, size = _HEADER.unpack_from(data)
-    if format_ != FORMAT or form not in (_NO_LABELS, _EXACT, _COMPACT):
+    if format_ != FORMAT or form not in (_NO_LABELS, _EXACT, COMPACT):
         raise ValueError(f"format {format_} with labels {form} is unknown to this release")
     if has_list not in (_NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW):
         raise ValueError(f"a list of format {has_list} is unknown to this release")

@@ -45,12 +45,16 @@ def is_flat(grey: Any) -> bool:
 
 def scaled(values: Any, bits: int) -> Any:
     """Puts values of so many bits into 0..1. A marker that is brighter still becomes white."""
-    return np.minimum(values / (2**bits - 1), 1)
+    shares = np.divide(values, 2**bits - 1, dtype=np.float32 if values.dtype == np.uint8 else None)
+    return np.minimum(shares, 1, out=shares) if values.max() > 2**bits - 1 else shares
 
 
 def used_by(values: Any, declared: int, preprocess: Preprocess) -> int:
     """How many bits the values have. One image cannot tell 12 bits from a dark one of 14, so the settings must."""
-    bits, highest = preprocess.bits, min(float(values.max()), reach(values))
+    bits = preprocess.bits
+    if not bits and (preprocess.standardise or not is_sliver(values, declared)):
+        return declared
+    highest = min(float(values.max()), reach(values))
     if bits and bits < declared and highest < 2**bits:
         if not is_sliver(values, bits) or preprocess.standardise:
             return bits

@@ -54,6 +54,9 @@ class Stock:
         self._between_pieces = between_pieces
         self._folder = settings.archives if isinstance(settings.archives, Path) else None
         url = settings.archives if isinstance(settings.archives, str) else exchange_url
+        if settings.is_small:
+            self._folder = self._folder and self._folder / "small"
+            url = url and f"{url.rstrip('/')}/small"
         self._downloader = Downloader(url, settings.state / "downloads", room, on_speed) if url else None
 
     def close(self) -> None:

@@ -184,6 +184,8 @@ class CommandNotes:
         self._notes, taken = _renewal(context, teaching, before, by_class=False)
         self.may_train = bool(taken.all()) and len(teaching.labels) > 0
         context.record.lesson["held_back"] = self._notes["held_back"]
+        if self._notes["held_back"]:  # it has outlasted these, so they call for no further round
+            context.record.lesson["withdrawals"] = self._notes["withdrawals"]
 
     def save(self) -> None:
         """Is called once the command has succeeded."""

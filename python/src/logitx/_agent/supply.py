@@ -39,7 +39,11 @@ class Validation:
 
 
 class Supply:
-    def __init__(self, context: Context, between_pieces: Callable[[], None]) -> None:
+    def __init__(
+        self, context: Context, between_pieces: Callable[[], None], has_data: Callable[[], bool] = lambda: True
+    ) -> None:
+        """`has_data` says whether this month's limit leaves room to download further shards."""
+        self._has_data = has_data
         self._context = context
         self._between_pieces = between_pieces
         self._stock: Stock | None = None
@@ -86,6 +90,15 @@ class Supply:
                 f"The exchange {context.exchange.name} has no reference items yet. Ask the operator to run "
                 "`logitx manifest pin`."
             )
+        if context.settings.is_small:
+            pinned = context.described.get("small_copy", {}).get("manifest")
+            if pinned is None and not context.online:
+                raise UnreachableError(context.record.offline)
+            if pinned is None:
+                raise ProblemError(
+                    f"{context.exchange.name} has no small copy of its items. Ask the operator to run `logitx manifest "
+                    f"pack --small` and `logitx manifest pin`, or remove small from {context.top.file}."
+                )
         limits = Limits(context.exchange.shards * _INDEX_LINE_BYTES, time.monotonic() + self._left_s)
         self.reference = self.stock.open(context.exchange, pinned, limits)
 
@@ -99,6 +112,11 @@ class Supply:
             self._context.warn(f"The operator has not listed the validation items in the manifest, {unscored}.")
             return None
         name, digest = described["validation_set"], described["validation_manifest"]
+        if self._context.settings.is_small:
+            if described["small_copy"].get("of_validation_manifest") != digest:
+                self._context.warn(f"The operator has not pinned a small copy of the validation items, {unscored}.")
+                return None
+            digest = described["small_copy"]["validation_manifest"]
         part = validation_part(name, digest)
         try:
             if not self.stock.has(part):
@@ -121,6 +139,9 @@ class Supply:
         for shard in lacking:
             if is_time_up or self._no_room:
                 break
+            if not self._has_data() and not self.stock.in_folder(reference.part(shard)):
+                context.warn("Further items wait for next month, so that labels and uploads have the rest of the data.")
+                continue
             context.record.held = len(here.intersection(context.record.assigned))
             context.do(f"fetching the items of shard {shard}")
             try:
@@ -176,8 +197,15 @@ class Supply:
         if isinstance(context.client, Site) and context.online:
             # Saying something new makes the coordinator plan again, so shards that it assigned itself are no news.
             is_news = not can_download or not record.assigned or not at_hand <= set(record.assigned)
+            # It remembers what it was told, unless it has been restored since, or is another exchange of that name.
+            stated = fingerprint(sorted(at_hand), can_download, *map(context.described.get, ("history", "identity")))
+            is_news = is_news and (
+                stated != record.stated_shards or not (can_download or at_hand >= set(record.assigned))
+            )
             try:
                 record.assigned = list(context.client.assignments(capacity, sorted(at_hand) if is_news else None))
+                if is_news:
+                    record.stated_shards = stated
                 return
             except (UnreachableError, RefusedError) as error:
                 context.warn(f"The coordinator has not said which shards to work on: {error}")
