@@ -122,7 +122,7 @@ func (s *State) RecordQuality(c *RecordQuality) *wire.Refusal {
 		trend.BestSites = c.BestSites
 		e.setTrend(trend)
 		if len(trend.Learners) > 0 {
-			e.noteLearners()
+			e.noteLearnersOnce()
 		}
 	}
 	return nil

@@ -55,6 +55,13 @@ func (e *Exchange) noteLearners() {
 	e.setTrend(trend)
 }
 
+// noteLearnersOnce does so only if this generation has no figures yet, since they take a look at every site.
+func (e *Exchange) noteLearnersOnce() {
+	if noted := e.TestedTrend().Learners; len(noted) == 0 || noted[len(noted)-1].Generation != e.Generation {
+		e.noteLearners()
+	}
+}
+
 func (e *Exchange) learnersUntilNow() []LearnerFigures {
 	return withPoint(e.TestedTrend().Learners, e.learnerFigures(), e.mostPoints(), func(f LearnerFigures) uint32 { return f.Generation })
 }
@@ -107,9 +114,8 @@ func (r ranking) median() AUROC {
 	return (r[(len(r)-1)/2] + r[len(r)/2]) / 2
 }
 
-// DescribeLearners adds the triage models, the students, and how they have compared with the consensus over time.
+// DescribeLearners adds the students, and how they and the clinics have compared with the consensus over time.
 func (e *Exchange) DescribeLearners(q *wire.Quality) {
-	q.Triage = e.DescribeTriage()
 	for _, student := range e.students() {
 		q.Students = append(q.Students, student.describe(e.Readers[student.Reader].Name))
 	}

@@ -87,10 +87,7 @@ func (s *State) recordTriage(c *RecordTriage) *wire.Refusal {
 	}
 	e.Sites[c.By.ID].Triage = score
 	e.saveSite(c.By.ID)
-	// The figures take a look at every site, so of the sites' many scores only a generation's first renews them.
-	if noted := e.TestedTrend().Learners; len(noted) == 0 || noted[len(noted)-1].Generation != e.Generation {
-		e.noteLearners()
-	}
+	e.noteLearnersOnce()
 	return nil
 }
 

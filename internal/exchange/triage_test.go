@@ -79,7 +79,7 @@ func TestAStudentIsScoredUnderASitesLimits(t *testing.T) {
 	}
 	var q wire.Quality
 	e.DescribeLearners(&q)
-	if len(q.Students) != 1 || q.Students[0].Name != "pupil" || len(q.Triage) != 3 || len(q.Learning) != 2 {
+	if len(q.Students) != 1 || q.Students[0].Name != "pupil" || len(e.DescribeTriage()) != 3 || len(q.Learning) != 2 {
 		t.Fatalf("described %+v", q)
 	}
 	if first, last := q.Learning[0], q.Learning[1]; *first.StudentAUROC != 0.8 || first.MedianClinicAUROC != nil || *last.StudentAUROC != 0.85 || *last.MedianClinicAUROC != 0.6 {

@@ -41,6 +41,12 @@ func (a *API) quality(w http.ResponseWriter, _ *http.Request, c node.Caller) err
 		e.AddQuality(&q, s)
 		triage = e.AppendTriage(triage, s)
 	})
+	if err == nil {
+		err = a.node.Read(c, func(e *exchange.Exchange) error {
+			e.DescribeLearners(&q)
+			return nil
+		})
+	}
 	q.Triage = triage
 	q.Shortage = coverage.Shortage
 	q.Warnings = append(slices.Clip(q.Warnings), coverage.Shortage.Warnings...)
