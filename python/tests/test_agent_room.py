@@ -6,6 +6,7 @@ import shutil
 import sqlite3
 import tempfile
 from contextlib import closing
+from itertools import islice
 from pathlib import Path
 from types import SimpleNamespace as Parts
 from typing import Any
@@ -46,7 +47,11 @@ def used_bytes(folder: Path) -> int:
 
 
 def open_outputs(folder: Path, width: int, key: str, room: Any) -> outputs.Outputs:
-    network: Any = Parts(key=key, run=lambda paths: np.ones((len(paths), width), np.float32), check=lambda _: None)
+    def batches(sources: Any) -> Any:
+        while batch := list(islice(sources, 16)):
+            yield np.ones((len(batch), width), np.float32)
+
+    network: Any = Parts(key=key, batches=batches, check=lambda _: None)
     return outputs.Outputs(folder, network, room)
 
 
