@@ -16,6 +16,7 @@ That is 81 to 93% of the bare loop, against an aim of 90%, and the second change
 
 Before its first prediction the agent also looked for every file, parsed every listing for ECG records, and asked its database about every item. To remember the complete shards on disk would not have helped the first run.
 It now looks for a sample of each shard's files, and remembers the shards that are in doubt.
+With 2 million files in memory, a new site had its first predictions after 3.1 and 3.5 s. An earlier experiment gave about 100 s for 14aac4f5.
 
 ## A clinic's link
 
