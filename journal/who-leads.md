@@ -53,3 +53,5 @@ Excusing them only if all peers were late failed where just one link was narrow.
 The handover took 11 to 61 ms in three runs. At first it made one scene worse: beside a node with 1 Mbit/s, the successor lost its majority while the old leader rebooted,
 and then waited a second before it stood again, though only it could win. A site waited 4.2 s. A former leader now stands as soon as a voter with a shorter log asks for its vote.
 Two runs on busy cores then had 1.7 and 2.8 s.
+
+With `peak-failover.toml` cut to 14 s at 17,500 uploads a second, and nodes and sites on six cores, one run each had a longest gap of 0.79 s for a kill and 0.73 s for a clean reboot of the leader.
