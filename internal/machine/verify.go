@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/machine/state"
 )
 
@@ -19,11 +20,11 @@ const (
 
 // WatchArchive compares the saved archive with the state's hashes of it, over and over. It returns nil once ctx has
 // ended, or an error that wraps state.ErrArchiveDiffers.
-func (m *Machine) WatchArchive(ctx context.Context, log *slog.Logger) error {
+func (m *Machine) WatchArchive(ctx context.Context, permit sched.Job, log *slog.Logger) error {
 	for pause := shortestVerifyPause; pace.Sleep(ctx, pause); {
 		began := time.Now()
 		m.storeMu.RLock()
-		result := m.store.VerifyArchive(ctx)
+		result := m.store.VerifyArchive(ctx, permit)
 		m.storeMu.RUnlock()
 		select {
 		case err := <-result:

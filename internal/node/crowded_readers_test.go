@@ -8,17 +8,15 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/api"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// Reads by number have turns of their own so that they cannot hold up those of the newest version.
+// Callers share processor time and not permits, so costly reads cannot hold up cheap ones.
 func TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
@@ -53,8 +51,6 @@ func TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard(t *test
 		t.Fatal(code)
 	}
 
-	c.NoteUpload(time.Second) // one late upload in every 250 ms is enough, whoever's it is
-	go pace.Every(t.Context(), 10*time.Millisecond, func() { c.NoteUpload(time.Second) })
 	alone, _, longestAlone := student()
 
 	ctx, stop := context.WithCancel(t.Context())
@@ -76,9 +72,9 @@ func TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard(t *test
 	}
 }
 
-func TestTheLabelsOfManyCrowdedShardsTakeManyTurns(t *testing.T) {
-	const sites, shards, leastReads = 1024, 128, 4
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4)) // which makes one turn
+func TestTheLabelsOfManyCrowdedShardsAreWholeBesideAnotherReader(t *testing.T) {
+	const sites, shards = 1024, 128
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	c := newCrowd(startNodes(t, 1, node.ListThresholds{})[0], sites, 1, wire.Shape{Classes: 14, Items: 500})
 	c.upload(c.sites, 1, 7)
 	handler := api.New(c.Node, slog.New(slog.DiscardHandler))
@@ -95,30 +91,14 @@ func TestTheLabelsOfManyCrowdedShardsTakeManyTurns(t *testing.T) {
 	var others sync.WaitGroup
 	defer others.Wait()
 	defer stop()
-	var answered atomic.Int32
-	others.Go(func() {
-		// Each turn is then followed by a rest, in which the next read has time to queue.
-		pace.Every(ctx, 10*time.Millisecond, func() {
-			if answered.Load() < 4*leastReads {
-				c.NoteUpload(time.Second)
-			}
-		})
-	})
-	c.NoteUpload(time.Second)
 	for range 2 {
 		others.Go(func() {
 			for ctx.Err() == nil {
-				if read(ctx, "site1", "/labels?shards=0").Code == http.StatusOK {
-					answered.Add(1)
-				}
+				read(ctx, "site1", "/labels?shards=0")
 			}
 		})
 	}
-	before := answered.Load()
 	all := read(t.Context(), "site0", "/labels?shards=0"+strings.Repeat(",0", shards-1))
-	if between := answered.Load() - before; between < leastReads {
-		t.Errorf("another token had %d reads during one request for %d crowded shards", between, shards)
-	}
 	if all.Code != http.StatusOK || all.Body.String() != strings.Repeat(one, shards) {
 		t.Errorf("the answer has status %d and %d bytes, and one shard has %d", all.Code, all.Body.Len(), len(one))
 	}

@@ -1,7 +1,5 @@
 package node
 
-import "context"
-
 // A Permit waits until a read may use a processor, which it then may until it calls release. An error ends the read.
 //
 // A read has three stages: it copies the list, obtains the payloads, and blends them. It holds at most one permit, and
@@ -52,8 +50,4 @@ func (n *reader) withPermit(work func()) error {
 	defer n.releasePermit()
 	work()
 	return nil
-}
-
-func (n *Node) backgroundReader(context.Context) *reader {
-	return &reader{Node: n, permit: n.BackgroundPermit}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
@@ -14,20 +13,11 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// coresPerFit leaves most of a node to the uploads, even when every site asks to be scored as a generation begins.
-const coresPerFit = 4
-
-// fitting bounds the work that a node spends on fits. Both kinds of turn are channels, so that a wait can end with its request.
+// fitting lets each site have one model scored at a time.
 type fitting struct {
-	// slots has an element for each fit under way.
-	slots chan struct{}
 	// sites has a channel for each siteKey, with an element while one of the site's models is being fitted and recorded.
 	// Without it, a thousand requests that arrived together would all find that the site had a score left.
 	sites sync.Map
-}
-
-func newFitting() *fitting {
-	return &fitting{slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerFit))}
 }
 
 func (f *fitting) turnsOf(site Caller) chan struct{} {
@@ -135,12 +125,15 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 		return asError(refusal)
 	}
 
-	if err := takeTurn(ctx, n.fitting.slots); err != nil {
+	var fit scoring.Score
+	var predictions *exchange.Predictions
+	err := n.fit(ctx, c, func() {
+		fit = scoring.Fit(level, set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
+		predictions = quality.Summarise(request.Revision, content, set.Labels, &fit.Calibration, keptItems)
+	})
+	if err != nil {
 		return err
 	}
-	fit := scoring.Fit(level, set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
-	predictions := quality.Summarise(request.Revision, content, set.Labels, &fit.Calibration, keptItems)
-	<-n.fitting.slots
 	n.fits.Add(1)
 
 	record := &exchange.RecordScore{

@@ -39,11 +39,9 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, con
 	if err != nil || !wanted {
 		return answer, err
 	}
-	if err := takeTurn(ctx, n.fitting.slots); err != nil {
+	if err := n.fit(ctx, c, func() { record.AUROCs = quality.ClassAUROCs(content, set.Labels, classes) }); err != nil {
 		return answer, n.refusal(err)
 	}
-	record.AUROCs = quality.ClassAUROCs(content, set.Labels, classes)
-	<-n.fitting.slots
 	if err := n.command(exchange.Command{RecordTriage: record}); err != nil {
 		return answer, n.refusal(err)
 	}

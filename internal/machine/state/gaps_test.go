@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 )
 
@@ -97,7 +98,7 @@ func TestAnEmptyStoreFetchesTheArchiveAfterItsSnapshot(t *testing.T) {
 	if err != nil || !slices.Equal(wiped.LackedVolumes(), lacked[1:]) {
 		t.Fatalf("after a crash it lacks %v (%v), want %v", wiped.LackedVolumes(), err, lacked[1:])
 	}
-	check(<-wiped.VerifyArchive(t.Context()))
+	check(<-wiped.VerifyArchive(t.Context(), sched.Unlimited))
 	check(wiped.fetchFrom(t, leader))
 	requireWhole(t, wiped, leader)
 }

@@ -4,11 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 )
 
@@ -16,56 +15,50 @@ import (
 // commands archived.
 var ErrArchiveDiffers = errors.New("the archive on its disk is not the one that the ledger decided")
 
-// A verification works on so many rows at a time, and then rests for so many times as long as they took.
-const (
-	rowsBetweenRests = 10_000
-	restFactor       = 9
-	// The node is not counted on until its fetched archive has been verified.
-	restFactorOnceFilled = 1
-)
+// rowsPerPermit take a few milliseconds to verify.
+const rowsPerPermit = 10_000
 
 // VerifyArchive begins to compare the archive, as it is saved now, with the sums that were saved with it. Those sums are
 // part of the state that nodes compare with each other. The result is delivered once, and is an error of another kind if
 // ctx ends or the store is replaced or closed first.
-func (s *Store) VerifyArchive(ctx context.Context) <-chan error {
-	return s.db.verifyArchive(ctx, false)
+func (s *Store) VerifyArchive(ctx context.Context, permit sched.Job) <-chan error {
+	return s.db.verifyArchive(ctx, permit, false)
 }
 
 // verifyArchive passes over an archive that has gaps, unless those are said to have been filled.
-func (d *database) verifyArchive(ctx context.Context, filled bool) <-chan error {
+func (d *database) verifyArchive(ctx context.Context, permit sched.Job, filled bool) <-chan error {
 	snap := d.NewSnapshot()
 	result := make(chan error, 1)
 	d.readers.Go(func() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(d.closing, cancel)()
-		result <- errors.Join(verifyArchive(ctx, snap, filled), snap.Close())
+		result <- errors.Join(verifyArchive(ctx, snap, permit, filled), snap.Close())
 	})
 	return result
 }
 
-func verifyArchive(ctx context.Context, snap *pebble.Snapshot, filled bool) error {
+func verifyArchive(ctx context.Context, snap *pebble.Snapshot, permit sched.Job, filled bool) error {
 	h, err := readHead(snap)
 	if err != nil {
 		return err
 	}
-	rest := time.Duration(restFactor)
 	switch {
 	case filled && len(h.lackedRows()) > 0:
 		return ErrArchiveLacking
-	case filled:
-		rest = restFactorOnceFilled
-	case h.Gaps != nil:
+	case !filled && h.Gaps != nil:
 		return nil
 	}
 	left := sumsOf(&h)
-	rows, began := 0, time.Now()
+	rows := 0
+	release := permit()
+	defer func() { release() }()
 	err = scanArchive(snap, func(a *exchange.Archived) error {
 		left.takeOff(a.Era, &a.Row)
 		rows++
-		if rows%rowsBetweenRests == 0 {
-			pace.Sleep(ctx, rest*time.Since(began))
-			began = time.Now()
+		if rows%rowsPerPermit == 0 {
+			release()
+			release = permit()
 			return ctx.Err()
 		}
 		return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -23,7 +24,7 @@ func TestTheArchiveIsVerifiedAgainstItsHashes(t *testing.T) {
 	for second := range uint64(10) {
 		n.playSecond(2000)
 		check(s.Save(n.TakeChanges(), Position{Index: second + 1}))
-		if err := <-s.VerifyArchive(t.Context()); err != nil {
+		if err := <-s.VerifyArchive(t.Context(), sched.Unlimited); err != nil {
 			t.Fatalf("after %d seconds: %v", second+1, err)
 		}
 	}
@@ -33,7 +34,7 @@ func TestTheArchiveIsVerifiedAgainstItsHashes(t *testing.T) {
 	it := must(s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{kindArchived}}))
 	it.First()
 	check(errors.Join(s.db.Delete(it.Key(), pebble.NoSync), it.Close()))
-	if err := <-s.VerifyArchive(t.Context()); !errors.Is(err, ErrArchiveDiffers) {
+	if err := <-s.VerifyArchive(t.Context(), sched.Unlimited); !errors.Is(err, ErrArchiveDiffers) {
 		t.Errorf("without one of its rows: %v", err)
 	}
 }
@@ -104,7 +105,7 @@ func BenchmarkVerifyArchive(b *testing.B) {
 	}
 	check(s.Flush())
 	for b.Loop() {
-		check(<-s.VerifyArchive(b.Context()))
+		check(<-s.VerifyArchive(b.Context(), sched.Unlimited))
 	}
 	b.ReportMetric(float64(s.db.head.Load().Archived)*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 }
@@ -127,7 +128,7 @@ func TestAnArchivedRowInWhichABitHasFlippedDoesNotTravelInASnapshot(t *testing.T
 	defer rows.Close()
 	sound := open(t, newFS())
 	if _, _, err := sound.Restore(rows); err == nil {
-		t.Errorf("a sound node has taken the row, and now finds: %v", <-sound.VerifyArchive(t.Context()))
+		t.Errorf("a sound node has taken the row, and now finds: %v", <-sound.VerifyArchive(t.Context(), sched.Unlimited))
 	}
 	if s.db.damaged() == nil {
 		t.Error("the sender does not know that it needs another node's state")

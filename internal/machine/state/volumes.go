@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/logitx/internal/base/sched"
 )
 
 // A volume travels in the form of a snapshot. Its first row has the key of a head, and as its value the spans that the
@@ -116,7 +118,7 @@ func (f ArchiveFiller) TakeVolume(from io.Reader) error {
 func (f ArchiveFiller) Finish(ctx context.Context) error {
 	var verified <-chan error
 	err := f.withHead(func(*head) error {
-		verified = f.db.verifyArchive(ctx, true)
+		verified = f.db.verifyArchive(ctx, sched.Unlimited, true) // the node is not counted on until this is done
 		return nil
 	})
 	if err == nil {

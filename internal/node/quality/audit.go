@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -95,8 +96,8 @@ func auditOf(e *exchange.Exchange, last *audit) *audit {
 	return a
 }
 
-// round reads payloads, so many at once, and takes them off the budget. It gives those who now fail.
-func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, budget *int, atOnce int) (failing []exchange.SiteClass) {
+// round reads payloads and takes them off the budget. It gives those who now fail.
+func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, budget *int, permit sched.Job) (failing []exchange.SiteClass) {
 	var muted []exchange.SiteClass
 	view(source, e, func(e *exchange.Exchange) { muted = a.newlyMuted(e) })
 	for _, at := range muted {
@@ -105,9 +106,11 @@ func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, 
 
 	readings := a.plan(source, e, budget)
 	var readers errgroup.Group
-	readers.SetLimit(atOnce)
+	readers.SetLimit(lookers)
 	for _, r := range readings {
 		readers.Go(func() error {
+			release := permit()
+			defer release()
 			r.failed = a.read(ctx, source, r) != nil // it is tried again on the next pass, and the other shards go on
 			return nil
 		})

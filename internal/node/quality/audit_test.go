@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
@@ -104,7 +105,7 @@ func TestTheAuditReadsEachUploadOnceAndKeepsToItsBudget(t *testing.T) {
 	a := auditOf(n.exchange(), nil)
 	for range 400 {
 		before := n.reads.Load()
-		a.round(t.Context(), n, n.exchange(), new(2), 1) // less than one shard has
+		a.round(t.Context(), n, n.exchange(), new(2), sched.Unlimited) // less than one shard has
 		if read := n.reads.Load() - before; read > 2 {
 			t.Fatalf("a round has read %d uploads", read)
 		}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -34,8 +35,6 @@ const (
 	// roundBudget is how many payloads a round may read before it begins no further look, however many sites there are
 	// and however fast they upload. It allows 400 screenings a second. A payload counts once for each mostValues bytes.
 	roundBudget = 400
-	// sparingBudget takes its place on a node that must spare its processors, where the looks are also taken one at a time.
-	sparingBudget = roundBudget / 10
 	// lookers is how many looks may be under way at once. With zones they mostly wait for other nodes.
 	lookers = 8
 	// roundTimeout keeps a node that does not answer from holding up the findings that do not need it.
@@ -69,8 +68,8 @@ func view(source Source, e *exchange.Exchange, f func(*exchange.Exchange)) {
 // An Inspector measures quality on the leader. It remembers when it last looked at what, and the audit's balances. All that it has
 // found is in the ledger, so a new leader's Inspector carries on from there.
 type Inspector struct {
-	// MustSpare, if set, says whether the node is short of processor time. It is asked before each look.
-	MustSpare func() bool
+	// Permit is taken for each look, and for each shard that is audited.
+	Permit sched.Job
 
 	source  Source
 	watches map[*exchange.Exchange]*watch
@@ -79,7 +78,9 @@ type Inspector struct {
 }
 
 // NewInspector makes an Inspector that has looked at nothing yet.
-func NewInspector(source Source) *Inspector { return &Inspector{source: source} }
+func NewInspector(source Source) *Inspector {
+	return &Inspector{source: source, Permit: sched.Unlimited}
+}
 
 // watch is what an Inspector remembers of one exchange.
 type watch struct {
@@ -215,21 +216,19 @@ func (in *Inspector) carryOut(ctx context.Context, tasks []*task) {
 	defer cancel()
 	var next, spent atomic.Int64
 	var working sync.WaitGroup
-	mayGoOn := func(looker int) bool {
-		if in.MustSpare != nil && in.MustSpare() {
-			return looker == 0 && spent.Load() < sparingBudget
-		}
-		return spent.Load() < roundBudget
-	}
-	for looker := range min(lookers, len(tasks)) {
+	for range min(lookers, len(tasks)) {
 		working.Go(func() {
-			for mayGoOn(looker) && ctx.Err() == nil {
+			for spent.Load() < roundBudget && ctx.Err() == nil {
 				i := int(next.Add(1)) - 1
 				if i >= len(tasks) {
 					return
 				}
 				t := tasks[i]
-				t.verdict = new(t.run(ctx))
+				release := in.Permit()
+				if ctx.Err() == nil { // else the look would count as failed, and be put off
+					t.verdict = new(t.run(ctx))
+				}
+				release()
 				// Even a look that reads nothing has held the state's lock.
 				spent.Add(int64(1 + t.read*(1+t.shape.Values()/mostValues)))
 			}
@@ -243,12 +242,9 @@ func (in *Inspector) carryOut(ctx context.Context, tasks []*task) {
 func (in *Inspector) audit(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	budget, atOnce := roundBudget, lookers
-	if len(in.audits) > 0 && in.MustSpare != nil && in.MustSpare() {
-		budget, atOnce = sparingBudget, 1
-	}
+	budget := roundBudget
 	for e, a := range in.audits {
-		in.watches[e].report.Failing = a.round(ctx, in.source, e, &budget, atOnce)
+		in.watches[e].report.Failing = a.round(ctx, in.source, e, &budget, in.Permit)
 	}
 }
 

@@ -399,18 +399,24 @@ func TestARoundReadsABoundedNumberOfPayloadsAndHospitalsComeFirst(t *testing.T) 
 	n.want(warnings{"hospital": far, "clinic": far})
 }
 
-func TestANodeThatMustSpareItsProcessorsTakesShortRoundsAndStillWarns(t *testing.T) {
+func TestEveryLookTakesAPermitAndOneAtATimeStillWarns(t *testing.T) {
 	n := newNetwork(t, &qualitytest.Task{Classes: 4, Shards: 1, Items: 200, Spread: 1.2})
-	n.inspector.MustSpare = func() bool { return true }
 	n.publishHonest(3, 100)
 	n.publish("clinic", n.Shuffled(n.Honest(51, 0.6)))
 	const mostInOneLook = (screeningPeers + 1) + (1+closeUploads)*(closePeers+1)
-	for range 20 {
-		n.reads.Store(0)
-		n.wait(RoundEvery)
-		if reads := n.reads.Load(); reads > sparingBudget+mostInOneLook {
-			t.Fatalf("one round read %d payloads", reads)
+	only := make(chan struct{}, 1)
+	n.inspector.Permit = func() func() {
+		only <- struct{}{}
+		return func() {
+			if reads := n.reads.Swap(0); reads > mostInOneLook {
+				t.Errorf("one permit covered %d payloads", reads)
+			}
+			<-only
 		}
+	}
+	n.wait(20 * RoundEvery)
+	if reads := n.reads.Load(); reads > 0 {
+		t.Errorf("%d payloads were read without a permit", reads)
 	}
 	if len(n.warnings()["clinic"]) == 0 {
 		t.Error("the faulty clinic has not been named")

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/health"
 	"github.com/lanternway/logitx/internal/network/peer"
@@ -78,7 +79,7 @@ func startNodes(t testing.TB, count int, dir string) []*node {
 		})
 		must(t, err)
 		table := health.New(health.Config{Self: name, Network: network})
-		n.Copies = New(name, store, network, n, table, func() uint64 { return 1 }, log)
+		n.Copies = New(name, store, network, n, table, func() uint64 { return 1 }, sched.New(table.ReceiptsLate).Job(sched.Repair, "repair"), log)
 		t.Cleanup(func() {
 			must(t, n.Close())
 			must(t, network.Close())

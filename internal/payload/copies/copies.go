@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/health"
 	"github.com/lanternway/logitx/internal/network/peer"
@@ -46,9 +47,9 @@ type Copies struct {
 	lag  lag
 
 	// fetching has a unit for each batch of the repair that is under way, from its request to its last sync.
-	fetching   *semaphore.Weighted
-	repairPace *repairPace
-	suspects   chan []wire.Digest
+	fetching     *semaphore.Weighted
+	repairPermit sched.Job
+	suspects     chan []wire.Digest
 
 	readsForPeers *semaphore.Weighted
 
@@ -65,12 +66,12 @@ type address struct{ name, peer string }
 // New serves peers and starts the repair. clock is the ledger's, in milliseconds, as applied here.
 // log may be nil.
 func New(self string, store *payload.Store, network *peer.Network, cluster Cluster, table *health.Table, clock func() uint64,
-	log *slog.Logger,
+	repairPermit sched.Job, log *slog.Logger,
 ) *Copies {
 	c := &Copies{
 		self: self, store: store, network: network, cluster: cluster, health: table, clock: clock, log: cmp.Or(log, slog.Default()),
 		links: map[address]*link{}, fetching: semaphore.NewWeighted(repairWorkers), suspects: make(chan []wire.Digest),
-		repairPace: newRepairPace(), readsForPeers: semaphore.NewWeighted(maxReadsForPeers),
+		repairPermit: repairPermit, readsForPeers: semaphore.NewWeighted(maxReadsForPeers),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	store.SetWitness(cluster.Witness)

@@ -91,13 +91,17 @@ func (c *Copies) suspect(tried []payload.Item) {
 func (c *Copies) repairAll(items []payload.Item) (fetched int64, err error) {
 	var count atomic.Int64
 	var workers errgroup.Group
+	workers.SetLimit(repairWorkers)
 	for batch := range slices.Chunk(items, repairBatchItems) {
 		if c.ctx.Err() != nil || !c.store.HasRoomForRepair() {
 			break
 		}
-		c.repairPace.begin()
 		workers.Go(func() error {
-			defer c.repairPace.end()
+			// Receipts may be waiting for the disk or the link of a node that is in sync. One that is catching up repairs at full speed.
+			if _, counted := c.cluster.Replica(); counted {
+				release := c.repairPermit()
+				defer release()
+			}
 			return c.repairBatch(batch, &count)
 		})
 	}
@@ -145,8 +149,6 @@ func (c *Copies) repairBatch(items []payload.Item, fetched *atomic.Int64) error 
 		piece := c.health.Store.Begin()
 		writes.Wait()
 		piece.Done()
-		_, counted := c.cluster.Replica()
-		c.repairPace.note(c.health.Busy(), counted)
 	}
 	if slices.ContainsFunc(rest, func(i int) bool { return c.store.IsMissing(items[i].Digest) }) {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/health"
 	"github.com/lanternway/logitx/internal/network/peer"
@@ -74,7 +75,7 @@ func startOnSeekingDisks(t *testing.T, count int) ([]*node, []*seekingDisk) {
 		store.Recount(0, func(func(d wire.Digest, group uint32, index uint64)) {})
 		network, err := peer.Listen(name, "127.0.0.1:0", authority.TLS(name), nil)
 		must(t, err)
-		n.Copies = New(name, store, network, n, health.New(health.Config{Self: name, Network: network}), func() uint64 { return 1 }, log)
+		n.Copies = New(name, store, network, n, health.New(health.Config{Self: name, Network: network}), func() uint64 { return 1 }, sched.Unlimited, log)
 		t.Cleanup(func() {
 			for _, d := range disks {
 				d.over.Store(true)

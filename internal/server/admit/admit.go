@@ -1,14 +1,14 @@
-// Package admit bounds the exports and uploads inside a node, and shares the uploads' room evenly between sites.
+// Package admit bounds the bytes that callers can have inside a node: their uploads, answers and exports.
 //
-// A site has at most one upload waiting for room, however many requests it has open, and waiting is first
-// come, first served. So under overload sites take turns of an upload or 4 kB, one that sends little is served at once, and the
-// rest of a backlog stays on the sender's side of the link.
+// Uploads wait for the in-flight limit in a sched.Queue. So under overload exchanges get equal shares, and so do the sites
+// of each, one that sends little is served at once, and the rest of a backlog stays on the sender's side of the link.
 package admit
 
 import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -22,20 +22,13 @@ type Limits struct {
 	Congested func() bool
 	// Streams and SiteStreams bound open requests, each of which can hold one frame outside that room.
 	Streams, SiteStreams int
-	// Waiting is how many sites may wait for room before new requests are turned away.
+	// Waiting is how many uploads may wait for room before new requests are turned away.
 	Waiting int
 }
 
 // crowdedStreams is how many requests a site may have open while it waits for room. They share its turn, so more
 // gain it nothing. But one may be dead and one for retries, and refusing the next would cost it seconds.
 const crowdedStreams = 3
-
-const (
-	// turnBytes is how much one turn covers. Otherwise each of a site's small uploads would wait for a large one of every other site.
-	turnBytes = 4 << 10
-	// recordBytes is about what an upload costs besides its content, so that a turn covers only so many of the smallest.
-	recordBytes = 128
-)
 
 // Gate admits uploads.
 type Gate struct {
@@ -44,52 +37,38 @@ type Gate struct {
 
 	mu      sync.Mutex
 	streams int
-	sites   map[uint64]*site
-}
-
-type site struct {
-	streams int // guarded by Gate.mu
-	// turn is held by the stream whose upload is waiting for room.
-	turn chan struct{}
-	// working is held by the stream that is in Pace, and guards restOwed.
-	working  sync.Mutex
-	restOwed time.Duration
+	// siteStreams has only the sites that have a request open.
+	siteStreams map[sched.Caller]int
 }
 
 // New makes a gate.
 func New(limits Limits) *Gate {
-	return &Gate{limits: limits, room: newRoom(limits), sites: map[uint64]*site{}}
+	return &Gate{limits: limits, room: newRoom(limits), siteStreams: map[sched.Caller]int{}}
 }
 
 // Stream is one open request of a site.
 type Stream struct {
 	gate *Gate
-	key  uint64
-	site *site
-	// leftOfTurn is how many more bytes its last turn covers.
-	leftOfTurn int
+	site sched.Caller
 }
 
 // Open admits a request before its body is sent, or refuses it if it could only add to a queue.
-func (g *Gate) Open(key uint64) (*Stream, *wire.Refusal) {
+func (g *Gate) Open(site sched.Caller) (*Stream, *wire.Refusal) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := g.sites[key]
+	open := g.siteStreams[site]
 	_, waiting := g.room.load()
 	switch {
 	case g.streams >= g.limits.Streams || waiting >= g.limits.Waiting:
-		return nil, wire.Refuse(wire.Overloaded, "%d requests are open here, and %d sites are waiting", g.streams, waiting).
+		return nil, wire.Refuse(wire.Overloaded, "%d requests are open here, and %d uploads are waiting", g.streams, waiting).
 			With("open", uint64(g.streams)).With("waiting", uint64(waiting))
-	case s == nil:
-		s = &site{turn: make(chan struct{}, 1)}
-		g.sites[key] = s
-	case s.streams >= g.limits.SiteStreams || s.streams >= crowdedStreams && len(s.turn) > 0:
-		return nil, wire.Refuse(wire.Overloaded, "this site has its share already, with %d requests open here", s.streams).
-			With("open", uint64(s.streams))
+	case open >= g.limits.SiteStreams || open >= crowdedStreams && g.room.isWaiting(site):
+		return nil, wire.Refuse(wire.Overloaded, "this site has its share already, with %d requests open here", open).
+			With("open", uint64(open))
 	}
 	g.streams++
-	s.streams++
-	return &Stream{gate: g, key: key, site: s}, nil
+	g.siteStreams[site]++
+	return &Stream{gate: g, site: site}, nil
 }
 
 // Close ends the request. Room that it took may be freed later.
@@ -98,38 +77,16 @@ func (s *Stream) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.streams--
-	if s.site.streams--; s.site.streams == 0 {
-		delete(g.sites, s.key)
+	g.siteStreams[s.site]--
+	if g.siteStreams[s.site] == 0 {
+		delete(g.siteStreams, s.site)
 	}
 }
 
 // Take waits for room for one upload, and returns when it got it.
 func (s *Stream) Take(bytes int) (taken time.Time) {
-	switch cost := bytes + recordBytes; {
-	case s.gate.room.tryTake(int64(bytes)):
-	case cost <= s.leftOfTurn:
-		s.leftOfTurn -= cost
-		s.gate.room.overdraw(int64(bytes))
-	default:
-		s.site.turn <- struct{}{}
-		s.gate.room.take(int64(bytes))
-		<-s.site.turn
-		s.leftOfTurn = turnBytes - cost
-	}
+	s.gate.room.take(s.site, int64(bytes))
 	return time.Now()
-}
-
-// Pace runs work that comes before Take, and so has no turn. All of a site's streams get a quarter of one core for it.
-func (s *Stream) Pace(work func()) {
-	s.site.working.Lock()
-	defer s.site.working.Unlock()
-	began := time.Now()
-	work()
-	s.site.restOwed += 3 * time.Since(began)
-	if s.site.restOwed >= time.Millisecond { // no sleep is shorter
-		time.Sleep(s.site.restOwed)
-		s.site.restOwed = 0
-	}
 }
 
 // Free gives back what Take took.

@@ -12,27 +12,27 @@ func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Limits{MinBytes: 1, MaxBytes: 1, Streams: 100, SiteStreams: 10, Waiting: 2})
 		var streams []*Stream
-		for _, site := range []uint64{1, 1, 1, 1, 2} {
-			s, _ := g.Open(site)
+		for _, site := range []uint32{1, 1, 1, 1, 2} {
+			s, _ := g.Open(Holder{ID: site})
 			streams = append(streams, s)
 		}
-		served := make(chan uint64, len(streams))
+		served := make(chan uint32, len(streams))
 		for i, s := range streams {
-			go func() { s.Take(1); served <- s.key }()
+			go func() { s.Take(1); served <- s.site.ID }()
 			synctest.Wait()
-			if _, refusal := g.Open(1); i > 0 && (refusal == nil || refusal.Final) {
+			if _, refusal := g.Open(Holder{ID: 1}); i > 0 && (refusal == nil || refusal.Final) {
 				t.Fatalf("a site that is waiting for room opened another request: %v", refusal)
 			}
 		}
-		if _, refusal := g.Open(3); refusal == nil {
+		if _, refusal := g.Open(Holder{ID: 3}); refusal == nil {
 			t.Error("a request was admitted behind a full queue")
 		}
-		var order []uint64
+		var order []uint32
 		for range streams {
 			order = append(order, <-served)
 			g.Free(1, time.Now())
 		}
-		if want := []uint64{1, 1, 2, 1, 1}; !slices.Equal(order, want) {
+		if want := []uint32{1, 1, 2, 1, 1}; !slices.Equal(order, want) {
 			t.Errorf("served %v, want %v", order, want)
 		}
 	})
@@ -40,8 +40,8 @@ func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
 
 func TestRequestsAreBounded(t *testing.T) {
 	g := New(Limits{MinBytes: 1, MaxBytes: 1, Streams: 3, SiteStreams: 2, Waiting: 1})
-	opens := func(site uint64) bool { _, refusal := g.Open(site); return refusal == nil }
-	first, _ := g.Open(1)
+	opens := func(site uint32) bool { _, refusal := g.Open(Holder{ID: site}); return refusal == nil }
+	first, _ := g.Open(Holder{ID: 1})
 	if got := []bool{opens(1), opens(1), opens(2), opens(3)}; !slices.Equal(got, []bool{true, false, true, false}) {
 		t.Errorf("got %v", got)
 	}
@@ -53,11 +53,11 @@ func TestRequestsAreBounded(t *testing.T) {
 func TestASiteThatWaitsForRoomCanStillMoveItsBacklogHere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Limits{MinBytes: 1, MaxBytes: 1, Streams: 100, SiteStreams: 10, Waiting: 10})
-		retries, _ := g.Open(1)
+		retries, _ := g.Open(Holder{ID: 1})
 		retries.Take(1)
 		go retries.Take(1)
 		synctest.Wait()
-		if _, refusal := g.Open(1); refusal != nil {
+		if _, refusal := g.Open(Holder{ID: 1}); refusal != nil {
 			t.Error(refusal)
 		}
 		g.Free(1, time.Now())
@@ -72,7 +72,7 @@ func TestASitesSmallUploadsDoNotEachWaitForEveryOtherSite(t *testing.T) {
 		defer flooding.Wait()
 		flooding.Go(func() { (&model{bytesPerS: 20e6, latency: 10 * time.Millisecond}).flood(g, 100, 20*time.Second) })
 		time.Sleep(5 * time.Second)
-		stream, _ := g.Open(1000)
+		stream, _ := g.Open(Holder{ID: 1000})
 		defer stream.Close()
 		const uploads, bytes = 12, 22
 		began := time.Now()

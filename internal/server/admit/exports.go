@@ -48,7 +48,7 @@ type Export struct {
 
 // Open admits an export, or refuses it. cut must make a write to the reader fail, and is called only during one.
 func (e *Exports) Open(holder Holder, reader io.Writer, cut func()) (*Export, *wire.Refusal) {
-	if holder.Role == wire.RoleReader {
+	if holder.Role == string(wire.RoleReader) {
 		if _, hasOne := e.readers.LoadOrStore(holder, nil); hasOne {
 			return nil, wire.Refuse(wire.Overloaded, "this node is serving an export to this reader already")
 		}

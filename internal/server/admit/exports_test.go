@@ -21,7 +21,7 @@ func TestOnlyTheLastPlaceIsBarredToSlowReaders(t *testing.T) {
 		e, piece := NewExports(), make([]byte, 256<<10)
 		// serve leaves the export open, and says whether it was cut.
 		serve := func(bytesPerS paced) (x *Export, cut bool) {
-			x, refusal := e.Open(Holder{Role: wire.RoleAdmin}, bytesPerS, func() { cut = true })
+			x, refusal := e.Open(Holder{Role: string(wire.RoleAdmin)}, bytesPerS, func() { cut = true })
 			if refusal != nil {
 				t.Fatal(refusal)
 			}
@@ -42,7 +42,7 @@ func TestOnlyTheLastPlaceIsBarredToSlowReaders(t *testing.T) {
 		}
 		for bytesPerS, want := range map[paced]bool{promptBytesPerS: false, promptBytesPerS * 9 / 10: true, 1: true} {
 			x, cut := serve(bytesPerS)
-			if _, refusal := e.Open(Holder{Role: wire.RoleAdmin}, bytesPerS, nil); cut != want || refusal == nil || refusal.Final {
+			if _, refusal := e.Open(Holder{Role: string(wire.RoleAdmin)}, bytesPerS, nil); cut != want || refusal == nil || refusal.Final {
 				t.Errorf("at %d bytes a second, cut: %v; one more export got %v", bytesPerS, cut, refusal)
 			}
 			x.Close()
@@ -56,12 +56,12 @@ func TestOnlyTheLastPlaceIsBarredToSlowReaders(t *testing.T) {
 
 func TestOneReaderCannotTakeEveryExport(t *testing.T) {
 	e := NewExports()
-	reader := Holder{Role: wire.RoleReader, ID: 1}
+	reader := Holder{Role: string(wire.RoleReader), ID: 1}
 	first, _ := e.Open(reader, nil, nil)
 	if _, refusal := e.Open(reader, nil, nil); refusal == nil || refusal.Final {
 		t.Errorf("the reader's second export got %v", refusal)
 	}
-	if _, refusal := e.Open(Holder{Role: wire.RoleReader, ID: 2}, nil, nil); refusal != nil {
+	if _, refusal := e.Open(Holder{Role: string(wire.RoleReader), ID: 2}, nil, nil); refusal != nil {
 		t.Errorf("another reader got %v", refusal)
 	}
 	first.Close()

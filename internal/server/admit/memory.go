@@ -3,6 +3,7 @@ package admit
 import (
 	"sync"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -11,11 +12,7 @@ import (
 const UnchargedBytes = 16 << 10
 
 // Holder identifies a token. A replaced token counts as the one before it.
-type Holder struct {
-	Role     wire.Role
-	Exchange uint32
-	ID       uint32
-}
+type Holder = sched.Caller
 
 // Memory is a node's budget for the answers and request bodies that it buffers.
 //

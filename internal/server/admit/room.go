@@ -3,12 +3,15 @@ package admit
 import (
 	"sync"
 	"time"
+
+	"github.com/lanternway/logitx/internal/base/sched"
 )
 
 const (
 	// drainTime is how much work the room holds. It is enough to keep the disks and links busy. More would only be
 	// a queue inside the cluster, where it is not fair, and where a site cannot tell a busy node from a dead one.
-	drainTime = 250 * time.Millisecond
+	// Between nodes that are 40 ms apart, large batches take 300 ms with no queue at all.
+	drainTime = 400 * time.Millisecond
 	// maxDrainTime bounds the work for a cluster that is slow even when idle. Clients look elsewhere after a second.
 	maxDrainTime = 750 * time.Millisecond
 	// resizeEvery is the longest that one measurement lasts while uploads are being answered.
@@ -17,10 +20,16 @@ const (
 	congestedShare = 64
 	// idleLatencySpan is about how long it takes to believe that the cluster has become slower when idle.
 	idleLatencySpan = 4 * time.Second
+
+	// A site can save up siteBurstBytes of its share, or each of its small uploads would wait for one of every other site.
+	// More would let thousands of returning sites keep a busy one waiting. Exchanges are few, and can save up a batch.
+	siteBurstBytes, exchangeBurstBytes = 4 << 10, 2 << 20
+	// recordBytes is about what an upload costs besides its content.
+	recordBytes = 128
 )
 
-// room bounds the bytes of the uploads that have been read and not yet answered, and hands them out first come,
-// first served. Its size follows the rate at which uploads are answered, so that it drains in about drainTime.
+// room bounds the bytes of the uploads that have been read and not yet answered, and hands them out fairly.
+// Its size follows the rate at which uploads are answered, so that it drains in about drainTime.
 //
 // That rule finds the cluster's capacity by itself. While uploads are answered sooner than drainTime, a full room
 // turns over more than once in that time, and so it grows. Once they take longer, it shrinks.
@@ -30,10 +39,10 @@ type room struct {
 
 	mu        sync.Mutex
 	sizeBytes int64
-	// usedBytes may pass sizeBytes by one upload, so that an upload of any size has its turn, and by what is left of earlier turns.
+	// usedBytes may pass sizeBytes by one upload, so that one of any size is admitted, and by the overdrafts of sites that are owed room.
 	usedBytes int64
 	// line is empty unless the room is full.
-	line         []waiter
+	line         *sched.Queue[waiter]
 	waitingBytes int64
 	// idleLatency is how long an upload holds room when there is no queue to wait in.
 	idleLatency time.Duration
@@ -41,6 +50,7 @@ type room struct {
 }
 
 type waiter struct {
+	site     sched.Caller
 	bytes    int64
 	admitted chan struct{}
 }
@@ -58,35 +68,39 @@ func newRoom(limits Limits) *room {
 	return &room{
 		minBytes: limits.MinBytes, maxBytes: limits.MaxBytes, congested: limits.Congested,
 		sizeBytes: limits.MinBytes, measurement: measurement{began: time.Now()},
+		line: sched.NewQueue[waiter](exchangeBurstBytes, siteBurstBytes),
 	}
 }
 
-// tryTake fails if the room is full, as it is while anyone waits.
-func (r *room) tryTake(bytes int64) bool {
+// take waits until it is the site's turn and there is room.
+func (r *room) take(site sched.Caller, bytes int64) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.fit(bytes)
-}
-
-// overdraw takes room whether or not there is any.
-func (r *room) overdraw(bytes int64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.usedBytes += bytes
-}
-
-// take waits for its turn.
-func (r *room) take(bytes int64) {
-	r.mu.Lock()
-	if r.fit(bytes) {
+	if r.fit(bytes) || r.overdraw(site, bytes) {
 		r.mu.Unlock()
 		return
 	}
-	w := waiter{bytes: bytes, admitted: make(chan struct{})}
-	r.line = append(r.line, w)
+	w := waiter{site: site, bytes: bytes, admitted: make(chan struct{})}
+	r.line.Push(site, w, false)
 	r.waitingBytes += bytes
 	r.mu.Unlock()
 	<-w.admitted
+}
+
+// overdraw takes room that is full for a site that has had less than its share. The caller holds r.mu.
+func (r *room) overdraw(site sched.Caller, bytes int64) bool {
+	if bytes > siteBurstBytes && r.usedBytes >= r.sizeBytes*5/4 || !r.line.IsOwed(site) {
+		return false
+	}
+	r.usedBytes += bytes
+	r.line.Charge(site, bytes+recordBytes)
+	return true
+}
+
+func (r *room) isWaiting(site sched.Caller) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, waits := r.line.First(site)
+	return waits
 }
 
 // fit takes room, unless it is full. The caller holds r.mu.
@@ -114,10 +128,12 @@ func (r *room) free(bytes int64, taken time.Time) {
 	if now.Sub(m.began) >= resizeEvery || m.freedBytes >= 2*r.sizeBytes {
 		r.resize(now)
 	}
-	for len(r.line) > 0 && r.fit(r.line[0].bytes) {
-		r.waitingBytes -= r.line[0].bytes
-		close(r.line[0].admitted)
-		r.line = r.line[1:]
+	for r.line.Len() > 0 && r.usedBytes < r.sizeBytes {
+		w := r.line.Pop()
+		r.line.Charge(w.site, w.bytes+recordBytes)
+		r.fit(w.bytes)
+		r.waitingBytes -= w.bytes
+		close(w.admitted)
 	}
 }
 
@@ -137,7 +153,7 @@ func (r *room) resize(now time.Time) {
 	if r.congested != nil && r.congested() {
 		// A site would wait no less outside the room than in it. With only one upload there, it would idle while that is answered.
 		turnForEach := min(r.waitingBytes+min(r.waitingBytes, r.minBytes/16), r.minBytes/4)
-		r.sizeBytes = max(min(r.sizeBytes, wanted/2), turnForEach, r.minBytes/congestedShare, 1)
+		r.sizeBytes = max(min(r.sizeBytes, wanted/3), turnForEach, r.minBytes/congestedShare, 1)
 		return
 	}
 	// All nodes fill the same disks, so the rate alone would let each keep whatever share it happened to have.
@@ -165,5 +181,5 @@ func (r *room) noteLatency(m measurement, elapsed time.Duration) {
 func (r *room) load() (sizeBytes int64, waiting int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.sizeBytes, len(r.line)
+	return r.sizeBytes, r.line.Len()
 }

@@ -55,7 +55,7 @@ func (m *model) flood(g *Gate, sites int, length time.Duration) (o outcome) {
 	}
 	for site := range sites {
 		running.Go(func() {
-			stream, _ := g.Open(uint64(site))
+			stream, _ := g.Open(Holder{ID: uint32(site)})
 			defer stream.Close()
 			for time.Since(began) < length {
 				taken := stream.Take(uploadBytes)
@@ -84,7 +84,7 @@ func TestDistanceIsNotTakenForAQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newNodeGate()
 		m := &model{bytesPerS: 50e6, latency: 400 * time.Millisecond}
-		stream, _ := g.Open(1000)
+		stream, _ := g.Open(Holder{ID: 1000})
 		for range 50 {
 			taken := stream.Take(uploadBytes)
 			time.Sleep(time.Until(m.answerAt()))
@@ -112,7 +112,7 @@ func TestANodeThatComesLateGetsItsShareOfTheCluster(t *testing.T) {
 func TestAnUploadThatIsLargerThanTheRoomHasItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newNodeGate()
-		stream, _ := g.Open(1)
+		stream, _ := g.Open(Holder{ID: 1})
 		stream.Take(64 << 20) // synctest fails the test if this waits for ever
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net/http"
 	"path"
-	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -24,18 +23,13 @@ type API struct {
 	// MemoryHits counts the requests that were refused for lack of memory.
 	MemoryHits guard.Hits
 
-	memory *admit.Memory
-	node   *node.Node
-	gate   *admit.Gate
-	reads  *admit.Reads
-	// pastReads admits the reads of versions by their numbers.
-	pastReads *admit.Reads
-	// These take their places for a crowded shard.
-	crowdedReads, crowdedPastReads *admit.Reads
-	exports                        *admit.Exports
-	logins                         *guard.Logins
-	log                            *slog.Logger
-	mux                            *http.ServeMux
+	memory  *admit.Memory
+	node    *node.Node
+	gate    *admit.Gate
+	exports *admit.Exports
+	logins  *guard.Logins
+	log     *slog.Logger
+	mux     *http.ServeMux
 	// contents has a *sync.Pool of upload buffers for each size.
 	contents sync.Map
 
@@ -119,21 +113,12 @@ func (a *API) routes() []route {
 func New(n *node.Node, log *slog.Logger) *API {
 	a := &API{Metrics: metrics.New(), exports: admit.NewExports(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
 	a.memory = admit.NewMemory(bufferBytes)
-	// At 7 kB an upload, the largest room is a fifth of a second of a node's work at its peak, which grows with its cores.
-	// More would only be a longer queue for a site that sends little.
-	const roomBytesPerCore = 4 << 20
-	maxRoomBytes := int64(min(max(runtime.GOMAXPROCS(0), 2), 8)) * roomBytesPerCore
+	// A larger in-flight limit would only be a longer queue for a site that sends little.
 	a.gate = admit.New(admit.Limits{
-		MinBytes: roomBytesPerCore, MaxBytes: maxRoomBytes,
+		MinBytes: 4 << 20, MaxBytes: 32 << 20,
 		Congested: func() bool { return n.Health.Congested() || n.Payloads.AdmitsFewer() },
 		Streams:   40_000, SiteStreams: 16, Waiting: 8192,
 	})
-	// Reads of the newest versions get half of the cores. A turn is several times as long as the largest read that waits for nothing.
-	a.reads = admit.NewReads(admit.ReadLimits{Turns: max(runtime.GOMAXPROCS(0)/2, 1), TurnLength: 25 * time.Millisecond, Wait: 2 * time.Second})
-	// An earlier version is rebuilt, and may be blended from nothing.
-	a.pastReads = admit.NewReads(admit.ReadLimits{Turns: max(runtime.GOMAXPROCS(0)/4, 1), TurnLength: 500 * time.Millisecond, Wait: 2 * time.Second})
-	crowded := admit.ReadLimits{Turns: node.CrowdTurns(), TurnLength: 500 * time.Millisecond, Wait: 2 * time.Second, Rest: n.Rest}
-	a.crowdedReads, a.crowdedPastReads = admit.NewReads(crowded), admit.NewReads(crowded)
 	a.Metrics.Watch(a.report)
 	a.Metrics.Watch(a.reportSurvival)
 	a.Metrics.Watch(a.reportQuality)
@@ -194,7 +179,7 @@ func advise(w http.ResponseWriter, advisesAll func() bool) {
 }
 
 func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Caller) error {
-	answer := &response{ResponseWriter: w, api: a, caller: c, advisesAll: a.node.Health.Slow, memory: a.memory.Reserve(holderOf(c))}
+	answer := &response{ResponseWriter: w, api: a, caller: c, advisesAll: a.node.Health.Slow, memory: a.memory.Reserve(c.Account())}
 	defer answer.memory.Release()
 	if r.Method == http.MethodGet && c.Of != "" {
 		answer.read = r.Context()

@@ -23,7 +23,7 @@ func (a *API) export(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if params.Has("shard") {
 		q.Shard = new(uint32(shard))
 	}
-	admitted, refusal := a.exports.Open(holderOf(c), w, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
+	admitted, refusal := a.exports.Open(c.Account(), w, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })
 	if refusal != nil {
 		return refusal
 	}

@@ -67,23 +67,16 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	}
 	// One barrier serves all the shards. Each takes a round trip to the leader, and on a busy node many turns in the
 	// scheduler's queue, so a barrier for each would make this the first request that a flood starves.
-	barrier, err := a.node.Barrier()
+	barrier, err := a.node.AdmitRead(c)
 	if err != nil {
 		return err
 	}
-	var ordinary, crowded []int
-	for i, q := range queries {
-		if a.node.IsCrowded(c, q.Shard) {
-			crowded = append(crowded, i)
-		} else {
-			ordinary = append(ordinary, i)
-		}
+	permit := a.node.ReadPermit(r.Context(), c)
+	for i := range queries {
+		queries[i].Permit = permit
 	}
 	request := &labelsRequest{api: a, caller: c, barrier: barrier, queries: queries, stride: stride, cells: cells, parts: make([][]byte, len(queries))}
-	if err := request.readOrdinary(r.Context(), ordinary); err != nil {
-		return err
-	}
-	if err := request.readCrowded(r.Context(), crowded); err != nil {
+	if err := request.readSideBySide(r.Context()); err != nil {
 		return err
 	}
 	return send(w, wire.MediaVersions, slices.Concat(request.parts...))
@@ -100,43 +93,13 @@ type labelsRequest struct {
 	parts   [][]byte
 }
 
-// readOrdinary waits only once for a turn, so that a flood of other reads does not starve it.
-func (l *labelsRequest) readOrdinary(ctx context.Context, indexes []int) error {
-	if len(indexes) == 0 {
-		return nil
-	}
-	return l.api.reads.Do(ctx, holderOf(l.caller), func(*admit.Turn) error { return l.readSideBySide(ctx, indexes) })
-}
-
-// readCrowded reads one shard at a time, and lets other reads in between. Otherwise one turn could be seconds of work on all cores.
-func (l *labelsRequest) readCrowded(ctx context.Context, indexes []int) error {
-	if len(indexes) == 0 {
-		return nil
-	}
-	return l.api.crowdedReads.Do(ctx, holderOf(l.caller), func(turn *admit.Turn) error {
-		for _, i := range indexes {
-			if err := turn.Yield(ctx); err != nil {
-				return err
-			}
-			if err := l.api.node.Ready(); err != nil { // the turns can take longer than a node that is cut off may
-				return err
-			}
-			l.queries[i].Permit = turn.Permit
-			if err := l.readPart(ctx, i, l.resizeOrRefuse); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func (l *labelsRequest) readSideBySide(ctx context.Context, indexes []int) error {
+func (l *labelsRequest) readSideBySide(ctx context.Context) error {
 	// The reads of large shards may together need more than the token's share of memory, which would refuse this request
 	// every time. So those that find no room are put off until the others have ended, and then made one at a time.
 	putOff := make([]bool, len(l.queries))
 	reads, failed := errgroup.WithContext(ctx)
 	reads.SetLimit(labelsAtOnce)
-	for _, i := range indexes {
+	for i := range l.queries {
 		reads.Go(func() error {
 			err := l.readPart(failed, i, resizeOrPutOff)
 			if errors.Is(err, errPutOff) {
@@ -149,7 +112,7 @@ func (l *labelsRequest) readSideBySide(ctx context.Context, indexes []int) error
 	if err := reads.Wait(); err != nil {
 		return err
 	}
-	for _, i := range indexes {
+	for i := range l.queries {
 		if !putOff[i] {
 			continue
 		}
@@ -179,7 +142,7 @@ func (l *labelsRequest) readPart(ctx context.Context, index int, resize func(*ad
 	if ctx.Err() != nil {
 		return wire.Refuse(wire.Unavailable, "the request has ended")
 	}
-	working := l.api.memory.Reserve(holderOf(l.caller))
+	working := l.api.memory.Reserve(l.caller.Account())
 	defer working.Release()
 	q := l.queries[index]
 	q.Reserve = func(shape wire.Shape, receipts int) error {

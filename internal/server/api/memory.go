@@ -37,15 +37,11 @@ func giveWay(w http.ResponseWriter, bytes int) error {
 	if !routed || r.read == nil || bytes < smallBytes {
 		return nil
 	}
-	return r.api.node.Health.GiveWay(r.read, holderOf(r.caller), bytes)
+	return r.api.node.Health.GiveWay(r.read, r.caller.Account(), bytes)
 }
 
 // Unwrap is for http.ResponseController.
 func (w *response) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-func holderOf(c node.Caller) admit.Holder {
-	return admit.Holder{Role: c.Role, Exchange: c.Exchange, ID: c.ID}
-}
 
 // reserve sets how much memory a request may hold, or returns a refusal that can be retried.
 func reserve(w http.ResponseWriter, bytes int) error {

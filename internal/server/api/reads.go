@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
-	"github.com/lanternway/logitx/internal/server/admit"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -101,7 +100,7 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	var encoded []byte
 	var described wire.VersionJSON
 	var encodeErr error
-	barrier, err := a.node.Barrier()
+	barrier, err := a.node.AdmitRead(c)
 	if err != nil {
 		return err
 	}
@@ -123,7 +122,7 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 			}
 		}
 	}
-	q.Permit = a.readsFor(c, q).Permit(r.Context(), holderOf(c))
+	q.Permit = a.node.ReadPermit(r.Context(), c)
 	err = a.node.Version(barrier, c, q, encode)
 	if err = cmp.Or(err, encodeErr); err != nil {
 		return err
@@ -138,19 +137,6 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 		return send(w, wire.MediaVersion, encoded)
 	}
 	return reply(w, described, nil)
-}
-
-// readsFor gives the queue in which a read waits for its turn.
-func (a *API) readsFor(c node.Caller, q node.Query) *admit.Reads {
-	switch crowded, past := a.node.IsCrowded(c, q.Shard), q.Number != 0; {
-	case crowded && past:
-		return a.crowdedPastReads
-	case crowded:
-		return a.crowdedReads
-	case past:
-		return a.pastReads
-	}
-	return a.reads
 }
 
 func (a *API) fate(w http.ResponseWriter, r *http.Request, c node.Caller) error {

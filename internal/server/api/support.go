@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/lanternway/logitx/internal/node"
-	"github.com/lanternway/logitx/internal/server/admit"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -29,37 +28,18 @@ func (a *API) support(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if err := reserve(w, answerBytes); err != nil {
 		return err
 	}
-	barrier, err := a.node.Barrier()
+	barrier, err := a.node.AdmitRead(c)
 	if err != nil {
 		return err
 	}
-	lanes := map[*admit.Reads][]int{}
-	for i, q := range queries {
-		lane := a.readsFor(c, q)
-		lanes[lane] = append(lanes[lane], i)
-	}
+	permit := a.node.ReadPermit(r.Context(), c)
 	found := make([]wire.Support, len(queries))
-	for lane, indexes := range lanes {
-		err := lane.Do(r.Context(), holderOf(c), func(turn *admit.Turn) error {
-			for _, i := range indexes {
-				if err := turn.Yield(r.Context()); err != nil {
-					return err
-				}
-				if err := a.node.Ready(); err != nil { // the turns can take longer than a node that is cut off may
-					return err
-				}
-				q := queries[i]
-				q.Permit = turn.Permit
-				q.Reserve = func(shape wire.Shape, receipts int) error {
-					return reserve(w, answerBytes+versionBytes(q, shape, receipts))
-				}
-				if found[i], err = a.node.Support(barrier, c, q); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
+	for i, q := range queries {
+		q.Permit = permit
+		q.Reserve = func(shape wire.Shape, receipts int) error {
+			return reserve(w, answerBytes+versionBytes(q, shape, receipts))
+		}
+		if found[i], err = a.node.Support(barrier, c, q); err != nil {
 			return err
 		}
 	}

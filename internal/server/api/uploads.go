@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/network/guard"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/admit"
@@ -41,7 +42,6 @@ type pending struct {
 
 func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
 	p.stream.api.gate.Free(len(*p.content), p.admitted)
-	p.stream.api.node.NoteUpload(time.Since(p.arrived))
 	p.settle(version, refusal)
 }
 
@@ -95,7 +95,7 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if err != nil {
 		return err
 	}
-	admitted, refusal := a.gate.Open(uint64(c.Exchange)<<32 | uint64(c.ID))
+	admitted, refusal := a.gate.Open(c.Account())
 	if refusal != nil {
 		a.node.Recent.Contact(c.Of, c.Name, refusal)
 		return refusal
@@ -143,9 +143,12 @@ func (a *API) buffers(size int) *sync.Pool {
 // readFrames returns the last frame's refusal, if it had one on arrival: there may be more behind it, unread.
 func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (refusal *wire.Refusal) {
 	frames := wire.NewFrameReader(body, s.shape)
-	frames.Pace = admitted.Pace
+	frames.Pace = func(work func()) {
+		defer s.api.node.Scheduler.Continue(sched.Receipts, s.caller.Account()).Release()
+		work()
+	}
 	// arriving covers a frame until the gate has room for it. One of the usual size is too small to be charged.
-	arriving := s.api.memory.Reserve(holderOf(s.caller))
+	arriving := s.api.memory.Reserve(s.caller.Account())
 	defer arriving.Release()
 	recognisedAt := time.Now()
 	for frames.Next() {

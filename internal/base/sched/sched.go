@@ -1,0 +1,295 @@
+// Package sched shares a node's processors between receipts, reads and background work.
+//
+// Work takes a permit of its class, and is charged the processor time that it uses. Each class earns a fixed share of
+// all that the process uses. Within that share its work starts at once, however busy the node is. Beyond it, the work
+// runs only on cores that nothing else wants. Within a class, a Queue is fair between exchanges and between callers.
+//
+// An ordinary upload, and the ledger, take no permit, so scheduling costs them nothing. Their share is what the
+// classes leave, which is over two fifths.
+package sched
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+)
+
+// Class is a kind of work.
+type Class int
+
+const (
+	// Receipts is the costly work that a site needs before its receipts: fits, and frames that are slow to unpack.
+	Receipts Class = iota
+	// Reads is the making of lists and labels.
+	Reads
+	// Repair is the fetching of copies for which no receipt waits. It is background work.
+	Repair
+	// Checks is the inspection of uploads and the verification of the archive. It is background work.
+	Checks
+	classes
+)
+
+// sharePercent is how much of the process's time each class always gets.
+var sharePercent = [classes]time.Duration{Receipts: 12, Reads: 35, Repair: 5, Checks: 5}
+
+const (
+	// window is how long a share can be saved up, and how long a class pays for having gone beyond it, on a busy node.
+	window = 200 * time.Millisecond
+	// tick is how often the shares are reckoned while work waits.
+	tick = window / 20
+	// longestWait is how long new work waits before it is refused.
+	longestWait = 2 * time.Second
+	// permitsPerCore bounds a class within its share. With one for each core it would not get that share,
+	// since on a busy node a permit is mostly held by a goroutine that waits for a lock or for a core.
+	permitsPerCore = 8
+)
+
+// ErrOverloaded refuses work that could not be done soon.
+var ErrOverloaded = errors.New("more work is waiting than can be done soon")
+
+// Scheduler is safe for concurrent use.
+type Scheduler struct {
+	processors   processors
+	cores        int
+	receiptsLate func() bool
+
+	mu      sync.Mutex
+	classes [classes]class
+	// used is the process's time at reckonedAt, up to which the classes have been given their shares.
+	used       time.Duration
+	reckonedAt time.Time
+	// ticking is true while a goroutine is in tickWhileWorkWaits.
+	ticking bool
+}
+
+type class struct {
+	background bool
+	queue      *Queue[*Permit]
+	running    int
+	// credit is what is left of its share. It is negative once the class has gone beyond that.
+	credit time.Duration
+	// meanCost is paid in advance for each permit, so that a little credit does not start much work.
+	meanCost time.Duration
+}
+
+// New makes the scheduler of a node. While receiptsLate, each background class does one thing at a time,
+// since what receipts are short of may be the disk or the link.
+func New(receiptsLate func() bool) *Scheduler {
+	return newScheduler(realProcessors{}, runtime.GOMAXPROCS(0), receiptsLate)
+}
+
+func newScheduler(p processors, cores int, receiptsLate func() bool) *Scheduler {
+	s := &Scheduler{processors: p, cores: cores, receiptsLate: receiptsLate}
+	for i := range classes {
+		s.classes[i] = class{background: i >= Repair, queue: NewQueue[*Permit](int64(tick), 0), meanCost: tick}
+	}
+	return s
+}
+
+// A Permit lets one goroutine work. That same goroutine must release it.
+type Permit struct {
+	scheduler *Scheduler
+	class     *class
+	caller    Caller
+
+	// These are set only for one that has had to wait.
+	askedAt time.Time
+	ready   chan struct{}
+
+	granted bool
+	// contested is true if work of its class was waiting, and borrowed if the class was beyond its share.
+	contested, borrowed bool
+	prepaid, meter      time.Duration
+}
+
+// Admit refuses at once a caller whose earlier work is not getting its permits. Ask before spending anything on a request.
+func (s *Scheduler) Admit(of Class, caller Caller) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if first, ok := s.classes[of].queue.First(caller); ok && time.Since(first.askedAt) > longestWait/2 {
+		return ErrOverloaded
+	}
+	return nil
+}
+
+// Acquire waits for a permit for new work. It fails with ErrOverloaded, or with the error of ctx.
+func (s *Scheduler) Acquire(ctx context.Context, of Class, caller Caller) (*Permit, error) {
+	p, place := s.ask(of, caller, false)
+	if p.ready != nil {
+		var err error
+		select {
+		case <-p.ready:
+		case <-time.After(longestWait):
+			err = ErrOverloaded
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if err != nil && s.withdraw(p, place) {
+			return nil, err
+		}
+	}
+	p.begin()
+	return p, nil
+}
+
+// Continue is Acquire for work that has begun, and so is not refused. It goes before its caller's new work.
+func (s *Scheduler) Continue(of Class, caller Caller) *Permit {
+	p, _ := s.ask(of, caller, true)
+	if p.ready != nil {
+		<-p.ready
+	}
+	p.begin()
+	return p
+}
+
+// A Job is work of the node's own. A call waits for a permit for its next piece, which the same goroutine must release.
+type Job func() (release func())
+
+// Unlimited is the Job of work that must not wait.
+func Unlimited() (release func()) { return func() {} }
+
+// Job makes one. Jobs with different names share their class evenly.
+func (s *Scheduler) Job(of Class, name string) Job {
+	return func() func() { return s.Continue(of, Caller{Role: name}).Release }
+}
+
+func (s *Scheduler) ask(of Class, caller Caller, urgent bool) (*Permit, Place) {
+	c := &s.classes[of]
+	p := &Permit{scheduler: s, class: c, caller: caller}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reckon()
+	p.contested = c.queue.Len() > 0
+	if limit := s.limit(c); c.running < limit && !p.contested || c.running < limit+s.cores && c.queue.IsOwed(caller) {
+		c.grant(p)
+		return p, Place{}
+	}
+	p.contested = true
+	p.askedAt = time.Now()
+	p.ready = make(chan struct{})
+	place := c.queue.Push(caller, p, urgent)
+	if !s.ticking {
+		s.ticking = true
+		go s.tickWhileWorkWaits()
+	}
+	return p, place
+}
+
+// withdraw is false if the permit has been granted meanwhile.
+func (s *Scheduler) withdraw(p *Permit, place Place) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !p.granted {
+		p.class.queue.Remove(place)
+	}
+	return !p.granted
+}
+
+// begin holds back work that is beyond its share. It ends within a window, since whatever keeps the cores busy earns the class credit.
+func (p *Permit) begin() {
+	s := p.scheduler
+	for p.borrowed && !s.processors.yield() {
+		s.mu.Lock()
+		s.reckon()
+		p.borrowed = p.class.credit <= 0
+		s.mu.Unlock()
+	}
+	p.meter = s.processors.startMeter()
+}
+
+// Release ends the work, and charges for it.
+func (p *Permit) Release() {
+	s, c := p.scheduler, p.class
+	cost := s.processors.stopMeter() - p.meter
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	const meanOver = 8
+	c.meanCost += (cost - c.meanCost) / meanOver
+	c.running--
+	c.charge(p, cost-p.prepaid)
+	s.dispatch(c)
+}
+
+// The methods below expect s.mu to be held, apart from the last.
+
+func (c *class) grant(p *Permit) {
+	c.running++
+	p.granted = true
+	p.borrowed = c.credit <= 0
+	p.prepaid = c.meanCost
+	c.charge(p, p.prepaid)
+	if p.ready != nil {
+		close(p.ready)
+	}
+}
+
+func (c *class) charge(p *Permit, cost time.Duration) {
+	c.credit -= cost
+	if p.contested {
+		c.queue.Charge(p.caller, int64(cost))
+	}
+}
+
+// limit is how many permits a class may have at present.
+func (s *Scheduler) limit(c *class) int {
+	if c.credit > 0 {
+		return s.ceiling(c)
+	}
+	// Go takes 10 ms to interrupt a goroutine, so a larger node keeps some cores free for receipts.
+	return min(s.cores-s.cores/4, s.ceiling(c))
+}
+
+// ceiling is how many permits a class may have even if they cost no processor time.
+func (s *Scheduler) ceiling(c *class) int {
+	if c.background && s.receiptsLate() {
+		return 1
+	}
+	return permitsPerCore * s.cores
+}
+
+func (s *Scheduler) dispatch(c *class) {
+	for c.queue.Len() > 0 && c.running < s.limit(c) {
+		c.grant(c.queue.Pop())
+	}
+}
+
+// reckon gives the classes their shares of what the process has used, unless it has only just done so.
+func (s *Scheduler) reckon() {
+	if time.Since(s.reckonedAt) < tick/2 {
+		return
+	}
+	used := s.processors.used()
+	for i, percent := range sharePercent {
+		c := &s.classes[i]
+		most := window * time.Duration(s.cores) * percent / 100
+		c.credit = min(max(c.credit+(used-s.used)*percent/100, -most), most)
+		s.dispatch(c)
+	}
+	s.used = used
+	s.reckonedAt = time.Now()
+}
+
+// tickWhileWorkWaits keeps work from waiting while the cores are idle. Those who hold the permits are then waiting
+// themselves, as for a disk, and one stuck shard must not stop the reads of all the others.
+func (s *Scheduler) tickWhileWorkWaits() {
+	for waiting := true; waiting; {
+		before := s.processors.used()
+		time.Sleep(tick)
+		idle := s.processors.used()-before < tick/2
+		s.mu.Lock()
+		s.reckon()
+		waiting = false
+		for i := range s.classes {
+			c := &s.classes[i]
+			if idle && c.queue.Len() > 0 {
+				c.credit = max(c.credit, tick)
+				s.dispatch(c)
+			}
+			waiting = waiting || c.queue.Len() > 0
+		}
+		s.ticking = waiting
+		s.mu.Unlock()
+	}
+}
