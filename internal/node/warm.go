@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/memory"
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/delegate"
@@ -159,7 +160,7 @@ type waitingBlend struct {
 
 func beginBlend(job *delegate.Job) *waitingBlend {
 	b := &waitingBlend{key: shardKey{job.Exchange, job.Shard}, shape: job.Shape(), sums: blend.NewTwins(job.Shape(), job.HalfLife, job.Rule())}
-	b.resume, b.abandon = iter.Pull(func(wait func(struct{}) bool) {
+	b.resume, b.abandon = sched.Pull(func(wait func(struct{}) bool) {
 		_, b.err = b.sums.Become(job.Uploads, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 			if b.use != nil { // new sums fetch only once
 				return blend.ErrChanged

@@ -70,8 +70,10 @@ type class struct {
 	running    int
 	// credit is what is left of its share. It is negative once the class has gone beyond that.
 	credit time.Duration
-	// meanCost is paid in advance for each permit, so that a little credit does not start much work.
+	// A permit is paid for in advance, so that a little credit does not start much work. The estimate is meanCost,
+	// or what its caller's last permit cost if that is more.
 	meanCost time.Duration
+	lastCost map[Caller]time.Duration
 }
 
 // New makes the scheduler of a node. While receiptsLate, each background class does one thing at a time,
@@ -83,12 +85,16 @@ func New(receiptsLate func() bool) *Scheduler {
 func newScheduler(p processors, cores int, receiptsLate func() bool) *Scheduler {
 	s := &Scheduler{processors: p, cores: cores, receiptsLate: receiptsLate}
 	for i := range classes {
-		s.classes[i] = class{background: i >= Repair, queue: NewQueue[*Permit](int64(tick), 0), meanCost: tick}
+		s.classes[i] = class{
+			background: i >= Repair, queue: NewQueue[*Permit](int64(tick), 0),
+			meanCost: tick, lastCost: map[Caller]time.Duration{},
+		}
 	}
 	return s
 }
 
-// A Permit lets one goroutine work. That same goroutine must release it.
+// A Permit lets one goroutine work. That same goroutine must release it. It is locked to its thread meanwhile,
+// so use Pull in place of iter.Pull.
 type Permit struct {
 	scheduler *Scheduler
 	class     *class
@@ -207,6 +213,7 @@ func (p *Permit) Release() {
 	defer s.mu.Unlock()
 	const meanOver = 8
 	c.meanCost += (cost - c.meanCost) / meanOver
+	c.lastCost[p.caller] = cost
 	c.running--
 	c.charge(p, cost-p.prepaid)
 	s.dispatch(c)
@@ -218,7 +225,7 @@ func (c *class) grant(p *Permit) {
 	c.running++
 	p.granted = true
 	p.borrowed = c.credit <= 0
-	p.prepaid = c.meanCost
+	p.prepaid = max(c.meanCost, c.lastCost[p.caller])
 	c.charge(p, p.prepaid)
 	if p.ready != nil {
 		close(p.ready)

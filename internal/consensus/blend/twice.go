@@ -2,10 +2,10 @@ package blend
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 	"sync"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -60,7 +60,7 @@ type request struct {
 func inStep(fetch Fetch, work func(twin int, fetch Fetch) (*Labels, error)) (*Labels, error) {
 	var second *Labels
 	var secondErr error
-	next, stop := iter.Pull(func(yield func(*request) bool) {
+	next, stop := sched.Pull(func(yield func(*request) bool) {
 		second, secondErr = work(1, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 			r := &request{digests: digests, use: use, err: ErrChanged}
 			yield(r)

@@ -114,7 +114,7 @@ func TestTheAuditReadsEachUploadOnceAndKeepsToItsBudget(t *testing.T) {
 		t.Errorf("%d of 300 uploads were read, and the first site has %+v", n.reads.Load(), a.sites[0])
 	}
 	n.administer(exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "h0", Amendment: wire.Amendment{Withdraw: new(true)}}})
-	a.round(t.Context(), n, n.exchange(), new(roundBudget), 1)
+	a.round(t.Context(), n, n.exchange(), new(roundBudget), sched.Unlimited)
 	if site := a.sites[0]; site.counted != 0 || site.balances[0] != 0 {
 		t.Errorf("a site with no live upload has %+v", site)
 	}

@@ -84,3 +84,28 @@ func TestASitesSmallUploadsDoNotEachWaitForEveryOtherSite(t *testing.T) {
 		}
 	})
 }
+
+func TestOneSiteKeepsItsRateBesideAFloodInAnotherExchange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newNodeGate()
+		m := &model{bytesPerS: 20e6, latency: 10 * time.Millisecond}
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() { m.flood(g, 300, 10*time.Second) })
+		time.Sleep(3 * time.Second)
+		stream, _ := g.Open(Holder{Exchange: 1})
+		defer stream.Close()
+		const uploads = 100 // a third of a second of the cluster's work
+		began := time.Now()
+		for range uploads {
+			taken := stream.Take(uploadBytes)
+			running.Go(func() {
+				time.Sleep(time.Until(m.answerAt()))
+				g.Free(uploadBytes, taken)
+			})
+		}
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("%d uploads waited %v for room", uploads, took)
+		}
+	})
+}

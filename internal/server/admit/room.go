@@ -14,7 +14,7 @@ const (
 	drainTime = 400 * time.Millisecond
 	// maxDrainTime bounds the work for a cluster that is slow even when idle. Clients look elsewhere after a second.
 	maxDrainTime = 750 * time.Millisecond
-	// resizeEvery is the longest that one measurement lasts while uploads are being answered.
+	// resizeEvery is the usual least length of a measurement.
 	resizeEvery = 250 * time.Millisecond
 	// congestedShare is how many times smaller than its usual least size the room may get on a congested link.
 	congestedShare = 64
@@ -124,8 +124,7 @@ func (r *room) free(bytes int64, taken time.Time) {
 	m.freed++
 	m.freedBytes += bytes
 	m.held += held
-	// A room that has turned over twice is resized early, so that a burst does not wait for it to grow.
-	if now.Sub(m.began) >= resizeEvery || m.freedBytes >= 2*r.sizeBytes {
+	if r.hasMeasured(now) {
 		r.resize(now)
 	}
 	for r.line.Len() > 0 && r.usedBytes < r.sizeBytes {
@@ -135,6 +134,16 @@ func (r *room) free(bytes int64, taken time.Time) {
 		r.waitingBytes -= w.bytes
 		close(w.admitted)
 	}
+}
+
+// hasMeasured waits for the room to turn over. Nodes that fill the same disks are answered in turn, and a part of that
+// cycle would overrate the largest. The caller holds r.mu.
+func (r *room) hasMeasured(now time.Time) bool {
+	freedBytes, elapsed := r.measurement.freedBytes, now.Sub(r.measurement.began)
+	if elapsed < resizeEvery {
+		return freedBytes >= 2*r.sizeBytes // so that a burst does not wait for it to grow
+	}
+	return freedBytes >= r.sizeBytes || elapsed >= maxDrainTime || r.congested != nil && r.congested()
 }
 
 // resize ends a measurement. The caller holds r.mu.
