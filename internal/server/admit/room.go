@@ -167,7 +167,7 @@ func (r *room) resize(now time.Time) {
 	}
 	// All nodes fill the same disks, so the rate alone would let each keep whatever share it happened to have.
 	// This term moves the shares towards the nodes where more sites are waiting.
-	wanted += min(r.waitingBytes/2, r.minBytes)
+	wanted += min(r.waitingBytes*4/5, r.minBytes)
 	// Answers come in bursts, and an election stops them altogether, so one measurement changes only so much.
 	wanted = min(max(wanted, r.sizeBytes*3/4), 2*r.sizeBytes)
 	least := min(r.minBytes, r.sizeBytes*5/4) // after congestion, it goes back to minBytes step by step
