@@ -613,3 +613,17 @@ The tests of `internal/node` turn off the loop that blends ahead of readers, sin
 - `TestALeaderWhoseSnapshotsFailLetsAnotherTryInTime` keeps its 3 s, and sets `repairsInTurn` as other timed tests do. The simulation otherwise repairs at random times, with no bound.
 - The simulation's clean shutdown now hands over first, as a node does. `TestARollCallThroughAnotherNodeClaimsTheDeposit` skips that step, so that its scene is the same as before.
 - The test of shedding went with shedding. Two tests of congestion no longer set the flag `HeldUp`; one gives the measurements from which it followed.
+
+## One scheduler
+
+These tested mechanisms that [the scheduler](scheduler.md) replaced. Its own tests run on a simulated core.
+
+| test | change |
+| --- | --- |
+| `admit/reads_test.go` | Replaced by `sched.TestShares` and `TestReadsThatWaitForADiskHoldUpNoOthersUntilThereAreTooMany`. |
+| `copies/repair_pace_test.go` | Replaced by `TestBackgroundWorkIsOneAtATimeWhileReceiptsAreLate`. |
+| `TestAStarvedLeaderInspectsSeldomButNeverStops` | Replaced by the share of checks in `TestShares`. |
+| `TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate` | It held reads under a tenth of a turn, which starved them. `TestShares` holds them near 35%. |
+| `TestTheLabelsOfManyCrowdedShardsTakeManyTurns` | Renamed, and checks only the answer. Without rests, its count of reads in between would depend on the machine. |
+| `TestOneReaderOfEarlierVersionsDoesNotHoldUp...` | No longer reports late uploads, since nothing listens. Its limits are the same. |
+| `TestANodeThatMustSpareItsProcessors...` | Now `TestEveryLookTakesAPermitAndOneAtATimeStillWarns`. |

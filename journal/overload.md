@@ -1,6 +1,6 @@
 # Under overload, the backlog waits at the site
 
-A node admits only as many uploads as it answers in about a quarter of a second, and a client keeps as few as two in flight while answers are slow.
+A node admits only as many uploads as it answers in about a quarter of a second ([now 0.4 s](scheduler.md)), and a client keeps as few as two in flight while answers are slow.
 Queues inside the cluster were seconds long, so sites took busy nodes for dead ones, and moved and sent again.
 
 ## The problem
