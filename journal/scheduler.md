@@ -25,13 +25,14 @@ Time is read from the thread's clock. We rejected three designs by reasoning, an
 
 | before | after |
 | --- | --- |
-| pacing of frames; two queues of reads; long blends; fits; the pacers of repair, quality and verification (8) | the scheduler |
+| pacing of frames | kept: under the scheduler one site's costly frames took 1.89 of two idle cores, where a flood test allows 0.6 |
+| two queues of reads; long blends; fits; the pacers of repair, quality and verification (7) | the scheduler |
 | the gate | the in-flight limit, on the scheduler's fair queue |
 | allowances; the brake; detaching; memory; exports; the link budget; the scrub's 4 MiB/s (7) | kept, since they bound disks, memory or links, which processor time does not show |
 | shedding | belongs to health, and goes with its verdicts |
 | five in `guard` | kept |
 
-That leaves 14 of 22 without shedding, and misses the aim of 11.
+That leaves 15 of 22 without shedding, and misses the aim of 11.
 
 ## Figures
 

@@ -20,7 +20,7 @@ import (
 type Class int
 
 const (
-	// Receipts is the costly work that a site needs before its receipts: fits, and frames that are slow to unpack.
+	// Receipts is the costly work that a site needs before its receipts: the fits of its models.
 	Receipts Class = iota
 	// Reads is the making of lists and labels.
 	Reads

@@ -5,6 +5,7 @@
 package admit
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -37,26 +38,36 @@ type Gate struct {
 
 	mu      sync.Mutex
 	streams int
-	// siteStreams has only the sites that have a request open.
-	siteStreams map[sched.Caller]int
+	// sites has only those that have a request open.
+	sites map[sched.Caller]*siteStreams
+}
+
+// siteStreams is what the open requests of one site share.
+type siteStreams struct {
+	open int // guarded by Gate.mu
+	// working is held by the stream that is in Pace, and guards restOwed.
+	working  sync.Mutex
+	restOwed time.Duration
 }
 
 // New makes a gate.
 func New(limits Limits) *Gate {
-	return &Gate{limits: limits, room: newRoom(limits), siteStreams: map[sched.Caller]int{}}
+	return &Gate{limits: limits, room: newRoom(limits), sites: map[sched.Caller]*siteStreams{}}
 }
 
 // Stream is one open request of a site.
 type Stream struct {
-	gate *Gate
-	site sched.Caller
+	gate   *Gate
+	site   sched.Caller
+	shared *siteStreams
 }
 
 // Open admits a request before its body is sent, or refuses it if it could only add to a queue.
 func (g *Gate) Open(site sched.Caller) (*Stream, *wire.Refusal) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	open := g.siteStreams[site]
+	shared := cmp.Or(g.sites[site], new(siteStreams))
+	open := shared.open
 	_, waiting := g.room.load()
 	switch {
 	case g.streams >= g.limits.Streams || waiting >= g.limits.Waiting:
@@ -67,8 +78,9 @@ func (g *Gate) Open(site sched.Caller) (*Stream, *wire.Refusal) {
 			With("open", uint64(open))
 	}
 	g.streams++
-	g.siteStreams[site]++
-	return &Stream{gate: g, site: site}, nil
+	shared.open++
+	g.sites[site] = shared
+	return &Stream{gate: g, site: site, shared: shared}, nil
 }
 
 // Close ends the request. Room that it took may be freed later.
@@ -77,9 +89,9 @@ func (s *Stream) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.streams--
-	g.siteStreams[s.site]--
-	if g.siteStreams[s.site] == 0 {
-		delete(g.siteStreams, s.site)
+	s.shared.open--
+	if s.shared.open == 0 {
+		delete(g.sites, s.site)
 	}
 }
 
@@ -87,6 +99,20 @@ func (s *Stream) Close() {
 func (s *Stream) Take(bytes int) (taken time.Time) {
 	s.gate.room.take(s.site, int64(bytes))
 	return time.Now()
+}
+
+// Pace runs work that no ordinary frame needs. All of a site's streams get a quarter of one core for it,
+// even on an idle node, where the scheduler would give them every core.
+func (s *Stream) Pace(work func()) {
+	s.shared.working.Lock()
+	defer s.shared.working.Unlock()
+	began := time.Now()
+	work()
+	s.shared.restOwed += 3 * time.Since(began)
+	if s.shared.restOwed >= time.Millisecond { // no sleep is shorter
+		time.Sleep(s.shared.restOwed)
+		s.shared.restOwed = 0
+	}
 }
 
 // Free gives back what Take took.

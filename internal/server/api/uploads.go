@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/network/guard"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/admit"
@@ -143,10 +142,7 @@ func (a *API) buffers(size int) *sync.Pool {
 // readFrames returns the last frame's refusal, if it had one on arrival: there may be more behind it, unread.
 func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (refusal *wire.Refusal) {
 	frames := wire.NewFrameReader(body, s.shape)
-	frames.Pace = func(work func()) {
-		defer s.api.node.Scheduler.Continue(sched.Receipts, s.caller.Account()).Release()
-		work()
-	}
+	frames.Pace = admitted.Pace
 	// arriving covers a frame until the gate has room for it. One of the usual size is too small to be charged.
 	arriving := s.api.memory.Reserve(s.caller.Account())
 	defer arriving.Release()
