@@ -234,11 +234,6 @@ func (s Sample) needsStarved(own row) bool {
 	return needed != unknown && needed > starvedAfter
 }
 
-// starves says whether this node is short of processor time that receipts may be waiting for.
-func (s Sample) starves(own row) bool {
-	return own.Processor > starvedAfter && s.slowestReceipts(own) > lateAfter/3
-}
-
 // idleBytesPerS is what this node's link can carry, if it is a starved node that keeps the payloads few.
 // Otherwise it is 0, since payloads would fill the link.
 func (s Sample) idleBytesPerS(own row) float64 {

@@ -166,17 +166,6 @@ func TestReadsGetTheIdleLinkOnlyWhileAStarvedPeerIsNeeded(t *testing.T) {
 	}
 }
 
-func TestWorkGivesWayOnlyWhileAStarvedNodeHasReceiptsToGive(t *testing.T) {
-	starved := row{Averages: Averages{Processor: 50 * ms}}
-	slowReceipts := changed(beside(ms, ms), func(s *Sample) { s.Links[0].theirs.Receipts = 400 * ms })
-	if !slowReceipts.starves(starved) {
-		t.Error("a peer's receipts may be waiting for this node")
-	}
-	if beside(ms, ms).starves(starved) || slowReceipts.starves(row{}) {
-		t.Error("no receipt would gain")
-	}
-}
-
 func TestReceiptsAwaitRepairOnlyWithoutAMajorityInSync(t *testing.T) {
 	s := changed(beside(ms, ms), func(s *Sample) { s.Links[0].theirs.OutOfSync = true })
 	if s.awaitsRepair(row{}) {

@@ -36,8 +36,6 @@ const (
 	RoundEvery = timing.Tick
 	// lateAfter is longer than receipts take in a cluster that keeps up.
 	lateAfter = timing.Late
-	// busyDiskAfter is longer than a disk with capacity to spare takes to store a batch.
-	busyDiskAfter = 150 * time.Millisecond
 	// reportAfter is how long a trouble must last before the operator is told. A busy machine has many shorter ones.
 	reportAfter = 1250 * time.Millisecond
 )
@@ -86,9 +84,7 @@ type verdict struct {
 	slowSince    time.Time
 	congested    bool
 	receiptsLate bool
-	// starvedAt is the last round in which this node was short of processor time while receipts were slow.
-	starvedAt time.Time
-	slowLinks []string
+	slowLinks    []string
 }
 
 // New answers the peers' probes from now on.
@@ -121,15 +117,6 @@ func (t *Table) ReceiptsLate() bool { return t.verdict.Load().receiptsLate }
 
 // Congested says whether receipts are late because of a link to or from this node.
 func (t *Table) Congested() bool { return t.verdict.Load().congested }
-
-// StarvedWithin says whether this node has lately been short of processor time while receipts were slow.
-// Work that can wait should then do so.
-func (t *Table) StarvedWithin(span time.Duration) bool {
-	return time.Since(t.verdict.Load().starvedAt) < span
-}
-
-// Busy says whether this node's disk or link has no capacity to spare.
-func (t *Table) Busy() bool { return t.Congested() || t.Store.Wait() > busyDiskAfter }
 
 // Troubles is for the operator, and has only what has lasted. It says why this node is slow, if it is, and names the
 // peers that answer small probes but with which large ones get through late or not at all.
@@ -200,13 +187,10 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 		sample.Links = append(sample.Links, link)
 	}
 	before := t.verdict.Load()
-	v := &verdict{why: judge.Round(sample), slowSince: before.slowSince, starvedAt: before.starvedAt}
+	v := &verdict{why: judge.Round(sample), slowSince: before.slowSince}
 	v.own = row{
 		Averages: judge.Averages(), Store: sample.Store, Receipts: sample.Receipts,
 		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: sample.Receipts > lateAfter,
-	}
-	if sample.starves(v.own) {
-		v.starvedAt = now
 	}
 	v.receiptsLate = sample.slowestReceipts(v.own) > lateAfter
 	v.awaitsRepair = sample.awaitsRepair(v.own)

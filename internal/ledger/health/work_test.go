@@ -104,26 +104,3 @@ func TestAReadThatGivesWayIsLetGoOnceTheNodeIsCutOff(t *testing.T) {
 		}
 	})
 }
-
-// A starved leader stops waiting for its processor as soon as its inspector rests, and one round would starve it again.
-func TestANodeRemembersThatItWasStarved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table := &Table{cfg: Config{InSync: func() bool { return true }, DiskWait: func() time.Duration { return 0 }}}
-		table.verdict.Store(new(verdict))
-		table.Receipts.Begin()
-		var judge Judge
-		rounds := func(count int, each time.Duration) {
-			for range count {
-				time.Sleep(each)
-				table.round(&judge, nil, time.Now(), each)
-			}
-		}
-		if rounds(10, RoundEvery); table.StarvedWithin(10 * time.Second) {
-			t.Error("it has never waited for a processor")
-		}
-		rounds(4, 3*RoundEvery)
-		if rounds(100, RoundEvery); !table.StarvedWithin(10*time.Second) || table.StarvedWithin(time.Second) {
-			t.Error("it was starved about 5 s ago, and not since")
-		}
-	})
-}
