@@ -11,14 +11,29 @@ const (
 	// A segment is cold from a read that has taken slowRead, until quickReadsToWarm in a row have not.
 	slowRead         = time.Millisecond
 	quickReadsToWarm = 64
+	// hungRead is far longer than any working disk takes for maxColdReads. A read that has taken so long makes way for another.
+	hungRead = 500 * time.Millisecond
 )
 
-// inTurn runs a read of the segment g.
+// inTurn runs a read of the segment g, unless the store closes while it waits.
+//
+// A read keeps its place at the segment even if it hangs. So the other readers of a hung file wait there, and not in the store's queue.
 func (s *Store) inTurn(g *segment, read func()) {
 	cold := g.coldness.Load() > 0
 	if cold {
-		s.coldReads <- struct{}{}
-		defer func() { <-s.coldReads }()
+		if !s.takePlace(g.coldReads) {
+			return
+		}
+		defer func() { <-g.coldReads }()
+		if !s.takePlace(s.coldReads) {
+			return
+		}
+		makeWay := time.AfterFunc(hungRead, func() { <-s.coldReads })
+		defer func() {
+			if makeWay.Stop() {
+				<-s.coldReads
+			}
+		}()
 	}
 	began := time.Now()
 	read()
@@ -26,5 +41,15 @@ func (s *Store) inTurn(g *segment, read func()) {
 		g.coldness.Store(quickReadsToWarm)
 	} else if cold {
 		g.coldness.Add(-1)
+	}
+}
+
+// takePlace fails if the store closes first.
+func (s *Store) takePlace(places chan<- struct{}) bool {
+	select {
+	case places <- struct{}{}:
+		return true
+	case <-s.ctx.Done():
+		return false
 	}
 }
