@@ -22,6 +22,7 @@ func TestKernelsOfOlderProcessors(t *testing.T) {
 	for _, processor := range olderProcessors {
 		t.Run(processor, func(t *testing.T) {
 			useKernelsOf(t, processor)
+			TestNoBitThatFlipsInKeptTotalsGivesWrongLabelsInLaterVersions(t)
 			TestKernelsAgreeWithTheirPortableTwins(t)
 			TestAddingManyTermsAgreesWithThePortableKernels(t)
 			TestDivisionIsExactAtEveryBoundary(t)

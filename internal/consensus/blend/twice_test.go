@@ -116,3 +116,48 @@ func TestTwinsFindAnyBitThatFlipsInTotalsOrKeysBetweenTwoVersions(t *testing.T) 
 		}
 	}
 }
+
+// A flip may change no label at first. So this scene has a vote, and goes on until every upload has been replaced by a later generation's.
+func TestNoBitThatFlipsInKeptTotalsGivesWrongLabelsInLaterVersions(t *testing.T) {
+	const sites, hospitals, classes, items = 13, 3, 2, 3
+	w := newWorld(1, wire.Shape{Classes: classes, Items: items}, 4)
+	first, later, want := make([]Upload, sites), make([]Upload, sites), make([]*Labels, sites)
+	for site := range uint32(sites) {
+		first[site] = w.upload(20+site%2, uint8(min(site/hospitals, 1)), uint8(site))
+		first[site].Site = site
+	}
+	for site, old := range first {
+		later[site] = w.upload(22, old.Pool, old.Group)
+		later[site].Site = old.Site
+		want[site] = w.naive(slices.Concat(later[:site+1], first[site+1:])).Labels
+	}
+	noticed := 0
+	for voice := range 2 * seatCount {
+		for bit := range classes * items * 64 {
+			twins := NewTwins(w.shape, w.halfLife, w.rule)
+			if _, err := twins.Become(first, w.fetch); err != nil {
+				t.Fatal(err)
+			}
+			v := twins.both[voice/seatCount].b.voices[voice%seatCount]
+			if v == nil || !v.pooled() {
+				break
+			}
+			row := v.totals.rows[bit/64/items]
+			if row == nil {
+				continue
+			}
+			row[bit/64%items] ^= 1 << (bit % 64)
+			for site := range later {
+				got, err := twins.Advance(nil, later[site:site+1], w.fetch)
+				if errors.Is(err, ErrChanged) {
+					noticed++
+					break
+				}
+				requireLabels(t, got, err, want[site])
+			}
+		}
+	}
+	if noticed == 0 {
+		t.Error("no flip changed the labels, so nothing was tested")
+	}
+}
