@@ -1,5 +1,7 @@
 package node
 
+import "context"
+
 // A Permit waits until a read may use a processor, which it then may until it calls release. An error ends the read.
 //
 // A read has three stages: it copies the list, obtains the payloads, and blends them. It holds at most one permit, and
@@ -18,6 +20,16 @@ type reader struct {
 	release func()
 	// mayBeginAgain is set during a blend that could use the sums of a sweep instead.
 	mayBeginAgain bool
+	// noDeadline is set for work that would lose too much by being told to ask again, such as an export.
+	noDeadline bool
+}
+
+// waitContext bounds a wait for other work of this node.
+func (n *reader) waitContext() (context.Context, context.CancelFunc) {
+	if n.noDeadline {
+		return context.WithCancel(n.whileInContact())
+	}
+	return n.inContact()
 }
 
 // takePermit does nothing if one is held.

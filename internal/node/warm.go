@@ -34,13 +34,18 @@ const (
 	// fewestSwept is the length of list from which sums take less memory than the payloads would.
 	fewestSwept = 64
 	// sweepBytesPerUpload are needed beside the sums while the sweep lasts.
-	sweepBytesPerUpload = 400
+	sweepBytesPerUpload = 512
+	// sweepBytesPerShard are for its two goroutines. Each has a stack, and for each the server lets 64 KiB more garbage gather.
+	sweepBytesPerShard = 2 * (16 + 64) << 10
 	// blendsBesideASweep take a third of a standard disk's operations. Any number of them would leave the sweep almost none.
 	blendsBesideASweep = 4
 )
 
-// sweepBytes leaves room for the state and the mappings on a machine of 8 GiB, and is enough there for 4,000 shards of 634 sites.
-var sweepBytes = min(2*memory.Total()/5, 8<<30)
+// sweepBytes is how much of a machine's memory a sweep may take. The process's includes the sums that are kept already.
+// An eighth is left for the system, and for what the process gains meanwhile.
+func sweepBytes(total, process, mappings, kept int64) int64 {
+	return max(min(min(2*total/5, 8<<30)-kept, total-total/8-process-mappings), 0)
+}
 
 type shardKey struct{ exchange, shard uint32 }
 
@@ -74,7 +79,7 @@ var errSwept = errors.New("a sweep has added up the shard")
 func (n *reader) awaitDisk(key shardKey) (leave func(), err error) {
 	if sweep := n.cache.warmth.underWay.Load(); sweep != nil && sweep.shards[key] {
 		n.releasePermit()
-		ctx, cancel := n.inContact()
+		ctx, cancel := n.waitContext()
 		defer cancel()
 		select {
 		case sweep.beside <- struct{}{}:
@@ -112,7 +117,8 @@ func (w *warmth) due() (from shardKey, bytes int64) {
 		return shardKey{}, 0
 	}
 	w.seeks = 0
-	return w.sought, max(sweepBytes-w.bytes, 0)
+	// The mappings count in full, since readers may lock whatever the sweep brings into the page cache.
+	return w.sought, sweepBytes(memory.Total(), memory.Needed(), payload.UsualMappedBytes(), w.bytes)
 }
 
 func (w *warmth) put(key shardKey, sums *blend.Twins) {
@@ -149,6 +155,7 @@ func (w *warmth) take(key shardKey) *blend.Twins {
 type waitingBlend struct {
 	key     shardKey
 	shape   wire.Shape
+	uploads int
 	sums    *blend.Twins
 	digests []wire.Digest
 	use     func(int, ...wire.Content)
@@ -159,7 +166,8 @@ type waitingBlend struct {
 }
 
 func beginBlend(job *delegate.Job) *waitingBlend {
-	b := &waitingBlend{key: shardKey{job.Exchange, job.Shard}, shape: job.Shape(), sums: blend.NewTwins(job.Shape(), job.HalfLife, job.Rule())}
+	b := &waitingBlend{key: shardKey{job.Exchange, job.Shard}, shape: job.Shape(), uploads: len(job.Uploads)}
+	b.sums = blend.NewTwins(job.Shape(), job.HalfLife, job.Rule())
 	b.resume, b.abandon = sched.Pull(func(wait func(struct{}) bool) {
 		_, b.err = b.sums.Become(job.Uploads, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 			if b.use != nil { // new sums fetch only once
@@ -176,6 +184,11 @@ func beginBlend(job *delegate.Job) *waitingBlend {
 	return b
 }
 
+// bytes is the most that it adds to the process while it waits. The allocator rounds sizes up by as much as a quarter.
+func (b *waitingBlend) bytes() int64 {
+	return (b.sums.Bytes()+b.sums.WorkingBytes())*5/4 + sweepBytesPerUpload*int64(b.uploads) + sweepBytesPerShard
+}
+
 // sweep adds up the shards of an exchange from one on, as far as the memory allows.
 func (n *reader) sweep(ctx context.Context, from shardKey, bytes int64) error {
 	var blends []*waitingBlend
@@ -190,11 +203,11 @@ func (n *reader) sweep(ctx context.Context, from shardKey, bytes int64) error {
 		if err := n.withPermit(func() { b = beginBlend(job) }); err != nil {
 			return err
 		}
-		blends, lists = append(blends, b), append(lists, b.digests)
-		bytes -= b.sums.Bytes() + sweepBytesPerUpload*int64(len(job.Uploads))
-		if bytes <= 0 || ctx.Err() != nil {
+		if bytes -= b.bytes(); bytes < 0 || ctx.Err() != nil {
+			b.abandon()
 			break
 		}
+		blends, lists = append(blends, b), append(lists, b.digests)
 	}
 	underWay := &sweepUnderWay{shards: map[shardKey]bool{}, beside: make(chan struct{}, blendsBesideASweep), ended: make(chan struct{})}
 	for _, b := range blends {

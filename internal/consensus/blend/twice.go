@@ -28,6 +28,13 @@ func NewTwins(shape wire.Shape, halfLife uint32, rule wire.Rule) *Twins {
 // Bytes is about how much memory they hold.
 func (t *Twins) Bytes() int64 { return t.both[0].Bytes() + t.both[1].Bytes() }
 
+// WorkingBytes is about how much they need beside Bytes while they wait for payloads: each twin's scratch and tallies.
+func (t *Twins) WorkingBytes() int64 {
+	const fixed, perItem, perClass = 8 << 10, 1 + 2 + 8, 64 * seatCount
+	shape := t.both[0].b.shape
+	return 2 * int64(fixed+perItem*shape.Items+perClass*shape.Classes)
+}
+
 // IsFor says whether they were made for these settings.
 func (t *Twins) IsFor(shape wire.Shape, halfLife uint32, rule wire.Rule) bool {
 	return t.both[0].IsFor(shape, halfLife, rule)
