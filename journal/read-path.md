@@ -65,7 +65,10 @@ A mapping must not hide a disk that hangs or fails:
 
 - Only synced pages that are in memory already are mapped, and they are locked. So no page fault waits for the disk, where it would stop the collector, and nothing would time it.
 - A record is compared with its checksum before each use. Any doubt sends the read to the file, which finds the damage and has it repaired. A file that has failed a read is no longer read from its mapping.
-- The scrub unmaps a segment while it checks it. A file that is cut short fails one blend, and not the process. A segment that a blend uses is not written over.
+- Blends do not notice a file that fails under its mapping, so the mapping may hold the last good copy. At first only blends could use it, and the scrub unmapped it:
+  a node gave labels from payloads that it then refused to its peers, and lost. Now any read that the file fails falls back on the mapping, and the copy is written again within a second.
+- The scrub reads past a mapping. Only without direct reads does it unmap the segment for a second pass, and only if the first found no faulty copy.
+- A file that is cut short fails one blend, and not the process. A segment that a blend uses is not written over.
 - The budget is a quarter of the memory, and 4 GiB at most. A segment that nobody has read for a minute is unmapped. Mapped pages count as the process's resident memory, although they are the page cache's.
 
 A process may usually lock only 8 MB. The unit file raises that limit; without it, or `CAP_IPC_LOCK`, reads use `pread` as before.

@@ -90,7 +90,9 @@ func (n *Node) notReadHere(ctx context.Context, needed []payload.Item) (map[wire
 	for first := range surveyReaders {
 		reading.Go(func() {
 			for i := first; i < len(needed) && ctx.Err() == nil; i += surveyReaders {
-				read[i] = held.Has(needed[i].Group) && n.Payloads.ViewStored(needed[i].Digest, func([]byte) {}) == nil
+				// A copy that was read from memory after its file had failed is not held.
+				d := needed[i].Digest
+				read[i] = held.Has(needed[i].Group) && n.Payloads.ViewStored(d, func([]byte) {}) == nil && n.Payloads.Has(d)
 			}
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,9 +15,13 @@ import (
 
 // openMapped returns a store on a real disk with all its segments mapped, and the contents in it. Half of those are packed.
 func openMapped(t *testing.T) (s *Store, digests []wire.Digest, contents []wire.Content) {
+	return openMappedOn(t, vfs.Default)
+}
+
+func openMappedOn(t *testing.T, disk vfs.FS) (s *Store, digests []wire.Digest, contents []wire.Content) {
 	options := testOptions()
 	options.MappedBytes = 1 << 20
-	s, err := open(vfs.Default, filepath.Join(t.TempDir(), "payloads"), options)
+	s, err := open(disk, filepath.Join(t.TempDir(), "payloads"), options)
 	must(t, err)
 	t.Cleanup(func() { _ = s.Close() })
 	for i := range 12 {
@@ -76,6 +81,33 @@ func TestDamageUnderAMappingIsFoundAndCounted(t *testing.T) {
 			}
 			requireBatch(t, b, contents)
 			b.Release()
+		}
+	}
+}
+
+func TestWhatABlendCanReadFromAMappingOutlivesItsFile(t *testing.T) {
+	var failing atomic.Bool
+	s, digests, contents := openMappedOn(t, failReads(vfs.Default, ".seg2", &failing))
+	failing.Store(true)
+	b, _ := s.ReadBatch(digests)
+	requireBatch(t, b, contents)
+	b.Release()
+
+	s.scrub()
+	for i, d := range digests {
+		must(t, s.View(d, func(content []byte) {
+			if !bytes.Equal(content, contents[i]) {
+				t.Errorf("payload %d is wrong", i)
+			}
+		}))
+		if s.Has(d) {
+			t.Errorf("payload %d counts as held, though only memory has it", i)
+		}
+	}
+	s.retryFaulty()
+	for i, d := range digests {
+		if !s.Has(d) {
+			t.Errorf("payload %d has not been written again", i)
 		}
 	}
 }

@@ -1,12 +1,14 @@
 package payload
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/memory"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // Copying a payload out of the page cache costs several times as much as adding it up, and each is added several times.
@@ -86,6 +88,17 @@ func (g *segment) unmap() {
 	if m := g.mapped.current.Swap(nil); m != nil {
 		m.release()
 	}
+}
+
+// rescueMapped fills b with a record that its file will not give, if a mapping has it intact. Blends do not notice a disk
+// that fails under a mapping, so no other copy has been fetched, and the mapping may hold the last.
+func (s *Store) rescueMapped(g *segment, d wire.Digest, offset uint32, b []byte) (ok bool) {
+	l := g.borrow()
+	defer l.end()
+	if l.mapping != nil {
+		survivesFaults(func() { ok = s.readCopy(bytes.NewReader(l.bytes[:l.lockedBytes.Load()]), g, d, offset, b) == nil })
+	}
+	return ok
 }
 
 // barMapping lets the segment's pages be dropped from the cache, so that the disk itself can be read, until lift is called.

@@ -29,9 +29,25 @@ func (s *Store) newScrub() *integrity.Scrub[*segment] {
 // scrubSegment marks as faulty each copy that the disk does not return intact. It is false if the segment could
 // not be checked.
 func (s *Store) scrubSegment(g *segment) bool {
+	wasMapped := g.mapped.current.Load() != nil
+	checked, direct := s.scrubFile(g)
+	if !checked || direct || !wasMapped && g.mapped.current.Load() == nil {
+		return checked
+	}
+	// Without direct reads, locked pages have hidden the disk. They must stay while they may be all that is left of a faulty copy.
+	if g.faulty.Load() > 0 {
+		return false
+	}
+	defer g.barMapping()()
+	checked, _ = s.scrubFile(g)
+	return checked
+}
+
+// scrubFile makes one pass, and says whether its reads were direct.
+func (s *Store) scrubFile(g *segment) (checked, direct bool) {
 	disk, err := integrity.OpenDiskReader(s.ctx, s.fs, s.path(g.mark, segmentKind), &s.Counters)
 	if errors.Is(err, fs.ErrNotExist) {
-		return true // it has been reclaimed, or else package diskwatch is about to stop the node
+		return true, true // it has been reclaimed, or else package diskwatch is about to stop the node
 	}
 	if err != nil {
 		s.options.Log.Warn("a file of payloads cannot be checked just now", "error", err)
@@ -41,10 +57,9 @@ func (s *Store) scrubSegment(g *segment) bool {
 			g.readFailed.Store(true)
 			g.outdated.Store(true)
 		}
-		return false
+		return false, false
 	}
 	defer disk.Close()
-	defer g.barMapping()()
 	var buffer []byte
 	for _, r := range s.scrubIndex(g) {
 		if e := s.table.get(&r.digest); !e.isAt(g, r.offset) {
@@ -55,7 +70,7 @@ func (s *Store) scrubSegment(g *segment) bool {
 		switch {
 		case err == nil:
 		case s.ctx.Err() != nil, integrity.IsShortage(err):
-			return false
+			return false, false
 		case !s.markFaulty(r.digest, g, r.offset): // it has moved meanwhile, and the file may have been written over
 		case errors.Is(err, errMismatch):
 			s.scrubbedDamage(g, r, buffer)
@@ -63,7 +78,7 @@ func (s *Store) scrubSegment(g *segment) bool {
 			s.reportReadError(g, r.offset, err)
 		}
 	}
-	return true
+	return true, disk.IsDirect()
 }
 
 // scrubbedDamage deals with a faulty copy that is wrong on the disk. If the page cache has it right, it stays faulty

@@ -140,6 +140,9 @@ func alignedBuffer(size int) []byte {
 	return b[alignment-misaligned:][:size]
 }
 
+// IsDirect is false if any read has relied on evicting pages, which leaves those that are locked.
+func (r *DiskReader) IsDirect() bool { return r.direct }
+
 // Size is the file's size when it was opened.
 func (r *DiskReader) Size() int64 { return r.info.Size() }
 
