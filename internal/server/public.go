@@ -48,13 +48,14 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler *api.AP
 		}
 	}()
 	var handling sync.RWMutex
+	logged := logPanics(env.Log, handler)
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if !handling.TryRLock() {
 				panic(http.ErrAbortHandler)
 			}
 			defer handling.RUnlock()
-			handler.ServeHTTP(w, r)
+			logged.ServeHTTP(w, r)
 		}),
 		ReadHeaderTimeout: 30 * time.Second,
 		ReadTimeout:       api.ReadTimeout,

@@ -259,6 +259,9 @@ func (r *run) judge() *Result {
 		r.note(`this is one load machine's share, unchecked: give every machine's record to "logitx check"`)
 	}
 	if r.cluster != nil {
+		for _, line := range r.cluster.Panics() {
+			r.violate("P4", "request panicked", "%s", line)
+		}
 		for _, crash := range r.cluster.Crashes() {
 			r.violate("P4", "node stopped", "node %d stopped by itself: %s", crash.Node, crash.Detail)
 		}

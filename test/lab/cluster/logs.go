@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/server"
 )
 
 const logEndLines = 60
@@ -46,11 +47,16 @@ func (c *Cluster) SnapshotsRestored() int {
 }
 
 // Mismatches returns every line in which a node has ever logged that replicas differ.
-func (c *Cluster) Mismatches() (lines []string) {
+func (c *Cluster) Mismatches() []string { return c.linesWith(replica.MismatchMessage) }
+
+// Panics returns every line in which a node has ever logged that a request panicked.
+func (c *Cluster) Panics() []string { return c.linesWith(server.PanicMessage) }
+
+func (c *Cluster) linesWith(message string) (lines []string) {
 	for _, n := range c.all() {
 		log, _ := os.ReadFile(n.logFile()) // a node that was never started has none
 		for line := range strings.Lines(string(log)) {
-			if strings.Contains(line, replica.MismatchMessage) {
+			if strings.Contains(line, message) {
 				lines = append(lines, strings.TrimSpace(line))
 			}
 		}
