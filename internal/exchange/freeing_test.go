@@ -133,3 +133,35 @@ func TestFreeingSlotsChangesOnlyAnswersPastTheHorizonAndOnlyToTooOld(t *testing.
 		t.Errorf("%d slots of %d are left, and %d answers were too old: %v", freeing.Slots(), keeping.Slots(), tooOld, refusal)
 	}
 }
+
+// A site with a fixed model keeps its revision, and declares the generation in which it predicts.
+func TestAnUploadOfALaterGenerationIsNoRetryOfAFreedOne(t *testing.T) {
+	defer func(was int) { FewestSlotsToFree = was }(FewestSlotsToFree)
+	FewestSlotsToFree = 0
+	for _, revision := range []uint64{5, 3} {
+		s := newRotatingScript()
+		e := s.Exchanges[0]
+		first := flipUpload(0, 0, 5, e.Generation)
+		s.upload(0, 0, 5, e.Generation)
+		for i := range uint64(15) {
+			s.upload(1, 0, i+1, e.Generation)
+			s.wait(1)
+		}
+		if e.Sites[0].Freed.Slots != 1 {
+			t.Fatal("the slot has not been freed")
+		}
+		for shard := range uint32(2) {
+			if v := s.upload(0, shard, revision, e.Generation).Verdicts[0]; v.Refusal != nil || v.Retried {
+				t.Errorf("revision %d on shard %d gets %+v", revision, shard, v)
+			}
+		}
+		first.Digest[0] ^= 1 // its content is not that of the new upload
+		if v := s.Judge(&first); v.Refusal == nil || !wire.IsRefusal(v.Refusal, wire.TooOld) {
+			t.Errorf("after revision %d, a retry of the freed upload gets %+v", revision, v)
+		}
+		trail, _ := e.Trail(0, 0)
+		if row, err := trail.AtRevision(unsavedArchive{s.State}, 5); row == nil && !wire.IsRefusal(err, wire.TooOld) {
+			t.Errorf("after revision %d, the freed receipt is denied: %v", revision, err)
+		}
+	}
+}
