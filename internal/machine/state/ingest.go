@@ -33,7 +33,7 @@ func (d *database) ingest(fill func(rowWriter) error) (err error) {
 	if err := errors.Join(fill(t), t.finishFile()); err != nil {
 		return err
 	}
-	if err := d.Flush(); err != nil { // or a crash could keep this save, and lose those before it
+	if err := d.flush(); err != nil { // or a crash could keep this save, and lose those before it
 		return err
 	}
 	return d.Ingest(context.Background(), t.paths)

@@ -2,11 +2,13 @@ package state
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -183,5 +185,30 @@ func TestASaveWhoseFilesDoNotFitOnTheDiskWaitsInMemory(t *testing.T) {
 	check(saveAsFiles(s, st.TakeChanges(), 1))
 	if _, at, err := s.Load(); err != nil || at.Index != 1 {
 		t.Errorf("the store is at %d: %v", at.Index, err)
+	}
+}
+
+func TestAStopEndsALargeSaveOnAFullDisk(t *testing.T) {
+	for _, refused := range []string{incomingDir, tableSuffix} { // the save's own files, or the flush that comes before them
+		var full atomic.Bool
+		s := open(t, errorfs.Wrap(newFS(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, refused) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		busy := newBusyState()
+		check(s.Save(busy.TakeChanges(), Position{Index: 1}))
+		full.Store(true)
+		done := make(chan error, 1)
+		go func() {
+			done <- s.write(mostBytesInMemory+1, func(to rowWriter) error { return to.Delete([]byte{kindSlot}, nil) })
+		}()
+		s.AbandonFlushes()
+		eventually(t, "the save has ended", func() bool { return len(done) > 0 })
+		if err := <-done; !errors.Is(err, ErrAbandoned) {
+			t.Errorf("without room for %s, the save gives %v", refused, err)
+		}
+		full.Store(false)
 	}
 }

@@ -71,8 +71,8 @@ func (s *Store) write(bytes int, fill func(rowWriter) error) error {
 		if tries == 0 {
 			s.log.Warn("a large save of the state has failed, and will be tried again", "error", err)
 		}
-		if !pace.Sleep(s.db.closing, backgroundErrorGap) {
-			return err
+		if !pace.Sleep(s.abandoned, backgroundErrorGap) {
+			return errors.Join(ErrAbandoned, err)
 		}
 	}
 	b := s.db.NewBatchWithSize(bytes)

@@ -43,6 +43,8 @@ type database struct {
 	head    atomic.Pointer[head]
 	closing context.Context
 	stop    context.CancelFunc
+	// abandoned ends with Store.AbandonFlushes.
+	abandoned context.Context
 	// readers also counts the compactions that free has begun.
 	readers sync.WaitGroup
 	freedAt map[uint32]time.Time // by exchange

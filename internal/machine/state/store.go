@@ -50,7 +50,8 @@ type Store struct {
 	inUse atomic.Pointer[database]
 	// scrubEvery is 0 until StartScrub.
 	scrubEvery time.Duration
-	abandoned  chan struct{}
+	abandoned  context.Context
+	abandon    context.CancelFunc
 }
 
 // Open opens the store in dir, or makes an empty one. With ErrDamaged it returns a Store that can only be SetAside or
@@ -66,7 +67,8 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("finding the current state: %w", integrity.Unreadable(err))
 	}
-	s := &Store{abandoned: make(chan struct{}), fs: fs, dir: dir, log: log, current: marker, name: name}
+	s := &Store{fs: fs, dir: dir, log: log, current: marker, name: name}
+	s.abandoned, s.abandon = context.WithCancel(context.Background())
 	if name == "" {
 		err = s.startEmpty()
 	} else {
@@ -174,7 +176,7 @@ func (s *Store) replace(keepArchive bool, fill func(*database) error) error {
 		return err
 	}
 	if keepArchive {
-		if err := errors.Join(s.db.Flush(), s.db.Checkpoint(s.fs.PathJoin(s.dir, name))); err != nil {
+		if err := errors.Join(s.db.flush(), s.db.Checkpoint(s.fs.PathJoin(s.dir, name))); err != nil {
 			return err
 		}
 	}
@@ -192,7 +194,7 @@ func (s *Store) replace(keepArchive bool, fill func(*database) error) error {
 		err = s.keepIfDamaged(s.db)
 	}
 	if err == nil {
-		err = errors.Join(db.Flush(), dirs.Sync(s.fs, s.dir))
+		err = errors.Join(db.flush(), dirs.Sync(s.fs, s.dir))
 	}
 	if err == nil {
 		err = s.current.Move(name)
@@ -279,8 +281,9 @@ func (f markerFile) Close() error {
 
 func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 	d := &database{
-		dir:   s.fs.PathJoin(s.dir, name),
-		reads: &readWatch{FS: s.fs, counters: &s.Counters, failed: map[string]bool{}},
+		dir:       s.fs.PathJoin(s.dir, name),
+		reads:     &readWatch{FS: s.fs, counters: &s.Counters, failed: map[string]bool{}},
+		abandoned: s.abandoned,
 	}
 	d.head.Store(new(head))
 	if mustExist {
@@ -348,21 +351,26 @@ func endOfFile(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 }
 
 // Flush makes all that has been saved durable.
-func (s *Store) Flush() error {
-	flushed, err := s.db.AsyncFlush()
+func (s *Store) Flush() error { return s.db.flush() }
+
+func (d *database) flush() error {
+	flushed, err := d.AsyncFlush()
 	if err != nil {
 		return err
 	}
 	select {
 	case <-flushed:
 		return nil
-	case <-s.abandoned:
-		return errors.New("the disk has not taken the state in time")
+	case <-d.abandoned.Done():
+		return ErrAbandoned
 	}
 }
 
-// AbandonFlushes makes Flush fail instead of waiting. Pebble would try again for as long as the disk is full. It is called once.
-func (s *Store) AbandonFlushes() { close(s.abandoned) }
+// ErrAbandoned follows AbandonFlushes. No save may come after one that has failed with it.
+var ErrAbandoned = errors.New("the disk has not taken the state in time")
+
+// AbandonFlushes makes flushes and large saves fail instead of waiting. They would be tried again for as long as the disk is full.
+func (s *Store) AbandonFlushes() { s.abandon() }
 
 // Close loses what has not been flushed.
 func (s *Store) Close() error {

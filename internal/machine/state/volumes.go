@@ -129,7 +129,7 @@ func (f ArchiveFiller) Finish(ctx context.Context) error {
 		return fmt.Errorf("verifying the fetched archive: %w", err)
 	}
 	return f.withHead(func(h *head) error {
-		if err := f.db.Flush(); err != nil { // an operator may give up another disk as soon as the status allows
+		if err := f.db.flush(); err != nil { // an operator may give up another disk as soon as the status allows
 			return err
 		}
 		return f.db.setGaps(*h, nil)
