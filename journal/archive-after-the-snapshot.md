@@ -23,6 +23,16 @@ A gap that no node can fill ends when its eras are forgotten.
 **The price:** a node is sound before it has the archive. An operator who wipes each disk as soon as the last node is sound, and does not wait for `status`, can lose replaced receipts.
 Their retries are then refused, not answered wrongly.
 
+## Damage, and gaps that stay
+
+An independent check lost the whole archive with one bad bit on each of two nodes: each took the state of the third, which had yet to fetch the archive, and kept nothing of its own.
+Repairing only from a peer with a whole archive would have left all three waiting for ever, and would not cover Raft's own snapshots. So a damaged store copies the rows that it can read,
+and counts a volume with a bad row as lacked. It reads such a volume file by file: Pebble's merged iterator stopped at the first bad block, and two bits still cost two thirds of the rows. It shares no files with its successor, since the bad one may be the manifest. Two nodes may each have a part of one volume, and neither can vouch
+for it, so the sums decide whether the parts make up the whole. If the sums differ although every row is intact, the store still drops nothing, and asks for a snapshot that carries the archive.
+
+A gap that no member could fill blocked backups and removals until the horizon. A node that has taken each lacked volume from every other member has all that the cluster has, so it then counts as whole.
+It does not save that finding. After a restart it needs every member's answer again.
+
 ## The log
 
 512 MiB of log lasts about two minutes at 60,000 uploads a second, and the 64 MiB that were kept for a silent peer are less than a restart takes. Log is worth keeping while it is

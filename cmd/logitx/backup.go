@@ -32,7 +32,7 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 	// This saves what is left when some uploads are on no node that answers. That gain was not measured. It is off because such a
 	// backup lacks uploads that have receipts. Turn it on only when the nodes that had them will not return. See
 	// journal/reading-payloads.md.
-	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads are on no node that answers")
+	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads or replaced receipts are on no node that answers")
 	asJSON := jsonFlag(cmd)
 	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {
 		show := console.Progress(cmd.ErrOrStderr())

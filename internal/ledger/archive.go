@@ -20,23 +20,35 @@ import (
 type Archive interface {
 	// SnapshotBytes is about the size of a snapshot without the archive.
 	SnapshotBytes() int64
+	// SnapshotWithArchive is a snapshot that leaves the archive out only if that has gaps.
+	SnapshotWithArchive() (Mark, io.ReadCloser, error)
+	// NeedsWholeArchive says whether it takes such a snapshot to mend this machine's damage.
+	NeedsWholeArchive() bool
 	// LackedVolumes lists those that are still to be fetched. The archive is lacking until FinishArchive has succeeded.
 	LackedVolumes() (volumes []uint32, lacking bool)
+	// BeginFetch comes before a pass over the lacked volumes. tookAll reports that every other member has given what it had
+	// of each, at that index or later. What is still lacking then holds up no backup and no change of members.
+	BeginFetch() (index uint64, tookAll func())
 	// GiveVolume streams as much of a volume as this machine has.
 	GiveVolume(volume uint32) (Mark, io.ReadCloser, error)
 	// TakeVolume reads such a stream, unless hasApplied denies that this machine has come to its mark.
 	TakeVolume(rows io.Reader, hasApplied func() bool) error
-	// FinishArchive verifies an archive that lacks no volume.
+	// FinishArchive succeeds if the archive proves to be whole, as it may with volumes that came in parts.
 	FinishArchive(ctx context.Context) error
 }
 
 // maxArchivePause is short, because the archive is on one disk fewer until it has been fetched.
 const maxArchivePause = 5 * time.Second
 
+// guessPauseFactor bounds the share of time spent in reading an archive to see whether the parts of its volumes add up.
+const guessPauseFactor = 20
+
+var errPeersLackIt = errors.New("the nodes that answer lack some of it too")
+
 // tendArchive fetches what the archive lacks, and lets the log know how large a snapshot would be.
 func (l *Ledger) tendArchive() {
 	archive := l.cfg.Archive
-	var warnedAt time.Time
+	var warnedAt, nextGuessAt time.Time
 	for pause := damagePoll; archive != nil && pace.Sleep(l.ctx, pause); {
 		l.step(func(r *replica.Replica) { r.SetSnapshotBytes(archive.SnapshotBytes()) })
 		if _, lacking := archive.LackedVolumes(); !lacking {
@@ -46,6 +58,13 @@ func (l *Ledger) tendArchive() {
 		}
 		began := time.Now()
 		err := l.fetchArchive(archive)
+		if err == nil || errors.Is(err, errPeersLackIt) && time.Now().After(nextGuessAt) {
+			fetchedAt := time.Now()
+			if failure := archive.FinishArchive(l.ctx); failure == nil || err == nil {
+				err = failure
+			}
+			nextGuessAt = time.Now().Add(guessPauseFactor * time.Since(fetchedAt))
+		}
 		pause = min(2*pause, maxArchivePause)
 		if err == nil {
 			l.cfg.Log.Info("the archive is whole again", "took", time.Since(began))
@@ -58,9 +77,12 @@ func (l *Ledger) tendArchive() {
 
 // fetchArchive goes on past a volume that no peer has in full, since the one that has the rest may be down for long.
 func (l *Ledger) fetchArchive(archive Archive) error {
+	index, tookAll := archive.BeginFetch()
 	lacked, _ := archive.LackedVolumes()
+	allGave := true
 	for _, volume := range lacked {
 		var failures []error
+		gave := l.applied.Load() >= index // or the members may be those from before the snapshot
 		members, asked := l.Membership().Members, 0
 		for _, i := range rand.Perm(len(members)) {
 			if members[i].Name == l.cfg.Self.Name || !slices.Contains(lacked, volume) {
@@ -68,7 +90,9 @@ func (l *Ledger) fetchArchive(archive Archive) error {
 			}
 			began := time.Now()
 			asked++
-			if err := l.fetchVolume(archive, members[i].Address(), volume); err != nil {
+			readAt, err := l.fetchVolume(archive, members[i].Address(), volume)
+			gave = gave && err == nil && readAt >= index
+			if err != nil {
 				failures = append(failures, fmt.Errorf("from %s: %w", members[i].Name, err))
 				continue
 			}
@@ -78,22 +102,28 @@ func (l *Ledger) fetchArchive(archive Archive) error {
 		if asked > 0 && len(failures) == asked {
 			return errors.Join(failures...)
 		}
+		allGave = allGave && (gave || !slices.Contains(lacked, volume))
 	}
-	if len(lacked) > 0 {
-		return errors.New("the nodes that answer lack some of it too")
+	if len(lacked) == 0 {
+		return nil
 	}
-	return archive.FinishArchive(l.ctx)
+	if allGave {
+		tookAll()
+	}
+	return errPeersLackIt
 }
 
-func (l *Ledger) fetchVolume(archive Archive, source roster.Address, volume uint32) error {
+func (l *Ledger) fetchVolume(archive Archive, source roster.Address, volume uint32) (readAt uint64, err error) {
 	request, _ := json.Marshal(stateRequest{Volume: &volume})
-	return l.transport.Fetch(source, request, func(header []byte, body io.Reader) error {
+	err = l.transport.Fetch(source, request, func(header []byte, body io.Reader) error {
 		mark, err := markInHeader(header)
 		if err != nil {
 			return err
 		}
+		readAt = mark.At.Index
 		return archive.TakeVolume(body, func() bool {
 			return l.catchUp(func() bool { return l.applied.Load() >= mark.At.Index && l.hasCommitted(mark) })
 		})
 	})
+	return readAt, err
 }

@@ -97,11 +97,13 @@ type stateRequest struct {
 	MinIndex uint64
 	// Volume, from level 1, asks for one of the archive instead.
 	Volume *uint32 `json:",omitempty"`
+	// WithArchive asks that the snapshot carry the archive, however large. At level 0 every snapshot does.
+	WithArchive bool `json:",omitempty"`
 }
 
 func (a *applier) replaceState(source roster.Address) error {
 	l := a.l
-	request, _ := json.Marshal(stateRequest{MinIndex: a.mark.At.Index})
+	request, _ := json.Marshal(stateRequest{MinIndex: a.mark.At.Index, WithArchive: l.cfg.Archive != nil && l.cfg.Archive.NeedsWholeArchive()})
 	return l.transport.Fetch(source, request, func(header []byte, body io.Reader) error {
 		mark, err := markInHeader(header)
 		if err != nil {
@@ -143,9 +145,12 @@ func (l *Ledger) giveState(data []byte) (header []byte, body io.ReadCloser, err 
 		return nil, nil, errors.New("this node is behind")
 	}
 	var mark Mark
-	if request.Volume != nil && l.cfg.Archive != nil {
-		mark, body, err = l.cfg.Archive.GiveVolume(*request.Volume)
-	} else {
+	switch archive := l.cfg.Archive; {
+	case archive != nil && request.Volume != nil:
+		mark, body, err = archive.GiveVolume(*request.Volume)
+	case archive != nil && request.WithArchive:
+		mark, body, err = archive.SnapshotWithArchive()
+	default:
 		mark, body, err = l.cfg.Machine.Snapshot()
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/machine/state"
@@ -27,6 +28,17 @@ func (m *Machine) LackedVolumes() (volumes []uint32, lacking bool) {
 	_, lacking = m.store.ArchiveLacks()
 	return m.store.LackedVolumes(), lacking
 }
+
+// NeedsWholeArchive implements ledger.Archive.
+func (m *Machine) NeedsWholeArchive() bool { return m.store.NeedsWholeArchive() }
+
+// SnapshotWithArchive implements ledger.Archive.
+func (m *Machine) SnapshotWithArchive() (ledger.Mark, io.ReadCloser, error) {
+	return m.snapshot(math.MaxInt64)
+}
+
+// BeginFetch implements ledger.Archive.
+func (m *Machine) BeginFetch() (index uint64, tookAll func()) { return m.store.BeginFetch() }
 
 // GiveVolume implements ledger.Archive.
 func (m *Machine) GiveVolume(volume uint32) (_ ledger.Mark, rows io.ReadCloser, err error) {

@@ -58,7 +58,7 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	var rows io.ReadCloser
 	err := n.Machine.Saved(func(s *state.Store) (err error) {
 		var last uint32
-		rows, err = s.SnapshotWithUses(func(u exchange.Use) error {
+		rows, err = s.SnapshotWithUses(allowMissing, func(u exchange.Use) error {
 			if u.Shard != last { // they come by shard, and room to grow would be half as much again
 				live[last], last = slices.Clone(live[last]), u.Shard
 			}

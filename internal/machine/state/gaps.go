@@ -70,6 +70,19 @@ func (s *Store) ArchiveLacks() (rows uint64, lacking bool) {
 	return rows, h.Gaps != nil
 }
 
+// HasArchiveWithinReach says whether the archive is whole, or lacks only what every member does. Any goroutine may call it at any time.
+func (s *Store) HasArchiveWithinReach() bool {
+	d := s.inUse.Load()
+	return d.head.Load().Gaps == nil || d.gapsAreShared.Load()
+}
+
+// BeginFetch gives an index by which every lacked row had been archived. The caller reports with tookAll that it has since
+// taken each lacked volume from every other member, read at that index or later.
+func (s *Store) BeginFetch() (index uint64, tookAll func()) {
+	d := s.inUse.Load()
+	return d.head.Load().Position.Index, func() { d.gapsAreShared.Store(true) }
+}
+
 // LackedVolumes lists those that are to be fetched, the newest first.
 func (s *Store) LackedVolumes() (volumes []uint32) {
 	for _, lacked := range s.inUse.Load().head.Load().lackedRows() {
@@ -97,11 +110,19 @@ func (d *database) setGaps(h head, g *gaps) error {
 	return err
 }
 
-// noteGaps is for a database that has the rows of a snapshot, and the archive of an earlier head.
-func (d *database) noteGaps(earlier *head) error {
+// inheritArchive is for a database that has the rows of a snapshot, and is to replace an old one. Unless it shares
+// the files of the old one's archive, it copies what it can. Then it notes its gaps.
+func (d *database) inheritArchive(old *database, sharesFiles bool) error {
 	h, err := readHead(d)
 	if err != nil {
 		return err
+	}
+	earlier := old.head.Load()
+	held := earlier.heldRows()
+	if !sharesFiles {
+		if held, err = d.salvageArchive(old, &h); err != nil {
+			return err
+		}
 	}
 	g := &gaps{Buckets: h.buckets()}
 	for _, b := range earlier.buckets() {
@@ -112,7 +133,7 @@ func (d *database) noteGaps(earlier *head) error {
 			}
 		}
 	}
-	g.Rows = without([]span{{0, h.Archived}}, earlier.heldRows())
+	g.Rows = without([]span{{0, h.Archived}}, held)
 	return d.setGaps(h, g)
 }
 

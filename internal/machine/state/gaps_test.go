@@ -80,7 +80,7 @@ func TestAnEmptyStoreFetchesTheArchiveAfterItsSnapshot(t *testing.T) {
 	leader, wiped := newFollower(t), newFollower(t)
 	leader.advance(20)
 	wiped.takeSnapshotOf(leader)
-	if _, err := wiped.SnapshotWithUses(func(exchange.Use) error { return nil }); !errors.Is(err, ErrArchiveLacking) || len(archiveOf(wiped.Store)) > 0 {
+	if _, err := wiped.SnapshotWithUses(false, func(exchange.Use) error { return nil }); !errors.Is(err, ErrArchiveLacking) || len(archiveOf(wiped.Store)) > 0 {
 		t.Fatalf("a backup of a store without its archive gives %v", err)
 	}
 	leader.advance(3) // an era is forgotten meanwhile
@@ -158,4 +158,27 @@ func TestASnapshotCarriesAnArchiveThatHasRowsFromLevel0(t *testing.T) {
 	if _, lacking := wiped.ArchiveLacks(); !lacking {
 		t.Error("it does so even once those are forgotten")
 	}
+}
+
+func TestABackupCarriesGapsThatEveryMemberShares(t *testing.T) {
+	leader, behind, restored := newFollower(t), newFollower(t), newFollower(t)
+	leader.advance(3)
+	behind.advance(3)
+	leader.advance(2)
+	_, tookAllBefore := behind.BeginFetch()
+	behind.takeSnapshotOf(leader)
+	if tookAllBefore(); behind.HasArchiveWithinReach() {
+		t.Fatal("a fetch that began before the snapshot speaks for the gaps after it")
+	}
+	_, tookAll := behind.BeginFetch()
+	tookAll()
+	rows := must(behind.SnapshotWithUses(false, func(exchange.Use) error { return nil }))
+	defer rows.Close()
+	_, _, err := restored.Restore(rows)
+	check(err)
+	if !slices.Equal(restored.LackedVolumes(), behind.LackedVolumes()) || !slices.Equal(archiveOf(restored.Store), archiveOf(behind.Store)) {
+		t.Fatalf("the restored store lacks %v, want %v and the same rows", restored.LackedVolumes(), behind.LackedVolumes())
+	}
+	check(restored.fetchFrom(t, leader))
+	requireWhole(t, restored, leader)
 }

@@ -212,3 +212,22 @@ func TestAStopEndsALargeSaveOnAFullDisk(t *testing.T) {
 		full.Store(false)
 	}
 }
+
+func TestAStopEndsASaveThatWaitsForRoomInMemory(t *testing.T) {
+	var full atomic.Bool
+	s := open(t, errorfs.Wrap(newFS(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	full.Store(true)
+	s.AbandonFlushes()
+	row := make([]byte, 1<<20)
+	for range 2 * mostUnflushedBytes / len(row) {
+		if err := s.write(len(row), func(to rowWriter) error { return to.Set([]byte{kindSlot}, row, nil) }); errors.Is(err, ErrAbandoned) {
+			return
+		}
+	}
+	t.Error("saves pile up in memory without a bound")
+}

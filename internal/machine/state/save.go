@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,6 +21,12 @@ var mostBatchBytes = 16 << 20
 
 // mostBytesInMemory, as estimated by bulkBytes, still fit in a batch with any number of classes.
 const mostBytesInMemory = 128 << 20
+
+const (
+	memTableBytes      = 32 << 20
+	mostUnflushedBytes = 4 * memTableBytes
+	unflushedPoll      = 5 * time.Millisecond
+)
 
 // usualRowBytes is about what a slot or an archived row takes in a batch, with a dozen classes.
 const usualRowBytes = 100
@@ -79,6 +86,16 @@ func (s *Store) write(bytes int, fill func(rowWriter) error) error {
 	defer b.Close()
 	if err := fill(b); err != nil {
 		return err
+	}
+	return s.db.commit(b)
+}
+
+// commit first waits while too much is unflushed. Pebble would do that itself, but nothing could end its wait on a full disk.
+func (d *database) commit(b *pebble.Batch) error {
+	for d.Metrics().MemTable.Size > mostUnflushedBytes {
+		if !pace.Sleep(d.abandoned, unflushedPoll) {
+			return ErrAbandoned
+		}
 	}
 	return b.Commit(pebble.NoSync)
 }

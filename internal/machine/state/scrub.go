@@ -101,8 +101,8 @@ func (sc *scrub) check(path string) error {
 	return errors.Join(table.ValidateBlockChecksums(), table.Close())
 }
 
-// keptOpen lets check close its file in one place, whether or not Pebble has taken it over.
-type keptOpen struct{ *integrity.DiskReader }
+// keptOpen lets a reader close its file in one place, whether or not Pebble has taken it over.
+type keptOpen struct{ sstable.ReadableFile }
 
 func (keptOpen) Close() error { return nil }
 

@@ -38,6 +38,8 @@ type database struct {
 	writerOptions sstable.WriterOptions
 	// damage is why the database should be replaced, or nil.
 	damage atomic.Pointer[error]
+	// gapsAreShared is set once no member has a row of the archive that this database lacks.
+	gapsAreShared atomic.Bool
 
 	// head is the last that was loaded or saved.
 	head    atomic.Pointer[head]
@@ -79,8 +81,9 @@ func (s *Store) SnapshotForPeer(mostArchiveBytes int64) (Position, io.ReadCloser
 }
 
 // SnapshotWithUses is Snapshot, and first reports the payload of every receipt that is live in those rows. An error from use ends it.
-func (s *Store) SnapshotWithUses(use func(exchange.Use) error) (io.ReadCloser, error) {
-	if _, lacking := s.ArchiveLacks(); lacking {
+// Without anyGaps, it refuses while the archive has a gap that another member may be able to fill.
+func (s *Store) SnapshotWithUses(anyGaps bool, use func(exchange.Use) error) (io.ReadCloser, error) {
+	if !anyGaps && !s.HasArchiveWithinReach() {
 		return nil, ErrArchiveLacking
 	}
 	snap := s.db.NewSnapshot()
@@ -165,8 +168,8 @@ func (s *rowStream) end() error {
 }
 
 func writeAllRows(out *rowStream, snap *pebble.Snapshot, h *head) error {
-	if h.Gaps != nil {
-		return ErrArchiveLacking
+	if h.Gaps != nil { // the head tells the receiver of them
+		return writeRowsBefore(nil, out, snap)
 	}
 	out.left = sumsOf(h)
 	if err := writeRowsBefore(nil, out, snap); err != nil {
@@ -188,7 +191,7 @@ func writeRowsBefore(end []byte, out *rowStream, snap *pebble.Snapshot) error {
 // Restore replaces every row with a snapshot's, durably, and returns what Load would. After an error nothing has
 // changed, so the new rows are loaded before they take the place of the old.
 //
-// A snapshot without the archive must be of a later state of the same ledger, since the store keeps the archive that it has.
+// A snapshot without the archive must be of a later state of the same ledger, since the store keeps all that it can read of its own.
 func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err error) {
 	if err := s.checkRoomToReplace(); err != nil {
 		return nil, Position{}, err
@@ -199,15 +202,12 @@ func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err er
 	if err == nil && !withoutArchive {
 		err = CheckSnapshotFormat(first[0])
 	}
-	kept := new(head)
-	if withoutArchive && s.db.damaged() == nil {
-		kept = s.db.head.Load()
-	}
+	sharesFiles := withoutArchive && s.db.damaged() == nil && s.db.head.Load().Archived > 0
 	if err == nil {
-		err = s.replace(kept.Archived > 0, func(db *database) error {
+		err = s.replace(sharesFiles, func(db *database) error {
 			err := readRows(db, in)
 			if err == nil && withoutArchive {
-				err = db.noteGaps(kept)
+				err = db.inheritArchive(s.db, sharesFiles)
 			}
 			if err == nil {
 				st, at, err = db.load()

@@ -294,7 +294,8 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 	opts := &pebble.Options{
 		FS: d.reads, DisableWAL: true, ErrorIfNotExists: mustExist, FormatMajorVersion: pebbleFormat,
 		// Memtables are charged to the cache, so it must be larger than two of them to hold anything.
-		Logger: pebbleLog{s.log}, CacheSize: 96 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
+		Logger: pebbleLog{s.log}, CacheSize: 96 << 20, MemTableSize: memTableBytes,
+		MemTableStopWritesThreshold: 1000, // commit waits instead
 		// Each compaction writes every slot again, and slots are read only at a start, so flushes may pile up: 16 deep.
 		L0CompactionThreshold: 32, L0StopWritesThreshold: 1000, FlushSplitBytes: 64 << 20,
 		// Room for the slots at full size, which then need not move further down.

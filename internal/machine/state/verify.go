@@ -15,6 +15,9 @@ import (
 // commands archived.
 var ErrArchiveDiffers = errors.New("the archive on its disk is not the one that the ledger decided")
 
+// errSumsDiffer is the case of ErrArchiveDiffers in which each row is intact by itself.
+var errSumsDiffer = fmt.Errorf("%w", ErrArchiveDiffers)
+
 // rowsPerPermit take a few milliseconds to verify.
 const rowsPerPermit = 10_000
 
@@ -25,7 +28,7 @@ func (s *Store) VerifyArchive(ctx context.Context, permit sched.Job) <-chan erro
 	return s.db.verifyArchive(ctx, permit, false)
 }
 
-// verifyArchive passes over an archive that has gaps, unless those are said to have been filled.
+// verifyArchive passes over an archive that has gaps, unless those may have been filled.
 func (d *database) verifyArchive(ctx context.Context, permit sched.Job, filled bool) <-chan error {
 	snap := d.NewSnapshot()
 	result := make(chan error, 1)
@@ -43,10 +46,7 @@ func verifyArchive(ctx context.Context, snap *pebble.Snapshot, permit sched.Job,
 	if err != nil {
 		return err
 	}
-	switch {
-	case filled && len(h.lackedRows()) > 0:
-		return ErrArchiveLacking
-	case !filled && h.Gaps != nil:
+	if !filled && h.Gaps != nil {
 		return nil
 	}
 	left := sumsOf(&h)
@@ -66,7 +66,10 @@ func verifyArchive(ctx context.Context, snap *pebble.Snapshot, permit sched.Job,
 	if err != nil {
 		return err
 	}
-	return left.check()
+	if err = left.check(); err != nil && len(h.lackedRows()) > 0 {
+		return ErrArchiveLacking
+	}
+	return err
 }
 
 type bucket struct{ Exchange, Era uint32 }
@@ -89,7 +92,7 @@ func (left archiveSums) takeOff(era uint32, r *exchange.Row) {
 func (left archiveSums) check() error {
 	for b, sum := range left {
 		if sum != 0 {
-			return fmt.Errorf("%w (exchange %d, era %d)", ErrArchiveDiffers, b.Exchange, b.Era)
+			return fmt.Errorf("%w (exchange %d, era %d)", errSumsDiffer, b.Exchange, b.Era)
 		}
 	}
 	return nil

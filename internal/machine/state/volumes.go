@@ -71,7 +71,6 @@ func (f ArchiveFiller) withHead(do func(h *head) error) error {
 // TakeVolume adds the rows of a stream from GiveVolume. This store must have been saved at the giver's position or a later
 // one, so that the stream has no row that is still to come here, and leaves out none that is not forgotten here.
 func (f ArchiveFiller) TakeVolume(from io.Reader) error {
-	const batchBytes = 1 << 20
 	var given []span
 	var waiting [][2][]byte
 	var memory []byte
@@ -84,7 +83,7 @@ func (f ArchiveFiller) TakeVolume(from io.Reader) error {
 			}
 		}
 		waiting, memory = waiting[:0], memory[:0]
-		return b.Commit(pebble.NoSync)
+		return f.db.commit(b)
 	}
 	err := eachStreamedRow(bufio.NewReaderSize(from, streamBufferBytes), func(k, v []byte) error {
 		switch k[0] {
@@ -94,7 +93,7 @@ func (f ArchiveFiller) TakeVolume(from io.Reader) error {
 			memory = append(append(memory, k...), v...)
 			row := memory[len(memory)-len(k)-len(v):]
 			waiting = append(waiting, [2][]byte{row[:len(k)], row[len(k):]})
-			if len(memory) < batchBytes {
+			if len(memory) < archiveBatchBytes {
 				return nil
 			}
 			return f.withHead(commit)
@@ -113,8 +112,8 @@ func (f ArchiveFiller) TakeVolume(from io.Reader) error {
 	})
 }
 
-// Finish is for an archive that lacks no volume any more. It compares it with the state's sums, and only then calls it whole.
-// One that differs has the store replaced, as a bad file would.
+// Finish compares the archive with the state's sums, and calls it whole if they match. They may although a volume counts as
+// lacked, when several nodes each had a part of that. An archive that lacks none and differs has the store replaced, as a bad file would.
 func (f ArchiveFiller) Finish(ctx context.Context) error {
 	var verified <-chan error
 	err := f.withHead(func(*head) error {

@@ -1,8 +1,10 @@
 package api_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -63,4 +65,116 @@ func TestAReplacedReceiptOutlivesEveryDiskThatFirstHadIt(t *testing.T) {
 	if !strings.Contains(logOf(0), "the archive is whole again") {
 		t.Error("the archive was not fetched apart")
 	}
+}
+
+const archivedRevisions = 4800
+
+// archiveWithoutNode3 replaces one upload over and over while node 3 is off, until the others' logs are trimmed.
+func archiveWithoutNode3(t *testing.T) (c *cluster.Cluster, retry func(node int, revision uint64) []byte, startNode3 func() error) {
+	c = cluster.StartTest(t, cluster.Options{Nodes: 3, KeepLogBytes: 16 << 10, SnapshotArchiveBytes: -1})
+	r := newUploadRig(t, c.Admin(), "x")
+	off := need(c.Begin(t.Context(), cluster.Fault{Do: cluster.Kill, Target: "3"}))
+	time.Sleep(4 * time.Second) // until no log is kept for it
+	var frames [][]byte
+	for revision := range uint64(archivedRevisions) {
+		if frames = append(frames, frame(1, revision+1, rigShape, 0, wire.Plain)); len(frames) == 400 {
+			r.upload(0, frames...)
+			frames = nil
+			time.Sleep(300 * time.Millisecond) // so that the archive has several files
+		}
+	}
+	return c, func(node int, revision uint64) []byte {
+		_, body := r.do(node, "POST", "/uploads", frame(1, revision, rigShape, 0, wire.Plain))
+		return body
+	}, off.End
+}
+
+func hasLogged(c *cluster.Cluster, node int, words string) bool {
+	return bytes.Contains(need(os.ReadFile(filepath.Join(c.Dir(), fmt.Sprint("node", node, ".log")))), []byte(words))
+}
+
+func awaitInLog(ctx context.Context, t *testing.T, c *cluster.Cluster, node int, words string) {
+	t.Helper()
+	for !hasLogged(c, node, words) {
+		if time.Sleep(time.Millisecond); ctx.Err() != nil {
+			t.Fatalf("node %d has not logged %q", node, words)
+		}
+	}
+}
+
+// archiveFiles lists the oldest first.
+func archiveFiles(c *cluster.Cluster, node int) (files []string) {
+	for _, path := range need(filepath.Glob(filepath.Join(c.Dir(), fmt.Sprint("node", node), "state/db-*/*.sst"))) {
+		if content, _ := os.ReadFile(path); len(content) > 4000 && !bytes.Contains(content, []byte(`"Format"`)) {
+			files = append(files, path)
+		}
+	}
+	return files
+}
+
+func flipBitOfFirstBlock(path string) {
+	f, b := need(os.OpenFile(path, os.O_RDWR, 0)), []byte{0}
+	defer f.Close()
+	need(f.ReadAt(b, 100))
+	need(f.WriteAt([]byte{b[0] ^ 1}, 100))
+}
+
+// The only node that can mend the other two has no archive.
+func TestTheArchiveOutlivesABadBitOnEachDiskThatHasIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	c, retry, startNode3 := archiveWithoutNode3(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	first, second := archiveFiles(c, 1), archiveFiles(c, 2)
+	flipBitOfFirstBlock(first[len(first)-2]) // the oldest may be in the cache
+	flipBitOfFirstBlock(second[len(second)-1])
+	need(0, startNode3())
+	awaitInLog(ctx, t, c, 3, "the archive is whole again")
+	for revision := uint64(1); revision < archivedRevisions; revision += 47 {
+		body := retry(int(revision%3), revision)
+		for ; ctx.Err() == nil && bytes.Contains(body, []byte(`"final":false`)); time.Sleep(20 * time.Millisecond) {
+			body = retry(int(revision%3), revision)
+		}
+		if !bytes.Contains(body, []byte(`"receipt"`)) {
+			t.Fatalf("a retry of revision %d gets %s", revision, body)
+		}
+	}
+}
+
+func TestAGapThatNoMemberCanFillHoldsUpNoBackupAndNoRemoval(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	c, _, startNode3 := archiveWithoutNode3(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	need(0, startNode3())
+	awaitInLog(ctx, t, c, 3, "restored a snapshot")
+	gone := need(c.Begin(ctx, cluster.Fault{Do: cluster.Wipe, Target: "1,2", Reboot: true}))
+	admin := need(c.Operator())
+	defer admin.Close()
+	persist := func(what string, try func() error) {
+		for err := try(); err != nil; err = try() {
+			if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
+				t.Fatalf("%s: %v", what, err)
+			}
+		}
+	}
+	persist("the override", func() error { _, err := admin.OverrideAt(ctx, 2, c.ConfirmedOverride(3)); return err })
+	need(0, gone.End())
+	need(0, c.WaitSound(ctx))
+	persist("a backup", func() error {
+		return admin.Download(ctx, "/v1/backup", time.Minute, func(r io.Reader) error { _, err := io.Copy(io.Discard, r); return err })
+	})
+	if status := need(admin.Status(ctx)); !strings.Contains(fmt.Sprint(status.Summary), "archive") {
+		if hasLogged(c, 3, "the archive is whole again") {
+			t.Skip("the archive came before the disks were lost")
+		}
+		t.Errorf("the status does not tell of the gap: %s", status.Summary)
+	}
+	persist("a removal", func() error { return admin.RemoveNode(ctx, "node1") })
 }
