@@ -118,7 +118,8 @@ func (s *Store) condemnIfChanged(d *database, err error) {
 	switch {
 	case errors.Is(err, errRowsChanged):
 		s.condemn(d, err)
-	case errors.Is(err, exchange.ErrRowChanged), errors.Is(err, ErrArchiveDiffers), errors.Is(err, errMalformed), errors.Is(err, strictjson.ErrNotUnderstood):
+	case errors.Is(err, exchange.ErrRowChanged), errors.Is(err, ErrArchiveDiffers), errors.Is(err, errMalformed), errors.Is(err, strictjson.ErrNotUnderstood),
+		pebble.IsCorruptionError(err) && d.reads.lastFailure() == nil: // Pebble's listener does not hear of a bad footer
 		s.condemn(d, fmt.Errorf("%w: %w", ErrDamaged, err))
 	}
 }

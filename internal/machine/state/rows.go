@@ -276,9 +276,14 @@ func readHead(db pebble.Reader) (head, error) {
 	return h, nil
 }
 
-// checkKinds refuses rows that Load would pass over. It looks at one row of each kind.
+// checkKinds refuses rows that Load would pass over. It looks at one row of each kind but the archive's, where a
+// bad block must not cost the whole state.
 func checkKinds(db pebble.Reader) error {
-	it, err := db.NewIter(nil)
+	return errors.Join(checkKindsBetween(db, nil, []byte{kindArchived}), checkKindsBetween(db, []byte{kindArchived + 1}, nil))
+}
+
+func checkKindsBetween(db pebble.Reader, from, to []byte) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return err
 	}

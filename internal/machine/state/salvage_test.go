@@ -128,3 +128,26 @@ func TestAStoreThatHasLostAFileOfItsArchiveKeepsTheOthers(t *testing.T) {
 		t.Errorf("it lacks the volumes %v", lacked)
 	}
 }
+
+func TestABadFileOfTheArchiveDoesNotKeepAStoreFromLoading(t *testing.T) {
+	f := newFollower(t)
+	f.advance(8)
+	check(f.Flush())
+	fs := f.fs.CrashClone(vfs.CrashCloneCfg{})
+	for _, table := range slices.Concat(must(f.db.SSTables())...) {
+		if table.Smallest.UserKey[0] == kindArchived {
+			file := must(fs.OpenReadWrite(fs.PathJoin(f.db.dir, table.BackingSSTNum.String()+tableSuffix), vfs.WriteCategoryUnspecified))
+			must(file.WriteAt(make([]byte, table.Size), 0))
+			check(file.Close())
+		}
+	}
+	s := open(t, fs)
+	if _, _, err := s.Load(); err != nil {
+		t.Fatal(err)
+	}
+	_, rows, err := s.Snapshot()
+	check(err)
+	if _, err := io.ReadAll(rows); err == nil || !errors.Is(s.Damage(), ErrDamaged) {
+		t.Errorf("reading the archive gives %v, and the damage is %v", err, s.Damage())
+	}
+}
