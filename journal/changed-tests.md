@@ -627,3 +627,7 @@ These tested mechanisms that [the scheduler](scheduler.md) replaced. Its own tes
 | `TestTheLabelsOfManyCrowdedShardsTakeManyTurns` | Renamed, and checks only the answer. Without rests, its count of reads in between would depend on the machine. |
 | `TestOneReaderOfEarlierVersionsDoesNotHoldUp...` | No longer reports late uploads, since nothing listens. Its limits are the same. |
 | `TestANodeThatMustSpareItsProcessors...` | Now `TestEveryLookTakesAPermitAndOneAtATimeStillWarns`. |
+
+## What the checker may import
+
+`TestSharesNoRuleCodeWithTheServer` now allows `seal` and `crc32c`, which `wire` uses for the lists that a node keeps. Neither has a rule, and the checker calls neither. Nobody else has read this change.

@@ -277,7 +277,9 @@ func TestSharesNoRuleCodeWithTheServer(t *testing.T) {
 			ours = append(ours, name)
 		}
 	}
-	if diff := cmp.Diff([]string{"internal/wire", "test/lab/history", "test/lab/check"}, ours); diff != "" {
+	// The first two are the checksums by which a node tests the lists in its memory.
+	allowed := []string{"internal/base/crc32c", "internal/base/seal", "internal/wire", "test/lab/history", "test/lab/check"}
+	if diff := cmp.Diff(allowed, ours); diff != "" {
 		t.Error(diff)
 	}
 }
