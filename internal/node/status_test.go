@@ -1,8 +1,13 @@
 package node_test
 
 import (
+	"encoding/json"
+	"net"
 	"strings"
 	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // Such a node applies what the others commit, and so looks well, but the others could commit nothing without each other.
@@ -19,4 +24,39 @@ func TestANodeThatCannotWriteItsLogIsNotCountedOn(t *testing.T) {
 
 	follower.noRoomForLog.Store(false)
 	waitUntil(t, "the node counts again", func() bool { return leader.Status(t.Context()).Healthy })
+}
+
+func TestANodeDescribesItselfAsItIsAfterWaitingForASlowPeer(t *testing.T) {
+	nodes := startCluster(t, 3)
+	asker, asked := nodes[0], make(chan chan wire.NodeStatus)
+	nodes[2].Network.Handle("status", func(_ string, c net.Conn) {
+		answer := make(chan wire.NodeStatus, 1)
+		_ = json.NewDecoder(c).Decode(new(struct{}))
+		select {
+		case asked <- answer:
+			_ = json.NewEncoder(c).Encode(<-answer)
+		case <-t.Context().Done():
+		}
+	})
+	applied := map[string]uint64{}
+	waitUntil(t, "the slow peer answers in time", func() bool {
+		done := make(chan wire.Status, 1)
+		go func() { done <- asker.Status(t.Context()) }()
+		for {
+			select {
+			case answer := <-asked:
+				defer close(answer)
+				asker.administer(exchangeName, exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: siteName, Amendment: wire.Amendment{Withdraw: new(true)}}})
+				answer <- wire.NodeStatus{Name: "slow", Applied: asker.OwnStatus().Applied}
+			case status := <-done:
+				for _, n := range status.Nodes {
+					applied[n.Name] = n.Applied
+				}
+				return applied["slow"] > 0
+			}
+		}
+	})
+	if own, since := applied[asker.Self.Name], applied["slow"]; own < since {
+		t.Errorf("it says that it has applied %d entries, and had applied %d before its peer answered", own, since)
+	}
 }
