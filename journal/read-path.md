@@ -94,6 +94,12 @@ It keeps the sums, and not the labels: on an ordinary day every shard changes be
 Of the 38 s, 5 passed before the sweep began, and we estimate 6 for the reads that were already under way. The full size is therefore estimated at two minutes, and has not been run.
 The sweep takes 34 µs of one core for each payload, which is nearly the disk's pace. Where most classes are split, the sums of a shard are four times as large, and several passes are needed.
 
+## A panic that looked like a hang
+
+Torture's seed 463346511 never finished, with reads open that no node held. Neither the single write of an answer nor the clients' hedging was the cause.
+It was the panic that 29db563c mends: with that line taken out the seed hangs again, and with it the seed takes 30 s. A panic only closed the connection and went to a log that is off, so the clients tried for ever.
+A node now logs it as an error, and that fails any run of the lab.
+
 ## What is left
 
 A read now takes about 470 µs here. We estimate the floor for a usual one, of 25 payloads, at 100 µs: 25 for fetching them from memory, 45 for two blends, and 30 for TLS and TCP. The rest seems to be mostly misses of the processor's caches and of its TLB,

@@ -25,6 +25,8 @@ const (
 	maxRepairPause = time.Second
 	// repairPatience is how often a batch that is under way looks whether another peer had better be asked.
 	repairPatience = time.Second
+	// A node that has just started cannot know which peer is slow. Until it counts, it looks for a better one so many times as often.
+	looksWhileCatchingUp = 4
 	// suspectAfter gives a copy that is still in a queue or a socket, where no round could see it, time to arrive.
 	suspectAfter = 2 * time.Second
 	// suspectWithoutRoomEvery is long, because the peers of a full node mostly do have what it lacks.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,4 +118,26 @@ func TestARepairDoesNotWaitForAPeerThatTricklesWhileAnotherHasThePayloads(t *tes
 	})
 	nodes[0].hold(items)
 	eventually(t, "the repair is done", func() bool { return nodes[0].has(items) })
+}
+
+// One quick try is proof enough, so a busy machine only takes more of them.
+func TestANodeThatCatchesUpDoesNotWaitOutItsPatienceAtANarrowPeer(t *testing.T) {
+	t.Parallel()
+	eventually(t, "a batch leaves the narrow peer early", func() bool {
+		nodes, items := startNodes(t, 3, ""), newItems(1, 100)
+		nodes[0].fenced.Store(true)
+		must(t, nodes[1].store.Put(items, 1))
+		var asked atomic.Bool
+		nodes[2].network.Handle(fetchService, func(_ string, conn net.Conn) {
+			asked.Store(true)
+			_, _ = io.Copy(io.Discard, conn)
+		})
+		began := time.Now()
+		for range 2 { // the batches take turns at the peers
+			if rest, _ := nodes[0].gather(t.Context(), items, []int{0}, forRepair, func(int, []byte) bool { return true }); len(rest) > 0 {
+				return false
+			}
+		}
+		return asked.Load() && time.Since(began) < repairPatience
+	})
 }

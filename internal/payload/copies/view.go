@@ -133,9 +133,12 @@ const (
 // outpaced by another in the repair.
 func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int, purpose purpose, use func(int, []byte) bool) (rest []int, why error) {
 	links, all := c.sources(items[wanted[0]].Group)
-	patience := viewPatience
+	patience, looks := viewPatience, 1
 	if purpose == forRepair {
 		patience = repairPatience
+		if _, counted := c.cluster.Replica(); !counted {
+			looks = looksWhileCatchingUp
+		}
 		if len(links) > 0 {
 			putQuickerFirst(links, links[0])
 		}
@@ -147,11 +150,12 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 	fetchCtx, cancel := context.WithCancel(ctx)
 	var fetches sync.WaitGroup
 	results := make(chan error, len(links))
-	ticker := time.NewTicker(patience)
+	ticker := time.NewTicker(patience / time.Duration(looks))
 	defer ticker.Stop()
 
 	rest = wanted
 	var latest *link
+	var silentLooks int
 	for running, another := 0, true; len(rest) > 0 && ctx.Err() == nil; {
 		if another && len(links) > 0 {
 			l, asked := links[0], rest
@@ -160,7 +164,7 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 				slices.Reverse(asked) // two peers that both send then meet in the middle
 			}
 			fetches.Go(func() { results <- l.fetchFor(fetchCtx, purpose, items, asked, g.deliver) })
-			latest = l
+			latest, silentLooks = l, 0
 			links = links[1:]
 			running++
 		}
@@ -176,9 +180,12 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 			rest, running, another = g.rest(), running-1, true
 		case <-ticker.C:
 			rest = g.rest()
+			if silentLooks++; len(rest) < before {
+				silentLooks = 0
+			}
 			nextIsBetter := len(links) > 0 && links[0].health.Standing() < latest.health.Standing()
 			nextIsQuicker := purpose == forRepair && putQuickerFirst(links, latest)
-			another = len(rest) == before || nextIsBetter || nextIsQuicker
+			another = silentLooks >= looks || nextIsBetter || nextIsQuicker
 		}
 	}
 	cancel()
