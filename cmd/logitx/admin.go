@@ -20,10 +20,10 @@ func adminCommand() *cobra.Command {
 	rotate := &cobra.Command{
 		Use: "rotate", Short: "Replace the administrator's token, in the cluster and in its credentials file", Args: console.Arguments(0),
 		Long: `Replace the administrator's token, in the cluster and in its credentials file. Every other copy ends at once.
-If the command is interrupted, repeat it: the new token waits in FILE.pending.
+If the command is interrupted, repeat it: the new token waits in FILE.pending. A user's token expires when the old one would have.
 
 A node that has not heard of this still shows the old token its status, its metrics and the plan of an override.
-One with an empty disk goes by its file, so the nodes' files beside the credentials are changed too: copy them out.`,
+One with an empty disk goes by its file, so for admin.json the nodes' files beside it are changed too: copy them out.`,
 	}
 	return parent("admin", "Manage the administrator's own credentials", withClient(rotate, func(ctx context.Context, c *client.Client, _ []string) error {
 		path := credentialsFile(rotate)
@@ -39,6 +39,9 @@ One with an empty disk goes by its file, so the nodes' files beside the credenti
 			return err
 		}
 		rotate.Printf("the administrator has a new token, in %s\n", path)
+		if isUser(next) {
+			return nil
+		}
 		renewed, err := client.New(next, client.Options{Ended: c.Ended()})
 		if err != nil {
 			return err
@@ -50,7 +53,7 @@ One with an empty disk goes by its file, so the nodes' files beside the credenti
 		}
 		noteInNodeFiles(rotate, s.Cluster, "shows its status to the new token alone", func(n *config.Node) { n.AdminTokenHash = wire.HashToken(next.Token) })
 		return nil
-	}))
+	}), adminRecoverCommand())
 }
 
 // rotateAdmin replaces the token in the cluster, and then in the file at path, which the caller has locked.

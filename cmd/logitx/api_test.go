@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -17,6 +18,11 @@ import (
 
 func TestEveryRouteAgainstEveryRole(test *testing.T) {
 	t := newTour(test)
+	for _, role := range []string{"viewer", "auditor", "backup", "admin"} {
+		t.run(fmt.Sprintf("user add a-%s --role %[1]s --expires 24h --out a-%[1]s.json", role))
+	}
+	t.run("user add former --role admin --out former.json")
+	t.run("user revoke former")
 	callers := []struct{ who, token, role string }{
 		{"nobody", "", ""},
 		{"a guess", wire.NewToken(), ""},
@@ -26,15 +32,27 @@ func TestEveryRouteAgainstEveryRole(test *testing.T) {
 		{"another exchange's reader", t.token("outside-reader.json"), "outsider"},
 		{"a reader", t.token("reader.json"), "reader"},
 		{"a site", t.token("site.json"), "site"},
+		{"a revoked administrator", t.token("former.json"), ""},
+		{"a viewer", t.token("a-viewer.json"), "viewer"},
+		{"an auditor", t.token("a-auditor.json"), "auditor"},
+		{"a backup job", t.token("a-backup.json"), "backup"},
+		{"a second administrator", t.token("a-admin.json"), "admin"},
 		{"the administrator", t.token("admin.json"), "admin"},
 	}
 	for _, route := range t.routes() {
 		roles := route.Operation.Extensions["x-roles"].([]any)
 		for _, c := range callers {
 			var want int
-			resp, body := t.send(route, t.example(route, c.token))
+			r := t.example(route, c.token)
+			if route.Operation.OperationID == "rotateAdminToken" { // two callers cannot both have the example's token
+				own := fmt.Sprintf(`{"token_hash":"%s"}`, wire.HashToken(c.who))
+				r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(own)), nil }
+			}
+			resp, body := t.send(route, r)
 			got := resp.StatusCode
 			switch {
+			case route.Operation.OperationID == "recoverAdminToken": // neither a token nor a signature for something else opens it
+				want = http.StatusForbidden
 			case len(roles) == 0 || slices.Contains(roles, any(c.role)):
 				got, want = got/100*100, http.StatusOK
 			case c.role == "":

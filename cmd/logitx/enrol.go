@@ -112,10 +112,13 @@ func keep(path string, fresh wire.Credentials) (hash wire.Digest, isNew bool, er
 }
 
 func sameHolder(a, b wire.Credentials) bool {
-	return a.Role == b.Role && a.Name == b.Name && a.Exchange != nil && a.Exchange.Name == b.Exchange.Name
+	return a.Role == b.Role && a.Name == b.Name && (b.Exchange == nil || a.Exchange != nil && a.Exchange.Name == b.Exchange.Name)
 }
 
 func errOccupied(path string, c wire.Credentials) error {
+	if c.Exchange == nil {
+		return fmt.Errorf("%s exists, and is not for this cluster's user %s as %s\nNext: choose another file, or remove that one", path, c.Name, c.Role)
+	}
 	return fmt.Errorf("%s exists, and is not for %s %s of this cluster's exchange %s\nNext: choose another file, or remove that one", path, c.Role, c.Name, c.Exchange.Name)
 }
 
@@ -139,37 +142,45 @@ func (r role) rotateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fresh := c.NewCredentials(r.name, args[0], x)
-		var old wire.Credentials
-		if info, err := os.Stat(*out); err == nil && info.Size() > 0 {
-			if old, err = config.LoadCredentials(*out); err != nil || !sameHolder(old, fresh) {
-				return errOccupied(*out, fresh)
-			}
+		err = rotateFile(ctx, c, *out, c.NewCredentials(r.name, args[0], x), func(ctx context.Context, hash wire.Digest) error {
+			return r.amend(c, ctx, *exchange, args[0], wire.Amendment{TokenHash: hash})
+		})
+		if err == nil {
+			cmd.Printf("%s %s has a new token; its credentials are in %s\n", r.name, args[0], *out)
 		}
-		// Until the cluster has answered, either token may be the one that works.
-		pending := *out + ".pending"
-		hash, isNew, err := keep(pending, fresh)
-		if err == nil && !isNew {
-			fresh, err = renewPending(pending, fresh, old.Token)
-			hash = wire.HashToken(fresh.Token)
-		}
-		if err != nil {
-			return err
-		}
-		if err := r.amend(c, client.AsRequest(ctx, hash), *exchange, args[0], wire.Amendment{TokenHash: hash}); err != nil {
-			discardIfRefused(err, pending)
-			return err
-		}
-		if err := tryToken(ctx, pending, c.Ended()); wire.AsRefusal(err) != nil {
-			discardIfRefused(err, pending)
-			return errors.New("the token of an earlier attempt has since been revoked\nNext: repeat the command")
-		}
-		if err := os.Rename(pending, *out); err != nil {
-			return err
-		}
-		cmd.Printf("%s %s has a new token; its credentials are in %s\n", r.name, args[0], *out)
-		return nil
+		return err
 	})
+}
+
+// rotateFile has replace give the cluster a new token, and then puts that into the file at path.
+func rotateFile(ctx context.Context, c *client.Client, path string, fresh wire.Credentials, replace func(context.Context, wire.Digest) error) error {
+	var old wire.Credentials
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		if old, err = config.LoadCredentials(path); err != nil || !sameHolder(old, fresh) {
+			return errOccupied(path, fresh)
+		}
+	}
+	// Until the cluster has answered, either token may be the one that works.
+	pending := path + ".pending"
+	hash, isNew, err := keep(pending, fresh)
+	if err == nil && !isNew {
+		fresh, err = renewPending(pending, fresh, old.Token)
+		hash = wire.HashToken(fresh.Token)
+	}
+	if err != nil {
+		return err
+	}
+	// A user who replaces its own token may get bad_token from a repeat. Only the new token can tell.
+	refused := replace(client.AsRequest(ctx, hash), hash)
+	if refused != nil && !wire.IsRefusal(refused, wire.BadToken) {
+		discardIfRefused(refused, pending)
+		return refused
+	}
+	if err := tryToken(ctx, pending, c.Ended()); wire.AsRefusal(err) != nil || err != nil && refused != nil {
+		discardIfRefused(err, pending)
+		return cmp.Or(refused, errors.New("the token of an earlier attempt has since been revoked\nNext: repeat the command"))
+	}
+	return os.Rename(pending, path)
 }
 
 func (r role) revokeCommand() *cobra.Command {

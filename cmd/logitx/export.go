@@ -17,7 +17,7 @@ func exportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "export DIR", Short: "Save every shard's labels, as of one instant, for NumPy", Args: console.Arguments(1),
 		Long: `Save the newest version of every shard, all as of one instant, to a new directory. It takes a reader's or an
-administrator's credentials.
+administrator's or an auditor's credentials.
 
   probabilities.npy  float32, a row for each item of the reference set and a column for each class; NaN for no label
   versions.jsonl     a line for each version, with its receipts and their weights

@@ -73,6 +73,7 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 		if err == nil {
 			cmd.Printf("The new history will be numbered above %d. All that happened after %s is undone, revocations too: repeat those.\n",
 				restore.History, s.Time.Format(time.RFC3339))
+			cmd.Println(`No user's token will work: "logitx user rotate" gives each a new one, the backup job too.`)
 		}
 		return err
 	}

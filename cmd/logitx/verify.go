@@ -21,7 +21,7 @@ func verifyCommand() *cobra.Command {
 		Long: `Recompute labels on this machine from the uploads that they list, and compare them bit for bit.
 
 With no argument it checks the newest version of every shard, of one exchange or of all, or one version.
-Given the directory of an export it checks that. Both take an administrator's credentials, unless the export has
+Given the directory of an export it checks that. Both take an administrator's or an auditor's credentials, unless the export has
 its uploads. Given the file of a backup, or - for standard input, it checks that every byte is as it was written.
 
 The exit status is 1 if anything differs, or could not be checked.`,

@@ -75,6 +75,7 @@ func newFlipScript() *flipScript {
 	s.enrol(wire.RoleSite, "bob", wire.Hospital, "")
 	s.enrol(wire.RoleSite, "cat", wire.Clinic, "north")
 	s.enrol(wire.RoleReader, "dan", "", "")
+	s.act(Act{AddUser: &wire.NewUser{Name: "lead", Role: wire.RoleViewer, TokenHash: wire.HashToken("lead"), Lifetime: wire.Duration(6 * time.Second)}})
 	s.upload(1, 1, 1, 1)
 	s.wait(3)
 	for revision := uint64(1); revision <= 2; revision++ {
@@ -97,7 +98,7 @@ func newFlipScript() *flipScript {
 // flipReads are made as a request makes them, once the exchange has been found.
 var flipReads = map[string]func(s *State, e *Exchange) any{
 	"the tokens": func(s *State, _ *Exchange) (all any) {
-		for _, token := range []string{"admin", "ann", "bob", "cat", "dan", "nobody"} {
+		for _, token := range []string{"admin", "ann", "bob", "cat", "dan", "lead", "nobody"} {
 			p, known := s.Principal(wire.HashToken(token))
 			all = []any{all, p, known}
 		}
@@ -111,6 +112,7 @@ var flipReads = map[string]func(s *State, e *Exchange) any{
 		return all
 	},
 	"the description": func(s *State, e *Exchange) any { return []any{e.Describe(), s.Point()} },
+	"the users":       func(s *State, _ *Exchange) any { return s.DescribeUsers(time.Time{}) },
 	"the lists": func(_ *State, e *Exchange) (all any) {
 		for shard := range uint32(2) {
 			var v Version

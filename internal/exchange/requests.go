@@ -47,6 +47,12 @@ func (a *Act) subject() string {
 		return path("nodes")
 	case a.Note != "":
 		return ""
+	case a.AddUser != nil:
+		return path("users", a.AddUser.Name)
+	case a.ChangeUser != nil:
+		return path("users", a.ChangeUser.Name)
+	case a.AdminTokenHash != nil && a.By.IsUser():
+		return path("users", a.By.Name)
 	case a.AdminTokenHash != nil:
 		return path("admin")
 	case a.Create != nil:

@@ -46,7 +46,7 @@ func (s *State) expect(sealed, found seal.Sum) {
 
 func (s *State) metaChecksum() seal.Sum {
 	meta := s.Meta
-	meta.Requests, meta.Hashes = nil, Hashes{}
+	meta.Requests, meta.Users, meta.Hashes = nil, nil, Hashes{}
 	return metaLayout.Of(0, &meta)
 }
 

@@ -113,14 +113,16 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	return nil
 }
 
-// whileRecognised gives the test that ends a backup or an export whose token has been replaced since it began, as after a leak.
+// whileRecognised gives the test that ends a backup or an export whose token has expired, or been revoked or replaced, since it began.
 // It takes a barrier every time, since a node that has just been cut off cannot tell that from its own state.
 func (n *Node) whileRecognised(c Caller, resets uint64) func() error {
 	return func() (err error) {
 		if err := n.barrierAcrossElections(); err != nil {
 			return err
 		}
-		n.Machine.View(func(s *exchange.State) { err = asError(s.Recognise(c.Principal)) })
+		n.Machine.View(func(s *exchange.State) {
+			err = asError(cmp.Or(s.Recognise(c.Principal), s.CheckExpiry(c.Principal, n.WallClock)))
+		})
 		if n.Machine.Resets() != resets {
 			return machine.ErrReset
 		}

@@ -100,7 +100,7 @@ def look_up(page: Page, query: str, answer: str) -> None:
     expect(page.locator("section:has(#found)")).to_contain_text(answer)
 
 
-def test_only_the_administrator_gets_in(page: Page, cluster: Cluster, file: Path) -> None:
+def test_a_site_does_not_get_in(page: Page, cluster: Cluster, file: Path) -> None:
     page.goto(cluster.credentials["addresses"][0])
     for token, words in [("", "Give the"), ("lx_wrong", "token"), (json.loads(file.read_text())["token"], "admin")]:
         page.reload()
@@ -119,6 +119,19 @@ def test_only_the_administrator_gets_in(page: Page, cluster: Cluster, file: Path
     page.get_by_role("button", name="Log out").click()
     expect(page.locator("#login")).to_be_visible()
     assert page.evaluate("sessionStorage.length + localStorage.length") == 0
+
+
+def test_a_viewer_is_in_until_it_is_revoked(page: Page, cluster: Cluster, exchange: str, tmp_path: Path) -> None:
+    file = tmp_path / "lead.json"
+    cluster.run("user", "add", "lead", "--role", "viewer", "--out", str(file))
+    page.goto(f"{cluster.credentials['addresses'][0]}/dashboard/?exchange={exchange}")
+    page.set_input_files("#file", file)
+    page.get_by_role("button", name="Log in").click()
+    expect(page.locator("#verdict")).to_have_text("Healthy")
+    expect(page.locator(".needs-majority").first).to_be_visible()
+    look_up(page, "0", "role viewer may not")
+    cluster.run("user", "revoke", "lead")
+    expect(page.locator("#login-error")).to_contain_text("revoked")
 
 
 def test_receipts_and_versions_are_found(page: Page, cluster: Cluster, exchange: str, file: Path) -> None:

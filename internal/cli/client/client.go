@@ -227,9 +227,14 @@ func (c *Client) commandAt(ctx context.Context, node int, method, path string, i
 		if !wire.IsRefusal(err, wire.Overtaken) {
 			return answer, err
 		}
-		numbers := wire.AsRefusal(err).Numbers
-		after = wire.CommandPoint{History: uint32(numbers["history"]), Commands: numbers["commands"]}
+		after = overtakenAt(err)
 	}
+}
+
+// overtakenAt gives the point in a refusal as overtaken.
+func overtakenAt(err error) wire.CommandPoint {
+	numbers := wire.AsRefusal(err).Numbers
+	return wire.CommandPoint{History: uint32(numbers["history"]), Commands: numbers["commands"]}
 }
 
 func (c *Client) callAt(ctx context.Context, node int, method, path string, in any) ([]byte, error) {

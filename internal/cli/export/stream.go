@@ -29,7 +29,7 @@ type Selection struct {
 	Shard *uint32
 	// Version, with Shard, names an earlier version.
 	Version uint64
-	// Uploads asks for the content of every listed receipt, which only an administrator may have.
+	// Uploads asks for the content of every listed receipt, which only an administrator or an auditor may have.
 	Uploads bool
 }
 

@@ -48,9 +48,9 @@ type Export struct {
 
 // Open admits an export, or refuses it. cut must make a write to the reader fail, and is called only during one.
 func (e *Exports) Open(holder Holder, reader io.Writer, cut func()) (*Export, *wire.Refusal) {
-	if holder.Role == string(wire.RoleReader) {
+	if holder.Role == string(wire.RoleReader) || holder.Role == string(wire.RoleAuditor) {
 		if _, hasOne := e.readers.LoadOrStore(holder, nil); hasOne {
-			return nil, wire.Refuse(wire.Overloaded, "this node is serving an export to this reader already")
+			return nil, wire.Refuse(wire.Overloaded, "this node is serving an export to this %s already", holder.Role)
 		}
 	}
 	if !e.all.TryAcquire(1) {

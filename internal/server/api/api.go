@@ -50,22 +50,28 @@ const statusRoute = "GET /v1/status"
 func (a *API) routes() []route {
 	const x = "/v1/exchanges/{exchange}"
 	site, admin := []wire.Role{wire.RoleSite}, []wire.Role{wire.RoleAdmin}
-	all := []wire.Role{wire.RoleSite, wire.RoleReader, wire.RoleAdmin}
+	describers := []wire.Role{wire.RoleSite, wire.RoleReader, wire.RoleAdmin, wire.RoleAuditor, wire.RoleViewer}
+	readers := []wire.Role{wire.RoleSite, wire.RoleReader, wire.RoleAdmin, wire.RoleAuditor}
+	exporters := []wire.Role{wire.RoleReader, wire.RoleAdmin, wire.RoleAuditor}
+	auditors := []wire.Role{wire.RoleAdmin, wire.RoleAuditor}
+	viewers := []wire.Role{wire.RoleAdmin, wire.RoleAuditor, wire.RoleViewer}
+	users := []wire.Role{wire.RoleAdmin, wire.RoleAuditor, wire.RoleViewer, wire.RoleBackup}
+	backups := []wire.Role{wire.RoleAdmin, wire.RoleBackup}
 	return []route{
-		{"GET " + x, all, a.exchange},
-		{"GET " + x + "/generation", all, a.generation},
-		{"GET " + x + "/manifest", all, a.manifest},
-		{"GET " + x + "/placement", all, a.placement},
-		{"GET " + x + "/shards", all, a.shards},
-		{"GET " + x + "/labels", all, a.labels},
-		{"GET " + x + "/support", all, a.support},
-		{"GET " + x + "/shards/{shard}", all, a.version},
-		{"GET " + x + "/shards/{shard}/versions/{number}", all, a.version},
-		{"GET " + x + "/export", []wire.Role{wire.RoleReader, wire.RoleAdmin}, a.export},
-		{"GET " + x + "/calibrations", []wire.Role{wire.RoleReader, wire.RoleAdmin}, a.calibrations},
-		{"GET " + x + "/receipts/{id}", all, a.fate},
-		{"GET " + x + "/receipts/{id}/content", []wire.Role{wire.RoleSite, wire.RoleAdmin}, a.content},
-		{"GET " + x + "/lost", []wire.Role{wire.RoleSite, wire.RoleAdmin}, a.lost},
+		{"GET " + x, describers, a.exchange},
+		{"GET " + x + "/generation", describers, a.generation},
+		{"GET " + x + "/manifest", describers, a.manifest},
+		{"GET " + x + "/placement", readers, a.placement},
+		{"GET " + x + "/shards", readers, a.shards},
+		{"GET " + x + "/labels", readers, a.labels},
+		{"GET " + x + "/support", readers, a.support},
+		{"GET " + x + "/shards/{shard}", readers, a.version},
+		{"GET " + x + "/shards/{shard}/versions/{number}", readers, a.version},
+		{"GET " + x + "/export", exporters, a.export},
+		{"GET " + x + "/calibrations", exporters, a.calibrations},
+		{"GET " + x + "/receipts/{id}", readers, a.fate},
+		{"GET " + x + "/receipts/{id}/content", []wire.Role{wire.RoleSite, wire.RoleAdmin, wire.RoleAuditor}, a.content},
+		{"GET " + x + "/lost", []wire.Role{wire.RoleSite, wire.RoleAdmin, wire.RoleAuditor, wire.RoleViewer}, a.lost},
 
 		{"POST " + x + "/uploads", site, a.uploads},
 		{"POST " + x + "/lookups", site, a.lookups},
@@ -76,36 +82,40 @@ func (a *API) routes() []route {
 		{"PUT " + x + "/revisions/{revision}/validation", site, a.scoreModel},
 		{"PUT " + x + "/triage", []wire.Role{wire.RoleSite, wire.RoleReader}, a.scoreTriage},
 
-		{statusRoute, admin, a.status},
-		{"GET /v1/activity", admin, a.activity},
-		{"GET /v1/audit-log", admin, a.auditLog},
+		{statusRoute, users, a.status},
+		{"GET /v1/activity", viewers, a.activity},
+		{"GET /v1/audit-log", auditors, a.auditLog},
 		{"GET /v1/admin/point", admin, a.point},
-		{"GET /v1/backup", admin, a.backup},
-		{"GET /v1/upgrade", admin, a.upgrade},
+		{"GET /v1/backup", backups, a.backup},
+		{"GET /v1/upgrade", viewers, a.upgrade},
 		{"PUT /v1/upgrade", admin, a.finalize},
 		{"PUT /v1/admin/token", admin, a.rotateAdmin},
+		{"PUT " + wire.RecoveryPath + "{hash}", nil, a.recoverAdmin}, // the handler demands the authority's signature
+		{"GET /v1/users", auditors, a.users},
+		{"POST /v1/users", admin, a.addUser},
+		{"PATCH /v1/users/{name}", admin, a.changeUser},
 		{"PUT /v1/nodes/{name}", admin, a.placeNode},
 		{"DELETE /v1/nodes/{name}", admin, a.removeNode},
 		{overrideRoute, admin, a.override},
 		{vouchRoute, admin, a.vouch},
-		{"GET /v1/exchanges", admin, a.exchanges},
+		{"GET /v1/exchanges", users, a.exchanges},
 		{"POST /v1/exchanges", admin, a.createExchange},
 		{"PATCH " + x, admin, a.changeExchange},
 		{"PUT " + x + "/manifest", admin, a.pin},
 		{"PUT " + x + "/validation", admin, a.replaceValidationSet},
 		{"PATCH " + x + "/audit", admin, a.changeAudit},
-		{"GET " + x + "/coverage", admin, a.coverage},
-		{"GET " + x + "/quality", admin, a.quality},
-		{"GET " + x + "/sites", admin, a.sites},
+		{"GET " + x + "/coverage", viewers, a.coverage},
+		{"GET " + x + "/quality", viewers, a.quality},
+		{"GET " + x + "/sites", viewers, a.sites},
 		{"POST " + x + "/sites", admin, a.enrol(wire.RoleSite)},
 		{"PATCH " + x + "/sites/{name}", admin, a.amend(wire.RoleSite)},
-		{"GET " + x + "/readers", admin, a.readers},
+		{"GET " + x + "/readers", viewers, a.readers},
 		{"POST " + x + "/readers", admin, a.enrol(wire.RoleReader)},
 		{"PATCH " + x + "/readers/{name}", admin, a.amend(wire.RoleReader)},
 
 		{"GET /healthz", nil, a.alive},
 		{"GET /readyz", nil, a.ready},
-		{metricsRoute, admin, a.scrape},
+		{metricsRoute, viewers, a.scrape},
 	}
 }
 

@@ -80,7 +80,7 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 		return err
 	}
 	form := "-" + q.Labels.String() + "-" + strconv.FormatBool(q.List)
-	if q.List && c.Role != wire.RoleAdmin && c.Admin == nil {
+	if q.List && !c.Role.SeesUploads() && c.Admin == nil {
 		form += "-" + string(c.Role) + strconv.FormatUint(uint64(c.ID), 10) // its list may differ from another caller's
 	}
 	etag := func(number uint64) string { return `"` + strconv.FormatUint(number, 10) + form + `"` }

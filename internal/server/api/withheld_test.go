@@ -118,6 +118,21 @@ func TestAListShowsASiteNeitherTheKindNorTheRegionOfAnother(t *testing.T) {
 	}
 }
 
+func TestAnAuditorsListIsWholeAndAViewersTokenOpensNone(t *testing.T) {
+	n := startNetwork(t, cluster.ListThresholds{})
+	for _, role := range []wire.Role{wire.RoleAuditor, wire.RoleViewer} {
+		need(0, n.admin.AddUser(t.Context(), wire.NewUser{Name: string(role), Role: role, TokenHash: wire.HashToken(string(role))}))
+	}
+	auditor := *n.callers["admin"]
+	auditor.site.Token = "auditor"
+	if got, want := auditor.version("/shards/0?list=true"), n.callers["admin"].version("/shards/0?list=true"); !reflect.DeepEqual(got, want) {
+		t.Errorf("the auditor got %+v", got.List)
+	}
+	if answer, _ := n.callers["hill"].do(0, "GET", "/shards/0?list=true", nil, wire.AdminTokenHeader, "viewer"); answer.StatusCode != http.StatusForbidden {
+		t.Errorf("beside a viewer's token, a site got %d", answer.StatusCode)
+	}
+}
+
 func TestAReadersExportIsWithheld(t *testing.T) {
 	n := startNetwork(t, cluster.ListThresholds{})
 	whole := n.callers["admin"].version("/shards/0?list=true")

@@ -93,7 +93,7 @@ async function refresh() {
   if (problem instanceof Error) reportError(problem);
   if (problem && ([401, 403].includes(problem.status) || main.hidden)) {
     session.token = null;
-    return showLogin(true, problem.status === 403 ? "That token is a site's or a reader's. The dashboard needs the administrator's." : explain(problem));
+    return showLogin(true, problem.status === 403 ? "That token is a site's, a reader's or a backup job's. The dashboard needs a viewer's, an auditor's or an administrator's." : explain(problem));
   }
   showTrouble(learnt.status, problem);
   timer = setTimeout(refresh, REFRESH_MS);
@@ -117,7 +117,7 @@ byId("login").onsubmit = async (event) => {
   }
   if (/^[!-~]+$/.test(session.token ?? "")) return refresh();
   session.token = null;
-  showLogin(true, "Give the administrator's token, or the file that holds it.");
+  showLogin(true, "Give the token, or the file that holds it.");
 };
 byId("logout").onclick = () => {
   session.token = null;

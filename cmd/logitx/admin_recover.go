@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func adminRecoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "recover --dir DIR", Short: "Replace a lost or stolen admin.json, with the set-up directory alone", Args: console.Arguments(0),
+		Long: `Give the built-in administrator a new token, and write DIR/admin.json. The old token ends at once.
+It needs no credentials: only authority.json and the nodes' files in DIR, and a cluster that has a majority.
+
+Users keep their tokens. After a theft, read "logitx audit-log" and "logitx user list" for what the thief has done.`,
+	}
+	dir := requiredFlag(cmd, "dir", "the set-up `DIR`, which has authority.json")
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		signer, err := config.LoadSigner(*dir)
+		if err != nil {
+			return err
+		}
+		path := filepath.Join(*dir, "admin.json")
+		hash, err := recoverAdmin(ctx, signer, path)
+		if err != nil {
+			return err
+		}
+		cmd.Printf("the administrator has a new token, in %s\n", path)
+		if _, err := config.EditNodes(*dir, signer.Cluster, func(n *config.Node) { n.AdminTokenHash = hash }); err != nil {
+			return fmt.Errorf("the nodes' files still have the old token: %w", err)
+		}
+		cmd.Printf("The nodes' files in %s have changed: copy them out, so that a node with an empty disk also knows the new token.\n", *dir)
+		return nil
+	}
+	return cmd
+}
+
+// recoverAdmin replaces the file at path only once the cluster has taken the new token. A repeat simply makes another.
+func recoverAdmin(ctx context.Context, signer *config.Signer, path string) (wire.Digest, error) {
+	fresh, err := config.NewAdminCredentials(filepath.Dir(path), signer.Cluster)
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	hash := wire.HashToken(fresh.Token)
+	pending := path + ".recovered" // not .pending, which may have the only copy of an interrupted rotation's token
+	if err := config.WriteJSON(pending, fresh); err != nil {
+		return hash, err
+	}
+	defer os.Remove(pending)
+	c, err := client.New(fresh, client.Options{Ended: client.LearnEnded(ctx, path, fresh)})
+	if err != nil {
+		return hash, err
+	}
+	defer c.Close()
+	if err := c.RecoverAdmin(ctx, signer); err != nil {
+		return hash, err
+	}
+	return hash, os.Rename(pending, path)
+}
+
+// isUser is false of the built-in administrator's credentials, whose token is the only one that belongs in the nodes' files.
+func isUser(c wire.Credentials) bool { return c.Name != wire.BuiltInAdmin && c.Name != "" }
+
+// noteAdminToken gives the file of a new node the built-in administrator's present token.
+func noteAdminToken(dir, cluster, node string, caller wire.Credentials) (err error) {
+	hash := wire.HashToken(caller.Token)
+	if isUser(caller) {
+		if hash, err = config.AdminTokenHashBeside(dir, cluster, node); err != nil {
+			return err
+		}
+	}
+	_, err = config.EditNodes(dir, cluster, func(n *config.Node) {
+		if n.Name == node || !isUser(caller) {
+			n.AdminTokenHash = hash
+		}
+	})
+	return err
+}
