@@ -1,4 +1,4 @@
-# Prometheus rules for one cluster, scraped as job "logitx". docs/operations.md says what to do about each.
+# Prometheus rules for one cluster, scraped as job "logitx". docs/alerts.md says what to do about each.
 groups:
   - name: logitx
     rules:
@@ -88,6 +88,22 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "If the archive of receipts grows as it has, {{ $labels.instance }} will lack room for a snapshot within two days."}
+      # A node that is cut off has an old view of these three, so only the nodes that are ready count.
+      - alert: LogitxExchangeIsSilent
+        expr: max by (exchange) (logitx_exchange_silent and on (instance) logitx_ready == 1) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "No site of {{ $labels.exchange }} has uploaded for four periods of a generation, although the cluster is serving."}
+      - alert: LogitxRegionIsSilent
+        expr: max by (exchange) (logitx_regions_silent and on (instance) logitx_ready == 1) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} regions of {{ $labels.exchange }} have been silent for so long that their uploads may expire. logitx status names them."}
+      - alert: LogitxBackupIsOld
+        expr: min(logitx_backup_age_seconds and on (instance) logitx_ready == 1) > 36 * 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "No backup has been saved for {{ $value | humanizeDuration }}."}
       - alert: LogitxSiteIsAtItsQuota
         expr: max by (exchange) (logitx_sites_near_quota) > 0
         for: 15m

@@ -152,3 +152,20 @@ tests:
     promql_expr_test:
       - {expr: &expires 'count(ALERTS{alertstate="firing", alertname="LogitxCertificateExpires"})', eval_time: 9m, exp_samples: []}
       - {expr: *expires, eval_time: 11m, exp_samples: *once}
+
+  - name: silence and an old backup are reported, but not on the word of a node that is cut off
+    interval: 1m
+    input_series:
+      - {series: 'logitx_ready{job="logitx", instance="a"}', values: 1x60}
+      - {series: 'logitx_exchange_silent{instance="a", exchange="xray"}', values: 0x30 1x29}
+      - {series: 'logitx_regions_silent{instance="a", exchange="ecg"}', values: 0x30 2x29}
+      - {series: 'logitx_backup_age_seconds{instance="a"}', values: 127800+60x60}
+      - {series: 'logitx_ready{job="logitx", instance="b"}', values: 0x60}
+      - {series: 'logitx_exchange_silent{instance="b", exchange="xray"}', values: 1x60}
+      - {series: 'logitx_regions_silent{instance="b", exchange="ecg"}', values: 1x60}
+      - {series: 'logitx_backup_age_seconds{instance="b"}', values: 500000+60x60}
+    promql_expr_test:
+      - {expr: 'count(ALERTS)', eval_time: 29m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxExchangeIsSilent"})', eval_time: 37m, exp_samples: *once}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxRegionIsSilent"})', eval_time: 47m, exp_samples: *once}
+      - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxBackupIsOld"})', eval_time: 47m, exp_samples: *once}

@@ -47,6 +47,7 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 		if err != nil {
 			return err
 		}
+		reportBackup(ctx, cmd, c, s, patience)
 		return printBackup(cmd, args[0], s, *asJSON)
 	})
 }
@@ -64,8 +65,16 @@ func streamBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, pat
 			return err
 		}
 	}
+	reportBackup(ctx, cmd, c, s, patience)
 	cmd.SetOut(cmd.ErrOrStderr())
 	return printBackup(cmd, console.Stream, s, asJSON)
+}
+
+// reportBackup does not fail the command, since the backup is good all the same.
+func reportBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, s backup.Summary, patience time.Duration) {
+	if err := backup.Report(ctx, c, s, patience); err != nil {
+		cmd.PrintErrf("logitx: the cluster could not be told of this backup, and may say that one is overdue: %v\n", err)
+	}
 }
 
 func printBackup(cmd *cobra.Command, path string, s backup.Summary, asJSON bool) error {

@@ -31,10 +31,12 @@ What it says the cluster can survive takes account of hung and full disks, missi
 and of nodes whose certificates these credentials do not trust.
 A failure that raises no error, such as a hung disk, shows within about 3 s.
 The exit status is 1 if none answers, or with --wait, if the cluster is not healthy in time.
+With --check it is also 1 if the cluster is not healthy, an exchange or a region is silent, or the last backup is over 36 hours old.
 docs/operations.md says what to do about each thing that it can report.`,
 	}
 	asJSON := jsonFlag(cmd)
 	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy, for at most --timeout")
+	check := cmd.Flags().Bool("check", false, "exit with 1 if the cluster needs someone")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		s, err := lookAsAClient(ctx, c)
 		for *wait && !s.Healthy && wire.AsRefusal(err) == nil && ctx.Err() == nil {
@@ -49,6 +51,8 @@ docs/operations.md says what to do about each thing that it can report.`,
 			return err
 		} else if *wait && !s.Healthy {
 			err = errors.New("the cluster did not become healthy in time")
+		} else if *check && (!s.Healthy || len(s.Attention) > 0) {
+			err = errors.New("the cluster needs attention")
 		}
 		if *asJSON {
 			return errors.Join(console.PrintJSON(cmd.OutOrStdout(), s), err)

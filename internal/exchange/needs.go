@@ -17,6 +17,8 @@ func (s *State) CheckLevel(a *Act) *wire.Refusal {
 		return s.Require(wire.Level1, "pinning a small copy of the items")
 	case a.AddUser != nil, a.ChangeUser != nil:
 		return s.Require(wire.Level1, "having users")
+	case a.BackedUp != nil:
+		return s.Require(wire.Level1, "a record of backups")
 	case a.Audit != nil:
 		return s.Require(wire.Level1, "an audit")
 	case a.Create != nil && slices.Contains(a.Create.ValidationLabels, wire.NotLabelled),

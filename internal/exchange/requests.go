@@ -45,7 +45,7 @@ func (a *Act) subject() string {
 	switch {
 	case a.Node != "":
 		return path("nodes")
-	case a.Note != "":
+	case a.Note != "", a.BackedUp != nil:
 		return ""
 	case a.AddUser != nil:
 		return path("users", a.AddUser.Name)

@@ -87,6 +87,7 @@ func (a *API) routes() []route {
 		{"GET /v1/audit-log", auditors, a.auditLog},
 		{"GET /v1/admin/point", admin, a.point},
 		{"GET /v1/backup", backups, a.backup},
+		{"PUT /v1/backup/saved", backups, a.noteBackup},
 		{"GET /v1/upgrade", viewers, a.upgrade},
 		{"PUT /v1/upgrade", admin, a.finalize},
 		{"PUT /v1/admin/token", admin, a.rotateAdmin},
@@ -132,6 +133,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.Metrics.Watch(a.report)
 	a.Metrics.Watch(a.reportSurvival)
 	a.Metrics.Watch(a.reportQuality)
+	a.Metrics.Watch(a.reportAttention)
 	for _, rt := range a.routes() {
 		a.mux.Handle(rt.pattern, a.handler(rt))
 	}

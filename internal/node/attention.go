@@ -1,0 +1,42 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// oldestBackup lets a daily backup be half a day late. deploy/alerts.yaml has the same limit.
+const oldestBackup = 36 * time.Hour
+
+// attentionNotes says what needs a person although no node is at fault.
+func attentionNotes(s *exchange.State, now time.Time) (notes []string) {
+	for _, e := range s.Exchanges {
+		switch silence := e.Silence(); {
+		case silence.Whole:
+			notes = append(notes, fmt.Sprintf("Exchange %s is silent: no site has uploaded for %s. Have a site run `logitx doctor`.", e.Name, silence.Idle))
+		case len(silence.Regions) > 0:
+			notes = append(notes, fmt.Sprintf("In exchange %s, these regions have been silent for over %s: %s. See `logitx site list`.",
+				e.Name, silence.RegionLimit, firstNames(silence.Regions)))
+		}
+	}
+	if age := s.BackupAge(now); age > oldestBackup {
+		notes = append(notes, fmt.Sprintf("The cluster knows of no backup from the last %d hours. Run `logitx backup`, and check its timer.", age/time.Hour))
+	}
+	return notes
+}
+
+// NoteBackup records that a backup has been saved.
+func (n *Node) NoteBackup(c Caller, b wire.SavedBackup) error {
+	if b.Time.Unix() <= 0 || b.Checksum == (wire.Digest{}) {
+		return wire.Refuse(wire.Malformed, "the body needs the backup's time and checksum")
+	}
+	// A time in the future would hide a failing job until then. The node that took the backup may be a little ahead.
+	if now := n.WallClock(); b.Time.After(now.Add(time.Minute)) {
+		return wire.Refuse(wire.Malformed, "the backup's time is after %s, which the clock of %s says", now.UTC().Format(time.RFC3339), n.Self.Name)
+	}
+	b.Time = b.Time.UTC()
+	return n.Administer(c, exchange.Act{BackedUp: &b})
+}

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestAnOverdueBackupNeedsAttention(t *testing.T) {
+	taken := time.Unix(1_800_000_000, 0)
+	s := exchange.Load(&exchange.Changes{Meta: exchange.Meta{Level: wire.Level1, BackedUpUnixMs: taken.UnixMilli()}})
+	for age, want := range map[time.Duration]int{25 * time.Hour: 0, 37 * time.Hour: 1} {
+		if notes := attentionNotes(s, taken.Add(age)); len(notes) != want {
+			t.Errorf("after %s: %q", age, notes)
+		}
+	}
+}
