@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"filippo.io/age"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
@@ -16,58 +17,85 @@ import (
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "backup FILE | -", Short: "Save the whole cluster, as of one instant, to a file or to standard output", Args: console.Arguments(1),
+		Use: "backup FILE | DIR --keep N | -", Short: "Save the whole cluster, as of one instant, to a file or to standard output", Args: console.Arguments(1),
 		Long: `Save the whole cluster, as of one instant, to a new file. Sites go on uploading meanwhile.
 
 The file has every exchange, site, receipt and live upload, the validation labels and the audit log. It is about
-as large as the live uploads and the ledger's state, which "logitx status" shows, together. It is not
-encrypted. It has no token and no certificate: keep authority.json too, or a restore means new credentials
+as large as the live uploads and the ledger's state, which "logitx status" shows, together. It is encrypted only with
+--encrypt-to. It has no token and no certificate: keep authority.json too, or a restore means new credentials
 for every site. "logitx verify FILE" checks that a copy is still whole, and "logitx restore" uses it.
+
+With --keep it goes into DIR, under a name that has the time. Once it is whole, the oldest such files there are deleted.
 
 With - the backup goes to standard output, and the summary to standard error. A stream cannot begin again if its node
 fails, so check the exit status. What a failure leaves has no checksum at its end, and "logitx verify -" refuses it.`,
-		Example: "  logitx backup /backups/monday\n  set -o pipefail; logitx backup - | gpg --encrypt --recipient KEY > monday.gpg",
+		Example: "  logitx backup /backups/monday\n  logitx backup /backups --keep 14 --encrypt-to age1...\n  set -o pipefail; logitx backup - | gpg --encrypt --recipient KEY > monday.gpg",
 	}
 	console.AllowStream(cmd, "")
 	// This saves what is left when some uploads are on no node that answers. That gain was not measured. It is off because such a
 	// backup lacks uploads that have receipts. Turn it on only when the nodes that had them will not return. See
 	// journal/reading-payloads.md.
 	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads or replaced receipts are on no node that answers")
+	keys := cmd.Flags().StringArray("encrypt-to", nil, "encrypt it in the age format, to this public `KEY`; may be repeated")
+	keep := cmd.Flags().Int("keep", 0, "save it in a folder, and keep only the newest `N` backups there")
 	asJSON := jsonFlag(cmd)
 	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {
+		recipients, err := backup.ParseRecipients(*keys)
+		if err != nil {
+			return console.Misuse(cmd, err)
+		}
+		path, inSeries := args[0], cmd.Flags().Changed("keep")
+		if inSeries {
+			// A backup that lacks uploads must not displace one that has them.
+			if *keep < 1 || path == console.Stream || *allowMissing {
+				return console.Misuse(cmd, errors.New("--keep needs a number from 1 and a folder, and does not go with --allow-missing"))
+			}
+			if err := os.MkdirAll(path, 0o700); err != nil {
+				return err
+			}
+			path = backup.NameInSeries(path, time.Now(), len(recipients) > 0)
+		}
 		show := console.Progress(cmd.ErrOrStderr())
 		ctx = client.WithProgress(ctx, client.Progress{
 			Prepared: func(percent int) { show("the node is preparing the backup: %d%%", percent) },
 			Received: func(bytes int64) { show("backing up: %s so far", console.FormatBytes(bytes)) },
 		})
-		if args[0] == console.Stream {
-			return streamBackup(ctx, cmd, c, patience, *allowMissing, *asJSON)
+		var s backup.Summary
+		if path == console.Stream {
+			cmd.SetOut(cmd.ErrOrStderr())
+			s, err = streamBackup(ctx, cmd, c, patience, *allowMissing, recipients)
+		} else {
+			s, err = backup.Save(ctx, c, path, patience, *allowMissing, recipients...)
 		}
-		s, err := backup.Save(ctx, c, args[0], patience, *allowMissing)
 		if err != nil {
 			return err
 		}
 		reportBackup(ctx, cmd, c, s, patience)
-		return printBackup(cmd, args[0], s, *asJSON)
+		if inSeries {
+			err = backup.Prune(path, *keep)
+		}
+		return errors.Join(printBackup(cmd, path, s, *asJSON), err)
 	})
 }
 
-func streamBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, patience time.Duration, allowMissing, asJSON bool) error {
+func streamBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, patience time.Duration, allowMissing bool, recipients []age.Recipient) (s backup.Summary, _ error) {
 	if term.IsTerminal(int(os.Stdout.Fd())) {
-		return console.Misuse(cmd, errors.New("standard output is a terminal; send the backup to a file or a program"))
+		return s, console.Misuse(cmd, errors.New("standard output is a terminal; send the backup to a file or a program"))
 	}
-	s, err := backup.Stream(ctx, c, os.Stdout, patience, allowMissing)
+	out, err := backup.Encrypt(os.Stdout, recipients)
 	if err != nil {
-		return err
+		return s, err
+	}
+	if s, err = backup.Stream(ctx, c, out, patience, allowMissing); err != nil {
+		return s, err
+	}
+	if err := out.Close(); err != nil {
+		return s, err
 	}
 	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
-		if err := os.Stdout.Sync(); err != nil {
-			return err
-		}
+		return s, os.Stdout.Sync()
 	}
-	reportBackup(ctx, cmd, c, s, patience)
-	cmd.SetOut(cmd.ErrOrStderr())
-	return printBackup(cmd, console.Stream, s, asJSON)
+	return s, nil
 }
 
 // reportBackup does not fail the command, since the backup is good all the same.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
@@ -31,9 +33,17 @@ anything. A node that has lost its disk needs only "logitx serve". To prevent th
 node's file as used, and refuses if any other node that answers has a ledger, even one that is not serving.`,
 	}
 	path := configFlag(cmd)
-	backup := cmd.Flags().String("backup", "", "after \"logitx restore\": the backup `FILE` to fill the disk from, or - for standard input")
+	backupFile := cmd.Flags().String("backup", "", "after \"logitx restore\": the backup `FILE` to fill the disk from, or - for standard input")
 	console.AllowStream(cmd, "backup")
+	identity, loadRevocations := identityFlag(cmd), revocationsFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		later, err := loadRevocations()
+		if err != nil {
+			return err
+		}
+		if *backupFile == "" && (later != nil || *identity != "") {
+			return console.Misuse(cmd, errors.New("--identity and --revocations need --backup"))
+		}
 		cfg, err := config.Load(*path)
 		if err != nil {
 			return err
@@ -47,7 +57,7 @@ node's file as used, and refuses if any other node that answers has a ledger, ev
 		if err := refuseIfFounded(cmd.Context(), cfg); err != nil {
 			return err
 		}
-		if err := createDisk(cfg, *backup); err != nil {
+		if err := createDisk(cfg, *backupFile, *identity, later); err != nil {
 			return err
 		}
 		if err := config.Spend(*path); err != nil {
@@ -59,18 +69,22 @@ node's file as used, and refuses if any other node that answers has a ledger, ev
 	return cmd
 }
 
-func createDisk(cfg *config.Node, backup string) error {
+func createDisk(cfg *config.Node, backupFile, identityFile string, later *wire.Revocations) error {
 	warnings := slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})
 	env := server.Env{Log: slog.New(warnings)}
-	if backup == "" {
+	if backupFile == "" {
 		return server.Create(cfg, env)
 	}
-	f, err := console.Open(backup)
+	identities, err := backup.LoadIdentities(identityFile)
+	if err != nil {
+		return err
+	}
+	f, err := backup.Open(backupFile, identities)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	return server.Restore(cfg, env, f)
+	return server.RestoreWithRevocations(cfg, env, f, later)
 }
 
 // refuseIfFounded catches an unused copy of the node's file. A cluster that is waiting for a lost disk is when an

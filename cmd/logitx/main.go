@@ -35,6 +35,8 @@ The exit status is 0 on success and 1 otherwise.`,
 		renewCommand(),
 		upgradeCommand(),
 		backupCommand(),
+		backupKeyCommand(),
+		revocationsCommand(),
 		restoreCommand(),
 	)
 	group(root, "Administer it:",

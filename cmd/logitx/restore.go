@@ -38,12 +38,20 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 	// This allows a restore without authority.json. That gain was not measured. It is off because every site then needs new
 	// credentials. Turn it on only if that file is lost or was stolen. See journal/backups-and-exports.md.
 	newAuthority := cmd.Flags().Bool("new-authority", false, "that file is lost: make another, which no site trusts yet")
+	identity, loadRevocations := identityFlag(cmd), revocationsFlag(cmd)
 	setUp := setUpFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, hosts []string) error {
 		if (*authority != "") == *newAuthority {
 			return console.Misuse(cmd, errors.New("pass either --authority FILE or --new-authority"))
 		}
-		s, err := backup.CheckFile(*file)
+		later, err := loadRevocations()
+		if err != nil {
+			return err
+		}
+		s, err := checkBackup(*file, *identity)
+		if err == nil {
+			err = checkRevocations(later, s)
+		}
 		if err != nil {
 			return err
 		}
@@ -51,12 +59,21 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 		if err != nil {
 			return err
 		}
+		restore.Revocations = config.RevocationsDigest(later)
+		create, revocations := "logitx create --backup FILE", "revocations too: repeat those"
+		if *identity != "" {
+			create += " --identity FILE"
+		}
+		if later != nil {
+			create += " --revocations FILE"
+			revocations = "except for the revocations, rotations and withdrawals up to " + later.Time.Format(time.RFC3339)
+		}
 		if !*newAuthority {
 			if err := noteRestore(cmd, *authority, restore); err != nil {
 				return err
 			}
 		}
-		err = setUp(hosts, "logitx create --backup FILE", func(dir string, nodes []config.Address, edits ...func(*config.Node)) (wire.Credentials, error) {
+		err = setUp(hosts, create, func(dir string, nodes []config.Address, edits ...func(*config.Node)) (wire.Credentials, error) {
 			edits = append(edits, func(n *config.Node) { n.Restore = &restore })
 			var admin wire.Credentials
 			var err error
@@ -71,8 +88,8 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 			return admin, config.NoteHistory(config.AuthorityFile(dir), restore.History)
 		})
 		if err == nil {
-			cmd.Printf("The new history will be numbered above %d. All that happened after %s is undone, revocations too: repeat those.\n",
-				restore.History, s.Time.Format(time.RFC3339))
+			cmd.Printf("The new history will be numbered above %d. All that happened after %s is undone, %s.\n",
+				restore.History, s.Time.Format(time.RFC3339), revocations)
 			cmd.Println(`No user's token will work: "logitx user rotate" gives each a new one, the backup job too.`)
 		}
 		return err

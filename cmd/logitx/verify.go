@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/cli/export"
@@ -31,6 +30,7 @@ The exit status is 1 if anything differs, or could not be checked.`,
 	name := cmd.Flags().String("exchange", "", "only the exchange of this `NAME`")
 	shard := cmd.Flags().Uint32("shard", 0, "only this shard")
 	version := cmd.Flags().Uint64("version", 0, "with --shard: this version, not the newest")
+	identity := identityFlag(cmd)
 	asJSON := jsonFlag(cmd)
 
 	// The cluster is needed for all but a backup, and an export that has its uploads.
@@ -58,7 +58,7 @@ The exit status is 1 if anything differs, or could not be checked.`,
 			return online(cmd, args)
 		}
 		if info, err := os.Stat(args[0]); err != nil || !info.IsDir() {
-			s, err := backup.CheckFile(args[0])
+			s, err := checkBackup(args[0], *identity)
 			if err != nil {
 				return err
 			}

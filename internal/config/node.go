@@ -88,6 +88,8 @@ type Restore struct {
 	Backup  wire.Digest `json:"backup"`
 	History uint32      `json:"history"`
 	Time    time.Time   `json:"time"`
+	// Revocations is the RevocationsDigest of the list that is applied to the backup, if there is one.
+	Revocations wire.Digest `json:"revocations,omitzero"`
 }
 
 // Load reads a node's file and fills in its defaults.

@@ -21,10 +21,18 @@ const stagingDir = "restoring"
 // Restore is Create for a cluster that goes on from a backup. All founders end up with the same state: the backup's,
 // in the history that their files declare. Those files may be used more than once, so the nodes begin another before they serve.
 func Restore(cfg *config.Node, env Env, backup io.Reader) error {
+	return RestoreWithRevocations(cfg, env, backup, nil)
+}
+
+// RestoreWithRevocations is Restore for a cluster that was declared with a list of revocations, or with none if later is nil.
+func RestoreWithRevocations(cfg *config.Node, env Env, backup io.Reader, later *wire.Revocations) error {
 	env = env.withDefaults()
 	fs := env.FS
 	if cfg.Restore == nil {
 		return fmt.Errorf(`the file of %s was not written by "logitx restore", which must first declare a new history`, cfg.Name)
+	}
+	if config.RevocationsDigest(later) != cfg.Restore.Revocations {
+		return errors.New(`give --revocations the very list that "logitx restore" was given, or none if it had none`)
 	}
 	if err := cfg.FoundingLevel.Check(); err != nil {
 		return fmt.Errorf("the file of %s: %w", cfg.Name, err)
@@ -46,7 +54,7 @@ func Restore(cfg *config.Node, env Env, backup io.Reader) error {
 	}
 	defer fs.RemoveAll(staging)
 	return ledger.CreateAfter(fs, fs.PathJoin(cfg.DataDir, LedgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), func(at ledger.Mark) error {
-		if err := stage(cfg, env, staging, backup, at); err != nil {
+		if err := stage(cfg, env, staging, backup, later, at); err != nil {
 			return fmt.Errorf("restoring the backup: %w", err)
 		}
 		for _, part := range []string{PayloadDir, StateDir} {
@@ -59,7 +67,7 @@ func Restore(cfg *config.Node, env Env, backup io.Reader) error {
 	})
 }
 
-func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Mark) (err error) {
+func stage(cfg *config.Node, env Env, dir string, backup io.Reader, later *wire.Revocations, at ledger.Mark) (err error) {
 	var head wire.Backup
 	parts, err := wire.NewPartReader(backup, wire.MediaBackup, &head)
 	if err != nil {
@@ -84,11 +92,17 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, at ledger.Ma
 	if parts.Checksum != cfg.Restore.Backup {
 		return fmt.Errorf("its checksum is %s, and this cluster was declared for the backup with %s", parts.Checksum, cfg.Restore.Backup)
 	}
+	hasLaterActs := later != nil && s.Precedes(later) // an older list would bring ended tokens back
 	s.FoundOnBackup(exchange.Genesis{
 		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time, Provisional: true, BackupTime: head.Time,
 		Level: cfg.FoundingLevel,
 		From:  fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.History, head.Time.Format("2006-01-02 15:04:05 MST")),
 	})
+	if hasLaterActs {
+		if err := s.PlanRevocations(later); err != nil {
+			return err
+		}
+	}
 	if err := store.Save(s.TakeChanges(), state.Position(at)); err != nil {
 		return err
 	}

@@ -11,8 +11,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"filippo.io/age"
+
 	"github.com/lanternway/logitx/internal/cli/client"
-	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/wire"
@@ -51,8 +52,8 @@ func Check(r io.Reader) (s Summary, err error) {
 
 // CheckFile is Check for a file or standard input, and also refuses one that this release could not restore. Save does not, so that
 // a cluster can still be backed up from a machine that has been upgraded before it.
-func CheckFile(path string) (Summary, error) {
-	f, err := console.Open(path)
+func CheckFile(path string, identities ...age.Identity) (Summary, error) {
+	f, err := Open(path, identities)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -68,8 +69,8 @@ func CheckFile(path string) (Summary, error) {
 }
 
 // Save writes a backup to a new file that only its owner can read. That appears checked and synced, or not at all.
-// patience is how long the cluster may be silent or refuse.
-func Save(ctx context.Context, c *client.Client, path string, patience time.Duration, allowMissing bool) (s Summary, err error) {
+// patience is how long the cluster may be silent or refuse. With recipients, no plaintext reaches the disk.
+func Save(ctx context.Context, c *client.Client, path string, patience time.Duration, allowMissing bool, recipients ...age.Recipient) (s Summary, err error) {
 	if _, err := os.Lstat(path); err == nil {
 		return s, fmt.Errorf("%s exists already, and a backup never replaces a file", path)
 	}
@@ -84,11 +85,18 @@ func Save(ctx context.Context, c *client.Client, path string, patience time.Dura
 	}
 	defer os.Remove(f.Name())
 	defer f.Close()
-	s, err = fetch(ctx, c, patience, allowMissing, func() (io.Writer, error) { return &steadyWriter{file: f}, f.Truncate(0) })
+	var out io.WriteCloser
+	s, err = fetch(ctx, c, patience, allowMissing, func() (_ io.Writer, err error) {
+		if err := f.Truncate(0); err != nil {
+			return nil, err
+		}
+		out, err = Encrypt(&steadyWriter{file: f}, recipients)
+		return out, err
+	})
 	if err != nil {
 		return s, err
 	}
-	if err := f.Sync(); err != nil {
+	if err := errors.Join(out.Close(), f.Sync()); err != nil {
 		return s, err
 	}
 	return s, errors.Join(os.Rename(f.Name(), path), dir.Sync())

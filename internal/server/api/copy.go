@@ -39,6 +39,11 @@ func (a *API) backup(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	return a.node.Backup(c, newLongAnswer(w, r, w, wire.MediaBackup), allowMissing)
 }
 
+func (a *API) revocations(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	list, err := a.node.Revocations(c)
+	return reply(w, list, err)
+}
+
 // longAnswer gives up on a client that takes nothing, however long the whole may take.
 type longAnswer struct {
 	w     http.ResponseWriter

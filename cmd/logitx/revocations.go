@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func revocationsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "revocations --out FILE", Short: "Save who is revoked, withdrawn or erased, so that a restore does not undo it", Args: console.Arguments(0),
+		Long: `Save which token each site and reader has now, and who is revoked, withdrawn or erased.
+The file is small, so it can be saved every few minutes. It has names and the tokens' hashes, but no token or prediction.
+"logitx restore --revocations FILE" applies it to an older backup, before the new cluster answers anyone.`,
+	}
+	out := requiredFlag(cmd, "out", "the `FILE` to write or replace")
+	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		if info, err := os.Stat(*out); err == nil && info.Size() > 0 {
+			if _, err := config.LoadRevocations(*out); err != nil {
+				return fmt.Errorf("%w\nNext: choose another file, or remove that one", err)
+			}
+		}
+		var list wire.Revocations
+		if err := c.Call(ctx, http.MethodGet, "/v1/revocations", nil, &list); err != nil {
+			return err
+		}
+		if err := config.WriteJSON(*out, list); err != nil {
+			return err
+		}
+		cmd.Printf("%s has the revocations up to line %d of the audit log\n", *out, list.Acts)
+		return nil
+	})
+}
+
+// revocationsFlag gives cmd the flag --revocations, and returns what loads the list. That is nil without the flag.
+func revocationsFlag(cmd *cobra.Command) func() (*wire.Revocations, error) {
+	path := cmd.Flags().String("revocations", "", "a `FILE` from \"logitx revocations\" that is newer than the backup")
+	return func() (*wire.Revocations, error) {
+		if !cmd.Flags().Changed("revocations") {
+			return nil, nil
+		}
+		return config.LoadRevocations(*path)
+	}
+}
+
+// checkRevocations refuses a list that has nothing to add to a backup, since the operator expects more of it.
+func checkRevocations(list *wire.Revocations, s backup.Summary) error {
+	if list == nil || list.History > s.History || list.History == s.History && !list.Time.Before(s.Time) {
+		return nil
+	}
+	return fmt.Errorf("the revocations of %s are older than the backup of %s\nNext: give a newer list, or leave out --revocations",
+		list.Time.Format(time.RFC3339), s.Time.Format(time.RFC3339))
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/local"
+	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
+	old := newDesk(t)
+	hosts := ""
+	for _, a := range must(local.Addresses(3)) {
+		hosts += " " + a.Public + "," + a.Peer
+	}
+	old.run("init --dir . --data-dir {name}" + hosts)
+	for node := range 3 {
+		old.run(fmt.Sprintf("create --config node%d.json", node+1))
+	}
+	nodes := old.serveAll()
+	old.run(smallExchange)
+	for _, name := range []string{"kept", "revoked", "rotated", "erased", "readmitted"} {
+		old.run(fmt.Sprintf("site add %s --exchange x --out %[1]s.json", name))
+		old.upload(old.client(name+".json"), 0, 0, uint64(len(name)))
+	}
+	old.run("reader add student --exchange x --out student.json")
+	old.run("user add nightly --role backup --out nightly.json")
+	const job = " --credentials nightly.json"
+	old.run("revocations --out early.list" + job)
+	key := old.run("backup-key --out secret.key")
+	for range 3 {
+		old.run("backup series --keep 2 --encrypt-to " + key + job)
+	}
+	series := must(filepath.Glob(old.file("series/*")))
+	if len(series) != 2 || strings.Contains(old.read("series/"+filepath.Base(series[1])), wire.MediaBackup) {
+		t.Fatalf("the folder has %q, which should be two encrypted backups", series)
+	}
+
+	leaked := old.client("rotated.json")
+	for _, act := range []string{
+		"site revoke revoked", "site rotate rotated --out rotated.json", "site withdraw erased --erase", "site withdraw readmitted --erase",
+		"site withdraw readmitted --undo", "reader revoke student", "site add late --out late.json",
+	} {
+		old.run(act + " --exchange x")
+	}
+	old.fails("revocations --out admin.json"+job, "not a list of revocations")
+	old.run("revocations --out late.list" + job)
+	endAll(nodes)
+
+	d := anotherDesk(t)
+	from := fmt.Sprintf(" --backup %s --identity %s", series[1], old.file("secret.key"))
+	restore := fmt.Sprintf("restore --data-dir {name} --authority %s %s", old.file("authority.json"), hosts) + from + " --revocations "
+	d.fails(restore+old.file("early.list")+" --dir .", "older than the backup")
+	foreign := must(config.LoadRevocations(old.file("late.list")))
+	foreign.Exchanges[0].Fingerprint++
+	ensure(config.WriteJSON(d.file("foreign.list"), foreign))
+	d.run(restore + "foreign.list --dir wrong")
+	d.fails("create --config wrong/node1.json --revocations foreign.list"+from, "another cluster's")
+	d.run(restore+old.file("late.list")+" --dir .", "--revocations FILE")
+	d.fails("create --config node1.json"+from, "--revocations")
+	d.fails("create --config node1.json --revocations "+old.file("early.list")+from, "--revocations")
+	for node := range 3 {
+		d.run(fmt.Sprintf("create --config node%d.json --revocations %s", node+1, old.file("late.list")) + from)
+	}
+	for node := range 3 {
+		d.serve(node + 1)
+	}
+
+	// These are the first requests that the new cluster gets.
+	read := func(c *client.Client) (*wire.Version, error) {
+		return insist(d, func() (*wire.Version, error) {
+			return c.Version(t.Context(), "x", client.Query{Labels: wire.ExactLabels, List: true})
+		})
+	}
+	for _, ended := range []*client.Client{old.client("revoked.json"), leaked, old.client("student.json"), old.client("nightly.json")} {
+		if _, err := read(ended); !refused(err, wire.BadToken) {
+			t.Errorf("the ended token of %s got %v", ended.Credentials().Name, err)
+		}
+	}
+	var listed []string
+	v := must(read(old.client("rotated.json")))
+	for _, r := range v.List {
+		listed = append(listed, r.Site)
+	}
+	history := must(d.client("admin.json").Exchange(t.Context(), "x")).History
+	if strings.Join(listed, " ") != "kept revoked rotated" || v.Number>>22 != uint64(history) {
+		t.Errorf("version %d of history %d lists %q", v.Number, history, listed)
+	}
+	d.upload(old.client("readmitted.json"), 1, 0, 20)
+	if _, err := insist(d, func() (*wire.Receipt, error) { return d.uploadAt(old.client("erased.json"), 2, 0, 20) }); err == nil {
+		t.Error("the erased site may upload again")
+	}
+	d.run("status --wait --timeout 2m")
+	d.run("verify", "4 uploads")
+	d.run("audit-log", "the restore", "site erased: withdrawn; erased its uploads")
+}
+
+func TestEncryptionFailsSafely(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	key, spare := d.run("backup-key --out secret.key"), d.run("backup-key --out spare.key")
+	d.fails("backup-key --out secret.key", "exists")
+	for _, flags := range []string{"--encrypt-to=", "--encrypt-to secret.key", "--keep 0", "--keep 2 --allow-missing"} {
+		if d.fails("backup plain " + flags); exists(d.file("plain")) {
+			t.Fatalf("%s has written something", flags)
+		}
+	}
+	stream := d.run("backup - --encrypt-to " + key)
+	d.write("whole", stream)
+	d.write("cut", stream[:len(stream)-1])
+	d.run("verify whole --identity secret.key", "whole backup")
+	d.fails("verify cut --identity secret.key", "not a usable backup")
+	d.fails("verify whole", "is encrypted", "--identity")
+	d.fails("verify whole --identity spare.key", "does not open it")
+	d.fails("verify whole --identity admin.json", "not a secret key")
+	d.run("backup both --encrypt-to " + key + " --encrypt-to " + spare)
+	d.run("verify both --identity spare.key", "whole backup")
+}
