@@ -165,22 +165,23 @@ func shrinkImage(original []byte, side int) (content []byte, extension string, e
 		size = size.Mul(side).Add(image.Pt(shorter/2, shorter/2)).Div(shorter)
 	}
 	bounds := image.Rectangle{Max: size}
-	var small draw.Image = image.NewRGBA(bounds)
-	extension = ".jpg"
-	switch large.ColorModel() {
-	case color.GrayModel:
-		small = image.NewGray(bounds)
-	case color.Gray16Model: // a scanner may use only the lower bits, which JPEG would lose
-		small, extension = image.NewGray16(bounds), ".png"
-	case color.RGBA64Model, color.NRGBA64Model:
-		small, extension = image.NewRGBA64(bounds), ".png"
-	}
-	draw.BiLinear.Scale(small, bounds, large, large.Bounds(), draw.Src, nil)
 	var encoded bytes.Buffer
-	if extension == ".png" {
-		err = png.Encode(&encoded, small)
-	} else {
-		err = jpeg.Encode(&encoded, small, &jpeg.Options{Quality: smallQuality})
+	switch large := large.(type) {
+	case *image.RGBA64, *image.NRGBA64: // the agent refuses some of these by their values, which scaling would change
+		return original, "", nil
+	case *image.Gray16: // a scanner may use only the lower bits, which JPEG would lose
+		small, isReadAlike := scaleDeep(large, bounds)
+		if !isReadAlike {
+			return original, "", nil
+		}
+		extension, err = ".png", png.Encode(&encoded, small)
+	default:
+		var small draw.Image = image.NewRGBA(bounds)
+		if large.ColorModel() == color.GrayModel {
+			small = image.NewGray(bounds)
+		}
+		draw.BiLinear.Scale(small, bounds, large, large.Bounds(), draw.Src, nil)
+		extension, err = ".jpg", jpeg.Encode(&encoded, small, &jpeg.Options{Quality: smallQuality})
 	}
 	if err != nil || encoded.Len() >= len(original) {
 		return original, "", err
