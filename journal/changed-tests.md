@@ -585,6 +585,11 @@ An independent reading found that this hides no breach of safety and no cluster 
 
 `TestSupportShowsASiteNeitherTheKindNorTheRegionOfAnother` was expected to fail. Its half on regions is now `TestSupportDoesNotShowWhichClinicsShareARegion`, which compares every count.
 Its half on the kind is dropped, which is a loosening: [no true count can hide the hospitals](withheld-lists.md#the-counts-of-support), and the guide states that limit.
+An independent check agreed with dropping that half of API-5. The same commit, 68f64159, edited three other tests:
+
+- `TestWithdrawnAndMutedSitesAreCountedByKind` is now `TestOfWithdrawnAndMutedSitesOnlyHospitalsAreCounted`, since withdrawn clinics are no longer counted.
+- `TestSupportTellsHospitalsFromClinics` expects one skilled voice from five clinics, where it expected five, since the clinics now count as one.
+- `test_a_hold_outlasts_only_what_is_known_to_be_a_minoritys_withdrawal` has lost its counts of clinics, so two of its cases have become one. The expected results are the same.
 
 ## The state at national size
 

@@ -15,8 +15,9 @@ from PIL import Image
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster
-from logitx._agent import cli, devices, models, settings
+from logitx._agent import cli, devices, models, settings, usage
 from logitx._agent.agent import Agent
+from logitx._agent.items import load
 from logitx._agent.problems import ProblemError
 
 MODEL = 'model = { onnx = "model.onnx", classes = ["c0", "c1", "c2"], gives = "logits" }\n'
@@ -176,3 +177,44 @@ def test_init_adds_further_exchanges(cluster: Cluster, tmp_path: Path, monkeypat
         (f"own{n}", f"backbone{n}") for n in range(3)
     ]
     assert loaded.threads == 2
+
+
+def test_a_small_image_of_12_bits_with_a_marker_is_read_as_its_original(cluster: Cluster, tmp_path: Path) -> None:
+    """Thin strokes cover four times as much once they are blurred. The last ones are too many for a marker."""
+    originals, rng, strokes = tmp_path / "originals", np.random.default_rng(0), (0, 4, 10, 15, 16, 30)
+    originals.mkdir()
+    for count in strokes:
+        pixels = (np.linspace(200, 4000, 512) + rng.integers(64, size=(512, 512))).astype(np.uint16)
+        pixels[17 * np.arange(count)] = 65535
+        Image.fromarray(pixels).save(originals / f"{count}.png")
+    cluster.run("manifest", "build", originals, "--items-per-shard", len(strokes))
+    cluster.run("manifest", "pack", originals, "--out", tmp_path / "drive", "--small", 128)
+    copies = {count: next(originals.glob(f"logitx-manifest/small/{count}.png*")) for count in strokes}
+    assert copies[4].stat().st_size < (originals / "4.png").stat().st_size / 4
+    preprocess = settings.Preprocess(bits=12, size=(2, 2))
+    for count, copy in copies.items():
+        np.testing.assert_allclose(load(copy, preprocess), load(originals / f"{count}.png", preprocess), atol=0.03)
+
+
+def test_a_wrong_clock_does_not_erase_the_count_of_data(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_up(cluster, tmp_path, shards=1, items=4)
+    counted = []
+    for month in ("2027-01", "1970-01", "2099-01", "2027-01"):
+        monkeypatch.setattr(usage, "_name_now", lambda month=month: month)
+        counted.append(usage.this_month(settings.load(tmp_path / "site.toml")).total_bytes)
+        assert once(tmp_path)
+    assert counted[:3] == [0, 0, 0]
+    assert counted[3] > 4000
+
+
+def test_status_does_not_blame_the_coordinator_for_the_limit_of_data(cluster: Cluster, tmp_path: Path) -> None:
+    set_up(cluster, tmp_path, shards=1, items=4, more='data = "1MB/month"')
+    agents.command(tmp_path, "run", "--once")
+    (tmp_path / "own.json.agent/data-used.json").write_text(
+        json.dumps({"name": usage._name_now(), "sent_bytes": 10**6})
+    )
+    printed = agents.command(tmp_path, "run", "--once")
+    assert "This month's data is used up" in printed
+    assert "coordinator cannot be reached" not in printed

@@ -481,3 +481,122 @@ def test_a_students_own_command_is_scored_and_is_not_given_weaker_labels(cluster
     assert (tmp_path / "runs").read_text().split() == [str(ITEMS + 1)]
     [scored] = json.loads(cluster.run("exchange", "quality", network.exchange, "--json"))["students"]
     assert scored["class_aurocs"] == [pytest.approx(0.98, abs=0.02), None, pytest.approx(0.98, abs=0.02)]
+
+
+def test_a_model_with_no_cases_warns_of_flatter_labels_and_of_a_hold_that_ends(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    without_cases(network, "own.json")
+    network.teach(HOSPITALS[:2])
+    network.once()
+    network.teach(HOSPITALS[:2] * 2, confusion=1.2)
+    assert "tell the items apart less" in network.once()
+    network.teach(CLINICS[:2], confusion=1.2)
+    for name in HOSPITALS[:2]:
+        cluster.run("site", "withdraw", name, "--exchange", network.exchange)
+    assert "was withdrawn" in network.once()
+
+
+@pytest.mark.parametrize("single_label", [False, True])
+def test_a_damaged_model_with_no_cases_is_mended_during_a_hold(
+    cluster: Cluster, tmp_path: Path, single_label: bool
+) -> None:
+    network, file = Network(cluster, tmp_path, validated=False, single_label=single_label), tmp_path / "triage.onnx"
+    without_cases(network, "own.json")
+    network.teach(HOSPITALS)
+    network.once()
+    taught = network.given()[:, 2]
+    network.teach(HOSPITALS, away=True)
+    network.teach(CLINICS[:2], confusion=3)
+    for damage in ("a weight", "an operator", "the end"):
+        content = bytearray(file.read_bytes())
+        if damage == "a weight":
+            weights = next(t.raw_data for t in onnx.load(file).graph.initializer if t.name == "logitx_weights")
+            content[content.index(weights) + 4 * 8 + 3] ^= 0x80
+        elif damage == "an operator":
+            content[content.index(b"Gemm")] ^= 1
+        else:
+            del content[300:]
+        file.write_bytes(content)
+        assert "holds back" in network.once(), damage
+        np.testing.assert_array_equal(network.given()[:, 2], taught, damage)
+
+
+def test_what_cases_taught_stays_when_the_settings_no_longer_name_them(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    network.teach(CLINICS[:1], confusion=3)
+    network.once()
+    taught = network.given()[:, 0]
+    without_cases(network, "own.json")
+    assert "your cases taught c0" in network.once()
+    shutil.rmtree(tmp_path / "own.json.agent")
+    assert "your cases taught c0" in network.once()
+    np.testing.assert_array_equal(network.given()[:, 0], taught)
+    (tmp_path / "triage.onnx").unlink()
+    assert "all is well" in network.once()
+
+
+def with_command(network: Network) -> Path:
+    """Sets up a student, and gives a file that has a byte for each training."""
+    network.cluster.enrol(network.exchange, network.folder / "student.json", "reader")
+    (network.folder / "model.py").write_text("def predict(paths): return [[0.0] for _ in paths]")
+    model = 'model = { python = "model.py:predict", classes = ["c0"] }\n'
+    without_cases(network, "student.json", model + 'learn.command = ["sh", "-c", "echo >>runs"]')
+    return network.folder / "runs"
+
+
+def test_a_commands_model_is_reported_while_it_has_only_a_withdrawn_teacher(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    runs = with_command(network)
+    network.teach(HOSPITALS[:1])
+    network.once()
+    cluster.run("site", "withdraw", HOSPITALS[0], "--exchange", network.exchange)
+    for _ in range(2):
+        assert "has learnt from a withdrawn site" in network.once()
+    network.teach(HOSPITALS[1:2])
+    assert "all is well" in network.once()
+    assert runs.stat().st_size == 2
+
+
+def test_a_readers_command_is_guarded_with_upload_off(cluster: Cluster, tmp_path: Path) -> None:
+    network, settings = Network(cluster, tmp_path, validated=False), tmp_path / "site.toml"
+    runs = with_command(network)
+    settings.write_text(settings.read_text().replace("upload = true", "upload = false"))
+    network.once()  # it may have cases of its own, so it needs no labels
+    network.teach(HOSPITALS)
+    network.once()
+    network.teach(HOSPITALS, away=True)
+    assert "holds back" in network.once()
+    assert runs.stat().st_size == 2
+    (tmp_path / "model-labels/notes.json").unlink()
+    assert "all is well" in network.once()
+
+
+@pytest.mark.parametrize("role", ["reader", "site"])
+def test_a_lower_setting_excuses_fewer_shards_and_lost_items_do_not(
+    cluster: Cluster, tmp_path: Path, role: str
+) -> None:
+    exchange, items = cluster.exchange(shards=4, items=10), np.random.default_rng(0).normal(size=(40, 3))
+    (tmp_path / "reference").mkdir()
+    for n, item in enumerate(items):
+        np.save(tmp_path / f"reference/{n:02}.npy", item)
+    cluster.run("manifest", "build", tmp_path / "reference", "--items-per-shard", 10)
+    cluster.run("manifest", "pin", tmp_path / "reference", "--exchange", exchange)
+    files.write_network(tmp_path / "backbone.onnx", (3,), ("Flatten", [], {}))
+    with logitx.Site(cluster.enrol(exchange, tmp_path / "teacher.json")) as site:
+        model = site.new_model(1)
+        for shard, logits in enumerate(np.split(items, 4)):
+            site.submit(model, shard, logits=logits)
+        site.flush()
+    cluster.enrol(exchange, tmp_path / "own.json", role)
+    settings = 'credentials = "own.json"\nreference = "reference"\nmodel.backbone = "backbone.onnx"\n[learn]\n'
+    (tmp_path / "site.toml").write_text(settings)
+    agents.command(tmp_path, "run", "--once")
+    best = (tmp_path / "triage.onnx").read_bytes()
+    for n in range(10, 40):
+        (tmp_path / f"reference/{n}.npy").unlink()
+    assert "labels on 1 shard now, and on 4 before" in agents.command(tmp_path, "run", "--once")
+    assert (tmp_path / "triage.onnx").read_bytes() == best
+    (tmp_path / "site.toml").write_text(f"shards = 1\n{settings}")
+    assert "all is well" in agents.command(tmp_path, "run", "--once")

@@ -53,6 +53,8 @@ class Context:
         """The exchange, as the coordinator last described it."""
         self.seen_offline: dict[str, float] = {}
         """As in the record, but by a clock that is never set, and only for what this process has seen."""
+        self.shards_wanted = settings.shards or self.exchange.shards
+        """How many the settings and the coordinator allow. Items that have gone missing do not lower it."""
         self._outputs: Outputs | None = None
         self._asked_at = time.monotonic()
 

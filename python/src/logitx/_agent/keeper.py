@@ -24,12 +24,12 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from itertools import compress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .._values import Doubles
+from .._values import Doubles, Floats
 from . import export
 from .cases import Case
 from .context import Context
@@ -78,6 +78,54 @@ def replace_export(
     return heads, facts
 
 
+class Exported(NamedTuple):
+    heads: Mapping[str, Head]
+    notes: dict[str, Any]
+    logits: Doubles | None
+    """It is None if there is no model to keep."""
+    has_failed: bool
+
+
+def examine(
+    context: Context,
+    settings: LearnerSettings,
+    backbone: Network,
+    heads: Mapping[str, Head],
+    paths: Sequence[Path],
+    features: Floats,
+) -> Exported:
+    """Tries the exported file on items that have these features. The last round's `heads` stand in if it is damaged."""
+    x, threads = context.exchange, context.top.threads
+    heads = {name: heads[name] for name in ("kept", "triage") if name in heads}
+    old_logits: Doubles | None = None
+    key, notes = heads_key(context, backbone), {}
+    has_failed = False
+    try:
+        old = export.present(settings.export, backbone, x, threads)
+        notes = old.notes if old else {}
+        own_heads = unpacked(notes.get("heads", ""), key)
+        heads = own_heads or heads
+        if not old or (heads and not old.gives(heads["triage"], paths, features)):
+            heads, has_failed = own_heads, bool(own_heads)  # one that does not give its own heads is damaged
+        if old and not heads:
+            old_logits = old.logits(paths, context.on_progress)
+    except export.ForeignFileError:
+        raise
+    except ProblemError as error:
+        has_failed = True
+        misreads = isinstance(error.__cause__, SliverError)  # it is from before `bits` was set, and is of no use
+        if not heads and not misreads and _is_as_it_was_left(context, settings.export):
+            raise export.TrialError(
+                f"The triage model {settings.export} cannot be compared with the new one just now, so it is left as "
+                f"it was. If this goes on, free some memory, or delete that file to take the new one unjudged: {error}"
+            ) from error
+        if heads and not notes:  # it may be too damaged to run, and still say who taught it
+            notes = export.notes_of(settings.export) or {}
+    if heads:
+        old_logits = heads["triage"].logits(features)
+    return Exported(heads, notes, old_logits, has_failed)
+
+
 def choose(
     context: Context,
     settings: LearnerSettings,
@@ -96,41 +144,16 @@ def choose(
     record, x, threads = context.record, context.exchange, context.top.threads
     assert settings.cases
     folder, paths = settings.cases.parent, [case.path for case in cases if case.held_out]
-    heads = {name: heads[name] for name in ("kept", "triage") if name in heads}
-    old_logits: Doubles | None = None
-    key, notes = heads_key(context, backbone), {}
-    has_failed = False
-    try:
-        old = export.present(settings.export, backbone, x, threads)
-        notes = old.notes if old else {}
-        own_heads = unpacked(notes.get("heads", ""), key)
-        heads = own_heads or heads
-        if not old or (heads and not old.gives(heads["triage"], paths, judge.features)):
-            heads, has_failed = own_heads, bool(own_heads)  # one that does not give its own heads is damaged
-        if old and not heads:
-            old_logits = old.logits(paths, context.on_progress)
-    except export.ForeignFileError:
-        raise
-    except ProblemError as error:
-        has_failed = True
-        misreads = isinstance(error.__cause__, SliverError)  # it is from before `bits` was set, and is of no use
-        if not heads and not misreads and _is_as_it_was_left(context, settings.export):
-            raise export.TrialError(
-                f"The triage model {settings.export} cannot be compared with the new one just now, so it is left as "
-                f"it was. If this goes on, free some memory, or delete that file to take the new one unjudged: {error}"
-            ) from error
-    old = None  # it is as large in memory as the backbone, and so is the trial of a new one
-    if heads:
-        old_logits = heads["triage"].logits(judge.features)
+    heads, notes, old_logits, has_failed = examine(context, settings, backbone, heads, paths, judge.features)
     is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, folder)
 
-    stated = {**record.lesson, **notes}  # a file that cannot be loaded gives no notes
+    stated = {**record.lesson, **notes}  # a damaged file may give no notes
     old_known: NDArray[np.bool_] = np.zeros(len(x.classes), bool)
     if old_logits is not None:
         # A softmax gives a number for every class, also for those that it does not know.
         recorded = np.isin(x.classes, stated.get("known_classes", []))
         old_known = recorded if x.single_label else np.isfinite(old_logits[0])
-    old_borrowed = old_known & _borrowed(stated, x.classes)
+    old_borrowed = old_known & are_borrowed(stated, x.classes)
     before = record.lesson.get("withdrawals", notes.get("withdrawals", {}))
     orphaned = lost_teachers(x.classes, before, record.labels_withdrawals)
     discredited = orphaned & (old_borrowed | old_known & ~lesson.has_cases)
@@ -154,7 +177,7 @@ def choose(
     lacking = (old_known & ~lesson.known | unrenewed | weaker & ~proven) & ~dropped
     can_carry_over = bool(heads) and not x.single_label
     learnt = {"kept": lesson.twin, "triage": lesson.triage}
-    new_loss = judge.loss(_with_classes(learnt, heads, lacking)["kept"] if can_carry_over else lesson.twin)
+    new_loss = judge.loss(with_classes(learnt, heads, lacking)["kept"] if can_carry_over else lesson.twin)
     marks = record.lesson.get("kept") or notes.get("kept")
     is_no_worse = True
     if is_retested:
@@ -173,28 +196,27 @@ def choose(
         context.warn(f"A worse model replaces {settings.export}, since that may have learnt from a withdrawn site.")
 
     taken = ~lacking if is_kept else (lesson.borrowed & ~lacking | dropped) & can_carry_over
-    heads = learnt if taken.all() else _with_classes(heads, learnt, taken)
+    heads = learnt if taken.all() else with_classes(heads, learnt, taken)
     known = np.where(taken, lesson.known, old_known)
     notes = {
         "kept": judge.marks(heads["kept"]) if is_kept else marks,
         "known_classes": _names(x.classes, known),
         "borrowed_classes": _names(x.classes, np.where(taken, lesson.borrowed, old_borrowed)),
+        "case_classes": _names(x.classes, known & np.where(taken, lesson.has_cases, from_cases(stated, x.classes))),
         "withdrawals": record.labels_withdrawals,
         **teaching.notes(labels_before, taken, lesson.from_consensus),
     }
     renewed = taken & lesson.borrowed
-    if relearnt := ", ".join(_names(x.classes, renewed & discredited & ~outlasting)):
-        context.warn(f"A site that taught {relearnt} was withdrawn, so {settings.export} has that from the others now.")
+    warn_of_withdrawal(context, settings.export, _names(x.classes, renewed & discredited & ~outlasting))
     if is_kept or taken.any() or has_failed:
-        whole = notes | {"heads": packed(heads, key)}
+        whole = notes | {"heads": packed(heads, heads_key(context, backbone))}
         export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features, whole)
     if is_kept:
         record.kept_saw = [case_name(case.path, folder) for case in cases if not case.held_out]
     return heads, {
         **notes,
         "measured_since": measured_since,
-        "is_unguarded": bool(renewed.any()) and not teaching.is_measured,
-        "flatter_classes": _names(x.classes, renewed & teaching.are_flatter(taught)),
+        **teaching.doubts(taught, renewed),
         "is_kept": is_kept,
         "is_retested": is_kept or is_retested,
         "is_no_worse": is_no_worse,
@@ -210,18 +232,33 @@ def choose(
     }
 
 
+def warn_of_withdrawal(context: Context, file: Path, relearnt: Sequence[str], untaught: Sequence[str] = ()) -> None:
+    if relearnt:
+        context.warn(f"A site that taught {', '.join(relearnt)} was withdrawn, so {file} has that from the others now.")
+    if untaught:
+        context.warn(f"A site that taught {', '.join(untaught)} was withdrawn, and no other teaches that now.")
+
+
+def from_cases(facts: Mapping[str, Any], classes: Sequence[str]) -> NDArray[np.bool_]:
+    """The classes that the site's own cases helped to teach. Files of 14aac4f5 do not list them."""
+    if "case_classes" in facts:
+        return np.isin(classes, facts["case_classes"])
+    has_cases = np.isin(classes, list(compress(classes, facts.get("positives", ()))))
+    return np.isin(classes, facts.get("known_classes", [])) & (has_cases | ~are_borrowed(facts, classes))
+
+
 def _with_unmarked(taught: Taught, borrowed: Sequence[str]) -> Taught:
     return {**taught, **{name: UNMARKED for name in borrowed if not taught.get(name, {}).get("strength")}}
 
 
-def _borrowed(facts: Mapping[str, Any], classes: Sequence[str]) -> NDArray[np.bool_]:
+def are_borrowed(facts: Mapping[str, Any], classes: Sequence[str]) -> NDArray[np.bool_]:
     return np.isin(classes, facts.get("borrowed_classes", []))
 
 
 def has_orphaned_class(context: Context) -> bool:
     """Whether a site has been withdrawn, since the last round, that taught a class which the site cannot judge."""
     facts, classes = context.record.lesson, context.exchange.classes
-    unjudged = _borrowed(facts, classes) | np.isin(classes, without_cases(facts, classes))
+    unjudged = are_borrowed(facts, classes) | np.isin(classes, without_cases(facts, classes))
     return bool((unjudged & lost_teachers(classes, facts.get("withdrawals", {}), context.withdrawals)).any())
 
 
@@ -262,7 +299,7 @@ def _is_as_it_was_left(context: Context, file: Path) -> bool:
         return "export_content" in context.record.lesson  # that may pass, too
 
 
-def _with_classes(heads: Mapping[str, Head], others: Mapping[str, Head], taken: NDArray[np.bool_]) -> dict[str, Head]:
+def with_classes(heads: Mapping[str, Head], others: Mapping[str, Head], taken: NDArray[np.bool_]) -> dict[str, Head]:
     """The twin changes with the exported head, since the site may yet get cases by which to judge these classes."""
     return {name: Head(np.where(taken, others[name].weights, head.weights)) for name, head in heads.items()}
 

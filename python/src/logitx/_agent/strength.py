@@ -101,22 +101,22 @@ class Strength:
     def is_sharper(self, other: Strength) -> bool:
         return self.spread is not None and other.spread is not None and _ABOUT_AS_TELLING * self.spread > other.spread
 
-    def shortfall(self, before: Strength, shards_held: int) -> str:
+    def shortfall(self, before: Strength, shards_wanted: int) -> str:
         """Says how it falls short of the earlier labels, and is empty if it is about as strong."""
         if self.has_shed_a_liar(before):
             return ""
         if not self._has_share_of(before, _FEWEST_IF_SHARPER if self.is_sharper(before) else _ABOUT_AS_MANY):
             return f"{self._sites()} now, and {before._sites()} before"
-        if self.shards < _LEAST_SHARE_OF_SHARDS * min(before.shards, shards_held):
+        if self.shards < _LEAST_SHARE_OF_SHARDS * min(before.shards, shards_wanted):
             return f"labels on {count(self.shards, 'shard')} now, and on {before.shards} before"
         return ""
 
-    def or_stronger(self, before: Strength, shards_held: int) -> Strength:
+    def or_stronger(self, before: Strength, shards_wanted: int) -> Strength:
         """What the next labels are held against, once these have renewed a class that had the earlier ones."""
         if self.has_shed_a_liar(before) or not self._has_share_of(before, _ABOUT_AS_MANY):
             return self
         most = max(self, before, key=lambda strength: strength.teachers)
-        shards = max(self.shards, min(before.shards, shards_held))
+        shards = max(self.shards, min(before.shards, shards_wanted))
         return replace(self, shards=shards, hospitals=most.hospitals, clinics=most.clinics, teachers=most.teachers)
 
     def _has_share_of(self, other: Strength, share: float) -> bool:
@@ -154,12 +154,13 @@ class Teaching:
         is_calibrated: bool,
         muted: Sequence[int] = (),
         withdrawn: Sequence[Withdrawn] = (),
+        shards_wanted: int = 0,
     ) -> None:
-        """`support` is None if the cluster has not given it."""
+        """`support` is None if the cluster has not given it. `shards_wanted` includes those whose items are missing."""
         self.labels = labels
         self._classes = classes = labels.exchange.classes
         self.is_measured = support is not None
-        self._shards_held = len(labels.shards)
+        self._shards_wanted = max(shards_wanted, len(labels.shards))
         self._withdrawn = dict(zip(classes, withdrawn or [Withdrawn()] * len(classes), strict=True))
         self._strengths = {
             name: measure(
@@ -184,7 +185,7 @@ class Teaching:
         if now is None:
             return "it has no labels now"
         if before is not None:
-            return now.shortfall(before, self._shards_held)
+            return now.shortfall(before, self._shards_wanted)
         if now.voices and now.hospitals:
             return ""
         return "no skilled hospital teaches it now, and the file does not say who did, so this lasts up to a week"
@@ -204,10 +205,14 @@ class Teaching:
         """
         return np.array([self._standing(taught, name) is not None for name in self._classes])
 
-    def are_flatter(self, taught: Taught) -> NDArray[np.bool_]:
-        """The classes whose labels tell the items apart clearly less than the last ones did."""
+    def doubts(self, taught: Taught, renewed: NDArray[np.bool_]) -> dict[str, Any]:
+        """What `status` is to say of the classes that have taken these labels."""
         pairs = ((self._standing(taught, name), self._strengths.get(name)) for name in self._classes)
-        return np.array([bool(before and now and before.is_sharper(now)) for before, now in pairs])
+        flatter = np.array([bool(before and now and before.is_sharper(now)) for before, now in pairs])
+        return {
+            "is_unguarded": bool(renewed.any()) and not self.is_measured,
+            "flatter_classes": list(compress(self._classes, renewed & flatter)),
+        }
 
     def _standing(self, taught: Taught, name: str) -> Strength | None:
         before = _strength_of(taught, name)
@@ -228,7 +233,7 @@ class Teaching:
         now, before = self._strengths.get(name), self._standing(taught, name)
         # Weaker labels are taken only where the earlier ones have been found wanting, so those no longer set the mark.
         if now and before and not self.shortfall(taught, name):
-            now = now.or_stronger(before, self._shards_held)
+            now = now.or_stronger(before, self._shards_wanted)
         strength = now or (before and _strength_of(taught, name))
         return asdict(strength) if strength else None
 

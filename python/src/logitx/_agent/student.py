@@ -65,6 +65,7 @@ def read_labels(context: Context, shards: Sequence[int], *, skilled_only: bool) 
             is_calibrated=bool(described["validation_items"]),
             muted=described.get("audit_mutes", ()),
             withdrawn=withdrawn_from(described, context.record.labels_withdrawals, x.classes),
+            shards_wanted=context.shards_wanted,
         )
 
 
@@ -102,6 +103,8 @@ def learn_if_due(
         record.trained_at = began
         record.training_s = time.time() - began
         record.lesson = {**facts, "inputs": inputs(), "export": keeper.export_stamp(settings.export)}
+    elif settings.export.exists():
+        record.lesson.pop("inputs", None)  # the rest stands in for the file's notes, should that be damaged
     else:
         record.lesson = {}
     context.save()
@@ -129,76 +132,106 @@ def learn(
         consensus = sum_up(teaching.labels, outputs, shard_table, features.shape[1])
         if not consensus.known.any() and not settings.export.exists():
             return {}
-        learnt = learner.from_consensus_alone(features, consensus, x)
+        learnt = dict.fromkeys(("kept", "triage"), learner.from_consensus_alone(features, consensus, x))
+        key, saved = keeper.heads_key(context, backbone), context.settings.state / "heads.npz"
 
         def choose() -> tuple[dict[str, Head], dict[str, Any]]:
-            key, before = keeper.heads_key(context, backbone), export.own_notes(settings.export, x)
-            old = keeper.unpacked(before.get("heads", ""), key).get("triage")
-            notes, taken = _renewal(context, teaching, before, by_class=old is not None and not x.single_label)
-            if taken.any():
-                head = Head(np.where(taken, learnt.weights, old.weights)) if old else learnt
-                whole = {**notes, export.ECHO: True, "heads": keeper.packed({"kept": head, "triage": head}, key)}
-                export.write(settings.export, backbone, head, x, context.top.threads, paths, features, whole)
-            return {}, notes
+            old = keeper.examine(context, settings, backbone, learner.load_heads(saved, key), paths, features)
+            before = {} if old.logits is None else {**context.record.lesson, **old.notes}
+            renewal = _Renewal(context, teaching, before, by_class=bool(old.heads) and not x.single_label)
+            heads = learnt if renewal.taken.all() else keeper.with_classes(old.heads, learnt, renewal.taken)
+            if renewal.taken.any() or old.has_failed:
+                whole = {**renewal.notes, export.ECHO: True, "heads": keeper.packed(heads, key)}
+                export.write(settings.export, backbone, heads["triage"], x, context.top.threads, paths, features, whole)
+            renewal.warn(settings.export)
+            return heads, {**renewal.notes, "export_content": export.content_of(settings.export, x)}
 
-        _, facts = keeper.replace_export(context, EarlierModels(context.settings, settings), teaching.labels, choose)
+        models = EarlierModels(context.settings, settings)
+        heads, facts = keeper.replace_export(context, models, teaching.labels, choose)
+        disk.replace(saved, learner.pack_heads(key, heads))
         facts.pop("versions", None)  # the file has them, and the record is saved every few seconds
         return {**facts, "reference_items": len(teaching.labels), "withdrawals": context.record.labels_withdrawals}
 
 
-def _renewal(
-    context: Context, teaching: Teaching, before: Mapping[str, Any], *, by_class: bool
-) -> tuple[dict[str, Any], NDArray[np.bool_]]:
-    """Given a model's notes, returns its next ones and the classes that it is to take from this round."""
-    classes, marks, taught = context.exchange.classes, context.record.labels_withdrawals, before.get("taught", {})
-    labelled = np.asarray(teaching.labels.labelled.any(axis=0))
-    was_known = np.isin(classes, before.get("known_classes", []))
-    orphaned = was_known & keeper.lost_teachers(classes, before.get("withdrawals", {}), marks)
-    discredited = orphaned & ~teaching.outlast_withdrawals(taught)
-    held = was_known & (teaching.are_weaker(taught) | ~labelled) & ~discredited
-    taken = ~held if by_class else np.full(len(classes), discredited.any() or not held.any())
-    known = list(compress(classes, np.where(taken, labelled, was_known)))
-    notes = {
-        "known_classes": known,
-        "borrowed_classes": known,
-        "unknown_classes": [name for name in classes if name not in known],
-        "is_softmax": context.exchange.single_label,
-        "is_unguarded": bool(taken.any()) and not teaching.is_measured,
-        "held_back": {
-            c: teaching.shortfall(taught, c) or "it has no labels now" for c in compress(classes, held & ~taken)
-        },
-        "withdrawals": marks,
-        **teaching.notes(before, taken, labelled),
-    }
-    return notes, taken
+class _Renewal:
+    """Given a model's notes, has its next `notes` and the classes that are `taken` from this round."""
+
+    def __init__(self, context: Context, teaching: Teaching, before: Mapping[str, Any], *, by_class: bool) -> None:
+        classes, marks, taught = context.exchange.classes, context.record.labels_withdrawals, before.get("taught", {})
+        labelled = np.asarray(teaching.labels.labelled.any(axis=0))
+        was_known = np.isin(classes, before.get("known_classes", []))
+        was_borrowed, from_cases = keeper.are_borrowed(before, classes), keeper.from_cases(before, classes)
+        unjudged = was_borrowed | was_known & ~from_cases
+        orphaned = unjudged & keeper.lost_teachers(classes, before.get("withdrawals", {}), marks)
+        discredited = orphaned & ~teaching.outlast_withdrawals(taught)
+        # With the cases gone, nothing can show that the consensus alone teaches a class as well as they did.
+        held = was_known & (teaching.are_weaker(taught) | ~labelled | from_cases) & ~discredited
+        taken = ~held if by_class else np.full(len(classes), discredited.any() or not held.any())
+        known = list(compress(classes, np.where(taken, labelled, was_known)))
+        weaker = compress(classes, held & ~taken & ~from_cases)
+        self._context = context
+        self.taken: NDArray[np.bool_] = taken
+        self.discredited = list(compress(classes, discredited))
+        self.notes: dict[str, Any] = {
+            "known_classes": known,
+            "borrowed_classes": list(compress(classes, np.where(taken, labelled, was_borrowed))),
+            "case_classes": list(compress(classes, from_cases & ~taken)),
+            "unknown_classes": [name for name in classes if name not in known],
+            "is_softmax": context.exchange.single_label,
+            "held_back": {name: teaching.shortfall(taught, name) or "it has no labels now" for name in weaker},
+            "withdrawals": marks,
+            **teaching.doubts(taught, taken),
+            **teaching.notes(before, taken, labelled),
+        }
+
+    def warn(self, file: Path) -> None:
+        """Is called once the model has been renewed."""
+        known = self.notes["known_classes"]
+        relearnt = [name for name in self.discredited if name in known]
+        untaught = [name for name in self.discredited if name not in known]
+        keeper.warn_of_withdrawal(self._context, file, relearnt, untaught)
 
 
 class CommandNotes:
-    """What taught the model of a student's own training command. It lies beside the model, with the labels."""
+    """What taught the model of a reader's own training command. It lies beside the model, with the labels."""
 
     def __init__(self, context: Context, teaching: Teaching) -> None:
         model = context.settings.model
         self._context, self._labels = context, teaching.labels
-        self._folder = model.file.with_name(f"{model.file.stem}-labels")
-        before = _read_notes(self._folder / "notes.json") if model.exists() else {}
-        self._notes, taken = _renewal(context, teaching, before, by_class=False)
-        self.may_train = bool(taken.all()) and len(teaching.labels) > 0
-        context.record.lesson["held_back"] = self._notes["held_back"]
+        self._folder = model.notes_file.parent
+        before = _read_notes(model.notes_file) if model.exists() else {}
+        if before is None:
+            before = context.record.lesson
+        self._renewal = _Renewal(context, teaching, before, by_class=False)
+        self._notes = self._renewal.notes
+        # A site that only receives may have cases of its own, to train on while there are no labels.
+        self.may_train = bool(self._renewal.taken.all()) and (
+            len(teaching.labels) > 0 or not context.settings.is_student
+        )
+        context.record.lesson |= {
+            "held_back": self._notes["held_back"],
+            "discredited_classes": self._renewal.discredited,
+        }
         if self._notes["held_back"]:  # it has outlasted these, so they call for no further round
             context.record.lesson["withdrawals"] = self._notes["withdrawals"]
 
     def save(self) -> None:
         """Is called once the command has succeeded."""
+        model = self._context.settings.model
         kept = self._folder / f"labels-{self._labels.digest}.npz"
         self._labels.save(kept)
-        disk.replace(self._folder / "notes.json", json.dumps(self._notes).encode())
+        disk.replace(model.notes_file, json.dumps(self._notes).encode())
         for file in set(self._folder.glob("labels-*.npz")) - {kept}:
             file.unlink()
         self._context.record.lesson = {name: fact for name, fact in self._notes.items() if name != "versions"}
+        self._renewal.warn(model.file)
 
 
-def _read_notes(file: Path) -> dict[str, Any]:
+def _read_notes(file: Path) -> dict[str, Any] | None:
+    """Gives None if they are damaged."""
     try:
         return dict(json.loads(file.read_bytes()))
-    except (FileNotFoundError, ValueError, TypeError):
+    except FileNotFoundError:
         return {}
+    except (ValueError, TypeError):
+        return None

@@ -193,6 +193,8 @@ class Supply:
             )
         takes_all = kind == "hospital" or context.settings.is_student
         capacity = context.settings.shards or (len(everything) if takes_all else CLINIC_SHARDS)
+        if isinstance(context.client, Site):
+            context.shards_wanted = capacity
         capacity = min(capacity, len(everything) if can_download else len(at_hand))
         if isinstance(context.client, Site) and context.online:
             # Saying something new makes the coordinator plan again, so shards that it assigned itself are no news.
@@ -204,6 +206,8 @@ class Supply:
             )
             try:
                 record.assigned = list(context.client.assignments(capacity, sorted(at_hand) if is_news else None))
+                if len(record.assigned) < capacity:
+                    context.shards_wanted = len(record.assigned)
                 if is_news:
                     record.stated_shards = stated
                 return

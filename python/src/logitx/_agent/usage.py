@@ -14,6 +14,7 @@ from .._traffic import TRAFFIC
 from .problems import size
 from .settings import Settings
 
+USED_UP = "that data allows for this month are used up"
 _UNSAVED_BYTES = 100_000
 """The most that a crash forgets, apart from a transfer under way. Each saving is a write to a small box's flash."""
 _ITEMS_SHARE = 0.5
@@ -32,12 +33,21 @@ class Month:
 
 
 def this_month(settings: Settings) -> Month:
-    """Each exchange's folder has a copy, so that none of them has to stay in the settings."""
-    months = [Month(_name_now())]
+    return _saved_months(settings).get(_name_now(), Month(_name_now()))
+
+
+def _saved_months(settings: Settings) -> dict[str, Month]:
+    """Each exchange's folder has a copy, so that none of them has to stay in the settings.
+
+    No month is forgotten, since the clock may be wrong for a while, and then return to one.
+    """
+    months = []
     for file in _files(settings):
         with suppress(OSError, ValueError, TypeError):
-            months.append(Month(**json.loads(file.read_bytes())))
-    return max((month for month in months if month.name == months[0].name), key=lambda month: month.total_bytes)
+            latest = dict(json.loads(file.read_bytes()))
+            earlier = latest.pop("earlier", [])
+            months += [Month(**month) for month in (*earlier, latest)]
+    return {month.name: month for month in sorted(months, key=lambda month: month.total_bytes)}
 
 
 def _name_now() -> str:
@@ -52,16 +62,17 @@ class Usage:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self._limit_bytes = math.inf if settings.data_bytes is None else settings.data_bytes
-        self._month = this_month(settings)
+        self._months = _saved_months(settings)
+        self._month = self._months.setdefault(_name_now(), Month(_name_now()))
         self._saved_bytes = self._month.total_bytes
         self._counted = TRAFFIC.sent_bytes, TRAFFIC.received_bytes
-        TRAFFIC.why_limited = f"the {size(settings.data_bytes or 0)} that data allows for this month are used up"
+        TRAFFIC.why_limited = f"the {size(settings.data_bytes or 0)} {USED_UP}"
         self.update()
 
     def update(self) -> None:
-        if self._month.name != _name_now():
-            self._month = Month(_name_now())
-            self._saved_bytes = 0
+        if self._month.name != (name := _name_now()):
+            self._month = self._months.setdefault(name, Month(name))
+            self._write()
         sent, received = TRAFFIC.sent_bytes, TRAFFIC.received_bytes
         self._month.sent_bytes += sent - self._counted[0]
         self._month.received_bytes += received - self._counted[1]
@@ -77,9 +88,10 @@ class Usage:
 
     def _write(self) -> None:
         self._saved_bytes = self._month.total_bytes
+        *earlier, latest = (asdict(self._months[name]) for name in sorted(self._months))
         for file in _files(self._settings):
             with suppress(OSError):  # a full disk is reported by whatever else it stops
-                disk.replace(file, json.dumps(asdict(self._month)).encode())
+                disk.replace(file, json.dumps({**latest, "earlier": earlier}).encode())
 
     def allows_items(self) -> bool:
         return self._month.total_bytes < _ITEMS_SHARE * self._limit_bytes
