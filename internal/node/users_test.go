@@ -3,8 +3,10 @@ package node_test
 import (
 	"bytes"
 	"io"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
@@ -32,5 +34,22 @@ func TestARevokedUsersStreamEnds(t *testing.T) {
 				t.Errorf("the user was revoked after %d bytes, and got %d", stream.afterBytes, stream.Len())
 			}
 		})
+	}
+}
+
+// The act is dated two hours back, so the ledger's clock has missed that time, as it does in an outage.
+func TestATokenExpiresWhileTheLedgersClockStands(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	admin := n.principal(adminToken)
+	require(t, n.Finalize(node.Caller{Principal: admin}, wire.Level1))
+	hash := wire.HashToken("user")
+	_, err := n.Ledger.Propose(exchange.Command{Act: &exchange.Act{
+		ActID: exchange.ActID{StampMs: n.Machine.Clock().Ms}, By: admin, Time: time.Now().Add(-2 * time.Hour),
+		AddUser: &wire.NewUser{Name: "user", Role: wire.RoleViewer, TokenHash: hash, Lifetime: wire.Duration(time.Hour)},
+	}}.Encode()).Wait(t.Context())
+	require(t, err)
+	_, err = n.Authenticate(hash)
+	if _, known := n.Known(hash); known || !wire.IsRefusal(err, wire.BadToken) || !strings.Contains(err.Error(), "expired at") {
+		t.Errorf("known is %v, and the refusal %v", known, err)
 	}
 }
