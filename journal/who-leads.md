@@ -55,3 +55,6 @@ and then waited a second before it stood again, though only it could win. A site
 Two runs on busy cores then had 1.7 and 2.8 s.
 
 With `peak-failover.toml` cut to 14 s at 17,500 uploads a second, and nodes and sites on six cores, one run each had a longest gap of 0.79 s for a kill and 0.73 s for a clean reboot of the leader.
+
+An independent check found that five nodes on links of 8 Mbit/s gave up the lead again and again while a large command was sent. Its pieces of 256 KiB were below the size for which a leader allows extra time.
+Any entry that is larger than one append now gets that time.

@@ -84,3 +84,21 @@ func TestASnapshotArrivesThoughItCrawlsFromEveryNode(t *testing.T) {
 		}
 	})
 }
+
+// Four copies of the piece take about a second at 8 Mbit/s. Heartbeats pass meanwhile, since they have their own connection.
+func TestTheLeadStaysWhileAPieceOfACommandCrossesNarrowLinks(t *testing.T) {
+	eachSeed(t, 5, ms, func(w *world, leader *node, others []*node) {
+		holdEntries := func(hold bool) {
+			for _, other := range others {
+				w.way(leader, other).losesEntries = hold
+			}
+		}
+		holdEntries(true)
+		leader.process.do(func() { leader.process.replica.Propose(make([]byte, 256<<10)) })
+		terms := w.termsWithin(1200*ms, leader)
+		holdEntries(false)
+		if terms+w.termsWithin(3*time.Second, leader) > 0 || !leader.process.replica.Leads() {
+			w.fail("churn", "the leader gave up its term")
+		}
+	})
+}

@@ -140,15 +140,14 @@ func (r *Replica) losesEntries(p *peer) bool {
 	return !hasUncommitted && stuckTicks >= r.transferTicks(r.log.uncommitted()...)
 }
 
-// transferTicks is the extra time for the largest of some entries to reach every member. It is 0 for any usual entry.
+// transferTicks is the extra time for the largest of some entries to reach every member. It is 0 for any that fits an append.
 func (r *Replica) transferTicks(entries ...*pb.Entry) int64 {
-	const usualBytes = 512 << 10
 	const bytesPerTick = int(timing.LeastBytesPerS * TickInterval / time.Second)
 	largest := 0
 	for _, e := range entries {
 		largest = max(largest, entryBytes(e))
 	}
-	if largest <= usualBytes {
+	if largest <= maxAppendBytes {
 		return 0
 	}
 	return int64(largest * len(r.membership.Members) / bytesPerTick)
