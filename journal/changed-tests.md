@@ -609,6 +609,9 @@ The simulation makes its exchange with `Apply`, and also fails if a state is not
 
 The tests of flipped bits keep their flips and their assertions. Their fetches now take several payloads in a call, and `TestAnEarlierListInWhichABitFlipsAsItIsBlendedGivesNoLabels` flips its bit at the blend's first permit, where it used the lending of a turn.
 Kept totals no longer have a checksum. `TestSumsInWhichABitHasFlippedGiveNoWrongLabels` still passes for them only because it flips the lowest bit, so `TestTwinsFindAnyBitThatFlipsInTotalsOrKeysBetweenTwoVersions` flips every bit.
+An independent check found that replacement narrower than the old test: it has no vote, and only one version, which subtracts nothing and keeps its base. `TestNoBitThatFlipsInKeptTotalsGivesWrongLabelsInLaterVersions` flips every bit of either twin's totals in the old scene of 13 steps, with each processor's kernels.
+
+`TestOnlyAFewReadsOfASlowSegmentWaitAtTheDisk` gives its store a context and its segment a queue, and asserts the same. `TestADiskIsBusyOnlyWhileItsWritesTakeLong`, `TestANodeRemembersThatItWasStarved` and `TestWorkGivesWayOnlyWhileAStarvedNodeHasReceiptsToGive` went with `Busy` and `StarvedWithin`, which the scheduler left without callers.
 The tests of `internal/node` turn off the loop that blends ahead of readers, since they look into the cache, and call its steps themselves.
 
 ## One rule for who leads
@@ -635,4 +638,4 @@ These tested mechanisms that [the scheduler](scheduler.md) replaced. Its own tes
 
 ## What the checker may import
 
-`TestSharesNoRuleCodeWithTheServer` now allows `seal` and `crc32c`, which `wire` uses for the lists that a node keeps. Neither has a rule, and the checker calls neither. Nobody else has read this change.
+`TestSharesNoRuleCodeWithTheServer` now allows `seal` and `crc32c`, which `wire` uses for the lists that a node keeps. Neither has a rule, and the checker calls neither. An independent check found the test as strict as before.

@@ -91,7 +91,7 @@ It keeps the sums, and not the labels: on an ordinary day every shard changes be
 | a sweep, with only four blends reading beside it | 38 s |
 | the disk's bytes alone | 23 s |
 
-Of the 38 s, 5 passed before the sweep began, and we estimate 6 for the reads that were already under way. The full size is therefore estimated at two minutes, and has not been run.
+Of the 38 s, 5 passed before the sweep began, and we estimate 6 for the reads that were already under way. The full size is therefore estimated at two minutes where all the sums fit in memory, and has not been run. A node of 8 GiB needs two passes.
 The sweep takes 34 µs of one core for each payload, which is nearly the disk's pace. Where most classes are split, the sums of a shard are four times as large, and several passes are needed.
 
 ## A panic that looked like a hang

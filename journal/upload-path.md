@@ -85,3 +85,11 @@ These runs of 20 s offered 8,800 uploads a second, with no limit on cores.
 | 400 ms | none | 8,710 | 1.4 |
 
 In the last run the sites' backlog was gone after 5 s, and receipts then took 180 ms. So the rate holds, and the p99 is missed because of the backlog that the first scores leave.
+
+## All the changes together, on a quiet machine
+
+[The guide](../docs/performance.md#the-latest-figures) has the runs of 78ea5f9f (headline) and 8d6432ed (`small.toml`) against 14aac4f5. An upload takes 72% of the processor time, where the aim was a third.
+
+- An earlier sitting, on a host that kept the processors waiting, ran 769f4358 for 30 s. It took 351, 333 and 316 µs, with a p99 of 3.5, 1.8 and 0.26 s. 14aac4f5 took 630, 495 and 488 µs, with 18.6, 4.5 and 1.3 s.
+- On the quiet host the median wait is four times as long. The pauses follow the bytes, and not whether cores are short, so a machine with cores to spare pays for a saving that it does not need.
+- `small.toml` gained only 11%, and still fails at three fifths of its rate. We have not profiled it at that size.
