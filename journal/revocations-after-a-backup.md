@@ -15,5 +15,9 @@ The first plan was to apply the list in `create`. But a withdrawal makes version
 two restores from the same files would share those numbers. So `create` only notes the differences, and the command that begins the real history applies them.
 No node answers a request before that command.
 
-An erasure that finds nothing left to erase leaves no trace in the state. So a restore erases for every later withdrawal.
-A withdrawal without an erasure that has since been undone leaves no trace either, and is not repeated.
+A second check found that a higher history number proves nothing: a history can branch off before the backup. So the state notes the length of the audit log
+at which each history was left, and a list is taken only if it has all the backup's acts. It names its cluster by the authority, which level 0 has too.
+The check also brought tokens back from old credentials files. So a restore enrols the list's newcomers itself and takes the list's users, and the state remembers users' replaced tokens.
+
+At first a restore erased for every later withdrawal, because an erasure that found nothing left no trace. That destroyed uploads that nobody had asked to erase. Now every erasure is dated.
+A withdrawal without an erasure that has since been undone leaves no trace, and is not repeated.

@@ -53,6 +53,15 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 			if err := os.MkdirAll(path, 0o700); err != nil {
 				return err
 			}
+			// Two runs at once would each delete the other's backup.
+			folder, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer folder.Close()
+			if err := awaitLock(ctx, folder); err != nil {
+				return err
+			}
 			path = backup.NameInSeries(path, time.Now(), len(recipients) > 0)
 		}
 		show := console.Progress(cmd.ErrOrStderr())

@@ -50,7 +50,7 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 		}
 		s, err := checkBackup(*file, *identity)
 		if err == nil {
-			err = checkRevocations(later, s)
+			err = checkRevocations(later, s, *authority)
 		}
 		if err != nil {
 			return err

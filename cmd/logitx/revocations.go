@@ -19,20 +19,29 @@ import (
 func revocationsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "revocations --out FILE", Short: "Save who is revoked, withdrawn or erased, so that a restore does not undo it", Args: console.Arguments(0),
-		Long: `Save which token each site and reader has now, and who is revoked, withdrawn or erased.
+		Long: `Save which token each site, reader and user has now, and who is revoked, withdrawn or erased.
 The file is small, so it can be saved every few minutes. It has names and the tokens' hashes, but no token or prediction.
 "logitx restore --revocations FILE" applies it to an older backup, before the new cluster answers anyone.`,
 	}
 	out := requiredFlag(cmd, "out", "the `FILE` to write or replace")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		var old *wire.Revocations
 		if info, err := os.Stat(*out); err == nil && info.Size() > 0 {
-			if _, err := config.LoadRevocations(*out); err != nil {
+			if old, err = config.LoadRevocations(*out); err != nil {
 				return fmt.Errorf("%w\nNext: choose another file, or remove that one", err)
 			}
 		}
 		var list wire.Revocations
 		if err := c.Call(ctx, http.MethodGet, "/v1/revocations", nil, &list); err != nil {
 			return err
+		}
+		if old != nil && (old.Authority != list.Authority || old.History != list.History || old.Acts > list.Acts) {
+			aside := *out + "." + old.Time.Format("20060102T150405.000Z")
+			if err := config.WriteJSON(aside, old); err != nil {
+				return err
+			}
+			cmd.PrintErrf("logitx: the cluster may lack acts that the last list had, as after an override or a restore, so that list is kept as %s\n"+
+				"Next: compare it with the new one, and repeat the revocations, rotations, withdrawals and erasures that are missing\n", aside)
 		}
 		if err := config.WriteJSON(*out, list); err != nil {
 			return err
@@ -53,11 +62,19 @@ func revocationsFlag(cmd *cobra.Command) func() (*wire.Revocations, error) {
 	}
 }
 
-// checkRevocations refuses a list that has nothing to add to a backup, since the operator expects more of it.
-func checkRevocations(list *wire.Revocations, s backup.Summary) error {
-	if list == nil || list.History > s.History || list.History == s.History && !list.Time.Before(s.Time) {
+// checkRevocations refuses early what it can without the backup's state, which only "logitx create" loads.
+func checkRevocations(list *wire.Revocations, s backup.Summary, authorityFile string) error {
+	if list == nil {
 		return nil
 	}
-	return fmt.Errorf("the revocations of %s are older than the backup of %s\nNext: give a newer list, or leave out --revocations",
-		list.Time.Format(time.RFC3339), s.Time.Format(time.RFC3339))
+	if authorityFile != "" {
+		if err := config.CheckAuthority(list, authorityFile); err != nil {
+			return err
+		}
+	}
+	if !list.Follows(wire.AuditPoint{History: s.History}) || list.History == s.History && list.Time.Before(s.Time) {
+		return fmt.Errorf("the revocations of %s are older than the backup of %s, or of a history that does not follow from it\n"+
+			"Next: give another list, or leave out --revocations", list.Time.Format(time.RFC3339), s.Time.Format(time.RFC3339))
+	}
+	return nil
 }

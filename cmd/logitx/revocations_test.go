@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/cli/client"
@@ -24,12 +25,14 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 	}
 	nodes := old.serveAll()
 	old.run(smallExchange)
-	for _, name := range []string{"kept", "revoked", "rotated", "erased", "readmitted"} {
+	for _, name := range []string{"kept", "revoked", "rotated", "erased", "readmitted", "withdrawn"} {
 		old.run(fmt.Sprintf("site add %s --exchange x --out %[1]s.json", name))
 		old.upload(old.client(name+".json"), 0, 0, uint64(len(name)))
 	}
 	old.run("reader add student --exchange x --out student.json")
 	old.run("user add nightly --role backup --out nightly.json")
+	old.run("user add demoted --role admin --out demoted.json")
+	old.run("user add dismissed --role admin --out dismissed.json")
 	const job = " --credentials nightly.json"
 	old.run("revocations --out early.list" + job)
 	key := old.run("backup-key --out secret.key")
@@ -44,10 +47,13 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 	leaked := old.client("rotated.json")
 	for _, act := range []string{
 		"site revoke revoked", "site rotate rotated --out rotated.json", "site withdraw erased --erase", "site withdraw readmitted --erase",
-		"site withdraw readmitted --undo", "reader revoke student", "site add late --out late.json",
+		"site withdraw readmitted --undo", "reader revoke student", "site add late --out late.json", "site revoke late", "site withdraw withdrawn",
 	} {
 		old.run(act + " --exchange x")
 	}
+	old.run("user revoke dismissed")
+	old.run("user revoke demoted")
+	old.run("user add demoted --role viewer --out viewer.json")
 	old.fails("revocations --out admin.json"+job, "not a list of revocations")
 	old.run("revocations --out late.list" + job)
 	endAll(nodes)
@@ -61,6 +67,14 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 	ensure(config.WriteJSON(d.file("foreign.list"), foreign))
 	d.run(restore + "foreign.list --dir wrong")
 	d.fails("create --config wrong/node1.json --revocations foreign.list"+from, "another cluster's")
+	foreign.Exchanges[0].Fingerprint--
+	foreign.History, foreign.Ancestors = 7, []wire.AuditPoint{{Acts: 2}}
+	ensure(config.WriteJSON(d.file("branch.list"), foreign))
+	d.run("restore --data-dir {name} --new-authority --dir branch --revocations branch.list" + hosts + from)
+	d.fails("create --config branch/node1.json --revocations branch.list"+from, "do not follow from the backup")
+	foreign.Authority[0]++
+	ensure(config.WriteJSON(d.file("foreign.list"), foreign))
+	d.fails(restore+"foreign.list --dir .", "another cluster's")
 	d.run(restore+old.file("late.list")+" --dir .", "--revocations FILE")
 	d.fails("create --config node1.json"+from, "--revocations")
 	d.fails("create --config node1.json --revocations "+old.file("early.list")+from, "--revocations")
@@ -77,7 +91,7 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 			return c.Version(t.Context(), "x", client.Query{Labels: wire.ExactLabels, List: true})
 		})
 	}
-	for _, ended := range []*client.Client{old.client("revoked.json"), leaked, old.client("student.json"), old.client("nightly.json")} {
+	for _, ended := range []*client.Client{old.client("revoked.json"), leaked, old.client("late.json"), old.client("student.json"), old.client("nightly.json")} {
 		if _, err := read(ended); !refused(err, wire.BadToken) {
 			t.Errorf("the ended token of %s got %v", ended.Credentials().Name, err)
 		}
@@ -97,7 +111,32 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 	}
 	d.run("status --wait --timeout 2m")
 	d.run("verify", "4 uploads")
-	d.run("audit-log", "the restore", "site erased: withdrawn; erased its uploads")
+	d.run("audit-log", "the restore", "site erased: withdrawn; erased its uploads", "site withdrawn: withdrawn\n")
+	d.fails("site add late --exchange x --out "+old.file("late.json"), "has been revoked")
+	d.fails("user rotate dismissed --out dismissed.json", "there is no user")
+	d.run("user rotate demoted --out demoted.json", "the role viewer")
+
+	last := old.read("late.list")
+	d.run("revocations --out " + old.file("late.list"))
+	d.run("revocations --out " + old.file("late.list"))
+	if aside := must(filepath.Glob(old.file("late.list.*"))); len(aside) != 1 || old.read(filepath.Base(aside[0])) != last {
+		t.Errorf("of the earlier history's list, %q is left", aside)
+	}
+}
+
+func TestBackupsAtOnceLeaveOne(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	for range 5 {
+		var runs sync.WaitGroup
+		for range 3 {
+			runs.Go(func() { _, _, _ = d.try("backup series --keep 1") }) // one may tire of waiting
+		}
+		runs.Wait()
+		if left := must(filepath.Glob(d.file("series/*"))); len(left) != 1 {
+			t.Fatalf("the folder has %q", left)
+		}
+	}
 }
 
 func TestEncryptionFailsSafely(t *testing.T) {

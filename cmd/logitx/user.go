@@ -99,7 +99,7 @@ func userRotateCommand() *cobra.Command {
 			return c.ChangeUser(ctx, args[0], change)
 		})
 		if err == nil {
-			cmd.Printf("user %s has a new token; its credentials are in %s\n", args[0], *out)
+			cmd.Printf("user %s has a new token, with the role %s; its credentials are in %s\n", args[0], role, *out)
 		}
 		return err
 	})

@@ -20,6 +20,21 @@ func LoadRevocations(path string) (*wire.Revocations, error) {
 	return list, nil
 }
 
+// AuthorityDigest names the cluster in a list of revocations.
+func (n *Node) AuthorityDigest() wire.Digest { return sha256.Sum256([]byte(n.CA)) }
+
+// CheckAuthority refuses a list from a cluster that is under another authority.
+func CheckAuthority(list *wire.Revocations, authorityFile string) error {
+	var a authority
+	if err := readJSON(authorityFile, "certificate authority", &a, true); err != nil {
+		return err
+	}
+	if list.Authority != sha256.Sum256([]byte(a.Certificate)) {
+		return fmt.Errorf("the revocations are another cluster's than %s\nNext: give this cluster's list, or leave out --revocations", authorityFile)
+	}
+	return nil
+}
+
 // RevocationsDigest is how the founders' files name a list, which must be the same for all of them. It is zero for nil.
 func RevocationsDigest(list *wire.Revocations) wire.Digest {
 	if list == nil {

@@ -2,7 +2,9 @@ package exchange
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -26,6 +28,7 @@ func (e *Exchange) accessOf(p Principal) wire.Access {
 	account := e.state.account(p)
 	a := wire.Access{Role: p.Role, Name: account.Name, TokenHash: account.TokenHash, Revoked: account.Revoked}
 	if p.Role == wire.RoleSite {
+		a.Kind, a.Region = e.Sites[p.ID].Kind, e.Sites[p.ID].Region
 		a.Withdrawn = e.Sites[p.ID].Withdrawn
 		a.ErasedAtS = e.Sites[p.ID].ReleasedBeforeS
 	}
@@ -45,55 +48,100 @@ func (e *Exchange) AddAccess(list *wire.ExchangeAccess, s Stretch) {
 	}
 }
 
-// Precedes says whether a list was made after the last act of this state.
-func (s *State) Precedes(list *wire.Revocations) bool {
-	return list.History > s.History || list.History == s.History && list.Acts >= s.Acts
+// noteAncestor comes just before the history changes.
+func (s *State) noteAncestor() {
+	if s.Level >= wire.Level1 && s.Acts > 0 {
+		s.testUsers()
+		s.Ancestors = append(slices.Clip(s.Ancestors), s.auditPoint())
+		s.sealUsers()
+	}
 }
 
-// PlanRevocations notes where a later list differs from a state that has just been restored. Nothing changes yet, because a
-// withdrawal makes versions, and a provisional history may number none. What the backup does not have is left out.
-func (s *State) PlanRevocations(list *wire.Revocations) error {
-	s.testMeta()
-	defer s.sealMeta()
-	for _, listed := range list.Exchanges {
-		e, unknown := s.Exchange(listed.Name)
-		if unknown != nil {
-			continue
+func (s *State) auditPoint() wire.AuditPoint {
+	return wire.AuditPoint{History: s.History, Acts: s.Acts}
+}
+
+// BeginRevocations fills in all that the state knows of a list, except what AddAccess adds.
+func (s *State) BeginRevocations(list *wire.Revocations) {
+	list.AuditPoint, list.Users = s.auditPoint(), s.userAccess()
+	list.Ancestors, list.EndedTokens = slices.Clone(s.Ancestors), slices.Clone(s.EndedTokens)
+	for _, e := range s.Exchanges {
+		list.Exchanges = append(list.Exchanges, wire.ExchangeAccess{Name: e.Name})
+	}
+}
+
+// CheckRevocations refuses a list that does not follow from this state, which is a backup's as it was saved.
+func (s *State) CheckRevocations(list *wire.Revocations) error {
+	if !list.Follows(s.auditPoint()) {
+		return errors.New("the revocations do not follow from the backup: they are older, or of a history that branched off before it")
+	}
+	for _, u := range list.Users {
+		if !u.Role.IsClusterWide() {
+			return fmt.Errorf("the revocations give user %.80q the role %.40q", u.Name, u.Role)
 		}
-		if listed.Fingerprint != 0 && listed.Fingerprint != e.fingerprint() {
+	}
+	for _, listed := range list.Exchanges {
+		// A backup does not name its authority, and a restore may make a new one.
+		if e, unknown := s.Exchange(listed.Name); unknown == nil && s.Level >= wire.Level1 && listed.Fingerprint != e.fingerprint() {
 			return fmt.Errorf("the revocations are for another cluster's exchange %s than the backup has", e.Name)
 		}
 		for _, later := range listed.Members {
 			if later.Role != wire.RoleSite && later.Role != wire.RoleReader {
 				return fmt.Errorf("the revocations give %.80q the role %.40q", later.Name, later.Role)
 			}
-			if p, enrolled := e.member(later.Role, later.Name); enrolled && e.accessOf(p) != later {
+		}
+	}
+	return nil
+}
+
+// PlanRevocations takes a list that has passed CheckRevocations into a state that has just been restored. No site changes yet,
+// because a withdrawal makes versions, and a provisional history may number none.
+func (s *State) PlanRevocations(list *wire.Revocations) {
+	s.testMeta()
+	defer s.sealMeta()
+	for _, token := range list.EndedTokens {
+		s.endToken(token)
+	}
+	s.restoreUsers(list.Users)
+	for _, listed := range list.Exchanges {
+		e, unknown := s.Exchange(listed.Name)
+		for _, later := range listed.Members {
+			if unknown != nil {
+				if later.Revoked {
+					s.endToken(wire.MarkOf(later.TokenHash))
+				}
+			} else if p, enrolled := e.member(later.Role, later.Name); !enrolled || e.accessOf(p) != later {
 				s.PendingAccess = append(s.PendingAccess, PendingAccess{e.ID, later})
 			}
 		}
 	}
-	return nil
 }
 
 // repeatRevocations is part of the command that ends a provisional history, so no request can come between the two.
 func (s *State) repeatRevocations(now time.Time) {
 	for _, pending := range s.PendingAccess {
 		e, later := s.Exchanges[pending.Exchange], pending.Access
-		p, _ := e.member(later.Role, later.Name)
-		restored := e.accessOf(p)
-		amend := func(a wire.Amendment) bool {
-			what, refusal := e.amend(&Amend{Role: later.Role, Name: later.Name, Amendment: a})
+		log := func(what string, refusal *wire.Refusal) bool {
 			if what != "" {
 				s.log(&Act{Time: now, By: Principal{Name: "the restore"}, Exchange: e.Name}, what)
 			}
 			return refusal == nil
 		}
+		amend := func(a wire.Amendment) bool {
+			return log(e.amend(&Amend{Role: later.Role, Name: later.Name, Amendment: a}))
+		}
+		// A newcomer is enrolled here, since to repeat its enrolment from an old file would bring an ended token back.
+		var restored wire.Access
+		if p, enrolled := e.member(later.Role, later.Name); enrolled {
+			restored = e.accessOf(p)
+		} else {
+			log(e.enrol(&Enrol{later.Role, []wire.Enrolment{{Name: later.Name, TokenHash: later.TokenHash, Kind: later.Kind, Region: later.Region}}}))
+		}
 		// If the later token cannot be given, the earlier must end all the same.
 		if later.Revoked || !amend(wire.Amendment{TokenHash: later.TokenHash}) {
 			amend(wire.Amendment{Revoke: true})
 		}
-		// A withdrawal erases too: the old cluster may have let go of the content long ago, and then has no record of an erasure.
-		if later.Withdrawn || later.ErasedAtS > restored.ErasedAtS {
+		if later.ErasedAtS > restored.ErasedAtS {
 			amend(wire.Amendment{Withdraw: new(true), Erase: true})
 		}
 		if later.Role == wire.RoleSite {

@@ -47,6 +47,7 @@ func (s *State) expect(sealed, found seal.Sum) {
 func (s *State) metaChecksum() seal.Sum {
 	meta := s.Meta
 	meta.Requests, meta.Users, meta.Hashes = nil, nil, Hashes{}
+	meta.EndedTokens, meta.Ancestors = nil, nil
 	return metaLayout.Of(0, &meta)
 }
 

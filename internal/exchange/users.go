@@ -34,13 +34,40 @@ type ChangeUser struct {
 }
 
 // The users have a checksum of their own, since that of Meta is tested for every upload and read.
-var usersLayout = seal.LayoutOf[[]User]()
+// It also covers the ended tokens and the ancestors.
+func (s *State) usersChecksum() seal.Sum {
+	return metaLayout.Of(0, &Meta{Users: s.Users, EndedTokens: s.EndedTokens, Ancestors: s.Ancestors})
+}
 
-func (s *State) sealUsers() { s.usersSeal = usersLayout.Of(0, &s.Users) }
+func (s *State) sealUsers() { s.usersSeal = s.usersChecksum() }
+
+func (s *State) testUsers() { s.expect(s.usersSeal, s.usersChecksum()) }
 
 func (s *State) testedUsers() []User {
-	s.expect(s.usersSeal, usersLayout.Of(0, &s.Users))
+	s.testUsers()
 	return s.Users
+}
+
+// maxEndedTokens bounds Meta. Beyond it, the oldest is forgotten.
+const maxEndedTokens = 2000
+
+// endToken keeps an old credentials file from bringing a token back.
+func (s *State) endToken(token wire.Mark) {
+	s.testUsers()
+	if !slices.Contains(s.EndedTokens, token) {
+		kept := s.EndedTokens[max(len(s.EndedTokens)+1-maxEndedTokens, 0):]
+		s.EndedTokens = append(slices.Clip(kept), token)
+		s.sealUsers()
+	}
+}
+
+func (s *State) refuseEndedToken(name string, hash wire.Digest) *wire.Refusal {
+	if !slices.Contains(s.EndedTokens, wire.MarkOf(hash)) {
+		return nil
+	}
+	refusal := wire.Refuse(wire.Malformed, "that token of %s has been revoked or replaced", name)
+	refusal.Next = "delete its old credentials file, so that it gets a new token"
+	return refusal
 }
 
 // IsUser is false for a site, a reader and the built-in administrator.
@@ -71,6 +98,9 @@ func (s *State) putUser(i int, u User) {
 		s.Users = append(s.Users, User{})
 	} else if !s.Users[i].Revoked {
 		s.tokens.delete(s.Users[i].TokenHash)
+	}
+	if old := s.Users[i].TokenHash; old != u.TokenHash && old != (wire.Digest{}) {
+		s.endToken(wire.MarkOf(old))
 	}
 	u.Serial = max(s.Users[i].Serial+1, s.History) // as in enrol, since an override can give up a change
 	s.Users[i] = u
@@ -111,6 +141,9 @@ func (s *State) addUser(n *wire.NewUser, now time.Time) (string, *wire.Refusal) 
 func (s *State) issueToken(i int, u User, now time.Time) (until string, _ *wire.Refusal) {
 	if _, used := s.tokens.find(s, u.TokenHash); used || u.TokenHash == (wire.Digest{}) {
 		return "", wire.Refuse(wire.Malformed, "a user needs the hash of an unused token")
+	}
+	if refusal := s.refuseEndedToken(u.Name, u.TokenHash); refusal != nil {
+		return "", refusal
 	}
 	if lifetime := time.Duration(u.Lifetime); lifetime >= time.Second {
 		expires := now.Add(lifetime)
@@ -162,6 +195,9 @@ func (s *State) replaceOwnToken(p Principal, hash wire.Digest) (string, *wire.Re
 		return "", wire.Refuse(wire.Malformed, "a new token must be unused")
 	}
 	u := s.testedUsers()[p.ID-1]
+	if refusal := s.refuseEndedToken(u.Name, hash); refusal != nil {
+		return "", refusal
+	}
 	u.TokenHash = hash
 	s.putUser(int(p.ID-1), u)
 	return fmt.Sprintf("user %s: replaced the token", u.Name), nil
@@ -179,12 +215,25 @@ func (s *State) expireUsers() {
 	}
 }
 
-// revokeUsers is for a restore. A backup cannot know who has been revoked since, and such a user may be an administrator.
-func (s *State) revokeUsers() {
-	for i, u := range s.testedUsers() {
+func (s *State) userAccess() (list []wire.UserAccess) {
+	for _, u := range s.testedUsers() {
+		list = append(list, wire.UserAccess{NewUser: wire.NewUser{Name: u.Name, Role: u.Role, TokenHash: u.TokenHash, Lifetime: u.Lifetime}, Revoked: u.Revoked})
+	}
+	return list
+}
+
+// restoreUsers ends every user's token, because no file can know who has been revoked since, and that may be an administrator.
+// It keeps only the listed users who were not revoked, so that giving everyone a new token brings back nobody who was dismissed.
+func (s *State) restoreUsers(list []wire.UserAccess) {
+	for i := range s.testedUsers() {
+		s.putUser(i, User{Account: Account{Revoked: true}})
+	}
+	s.Users = nil
+	s.sealUsers()
+	for _, u := range list {
+		s.endToken(wire.MarkOf(u.TokenHash))
 		if !u.Revoked {
-			u.Revoked = true
-			s.putUser(i, u)
+			s.putUser(len(s.Users), User{Account: Account{Name: u.Name, TokenHash: u.TokenHash, Revoked: true}, Role: u.Role, Lifetime: u.Lifetime})
 		}
 	}
 }

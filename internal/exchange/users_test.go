@@ -130,3 +130,32 @@ func TestARestoreEndsEveryUsersTokenAndAnOverrideNone(t *testing.T) {
 	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 20, Provisional: true}})
 	o.wantRoles(map[string]wire.Role{"deputy": ""})
 }
+
+func TestAReplacedTokenIsNeverIssuedAgain(t *testing.T) {
+	o := newOffice(t)
+	o.add("deputy", wire.RoleAdmin, "first", 0, "")
+	o.change("deputy", wire.UserChange{TokenHash: wire.HashToken("second")}, "")
+	o.change("deputy", wire.UserChange{Revoke: true}, "")
+	o.restart()
+	o.add("deputy", wire.RoleAdmin, "first", 0, wire.Malformed)
+	o.change("deputy", wire.UserChange{TokenHash: wire.HashToken("first")}, wire.Malformed)
+	o.wantRoles(map[string]wire.Role{"first": "", "second": ""})
+}
+
+func TestAListFollowsOnlyWhatItsHistoryTookOver(t *testing.T) {
+	o := newOffice(t)
+	var before, after wire.Revocations
+	o.state.BeginRevocations(&before)
+	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 10}})
+	o.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: 10, History: 20}})
+	o.restart()
+	o.state.BeginRevocations(&after)
+	for point, want := range map[wire.AuditPoint]bool{
+		before.AuditPoint: true, {History: 10, Acts: before.Acts + 1}: true, after.AuditPoint: true,
+		{History: before.History, Acts: before.Acts + 1}: false, {History: 15}: false,
+	} {
+		if after.Follows(point) != want {
+			t.Errorf("whether the list follows %v should be %t", point, want)
+		}
+	}
+}

@@ -7,14 +7,8 @@ import (
 
 // Revocations has every revocation, rotation, withdrawal and erasure that was made before the call.
 func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
-	list := wire.Revocations{Format: wire.Format, Time: n.WallClock().UTC(), Exchanges: []wire.ExchangeAccess{}}
-	err := n.ReadCluster(c, func(s *exchange.State) {
-		list.History = s.History
-		list.Acts = s.Acts
-		for _, e := range s.Exchanges {
-			list.Exchanges = append(list.Exchanges, wire.ExchangeAccess{Name: e.Name})
-		}
-	})
+	list := wire.Revocations{Format: wire.Format, Authority: n.Authority, Time: n.WallClock().UTC(), Exchanges: []wire.ExchangeAccess{}}
+	err := n.ReadCluster(c, func(s *exchange.State) { s.BeginRevocations(&list) })
 	for i := 0; i < len(list.Exchanges) && err == nil; i++ {
 		c.Of = list.Exchanges[i].Name
 		err = n.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) { e.AddAccess(&list.Exchanges[i], s) })

@@ -92,16 +92,18 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, later *wire.
 	if parts.Checksum != cfg.Restore.Backup {
 		return fmt.Errorf("its checksum is %s, and this cluster was declared for the backup with %s", parts.Checksum, cfg.Restore.Backup)
 	}
-	hasLaterActs := later != nil && s.Precedes(later) // an older list would bring ended tokens back
+	if later != nil {
+		if err := s.CheckRevocations(later); err != nil {
+			return fmt.Errorf("%w\nNext: run \"logitx restore\" again, with another list or with none", err)
+		}
+	}
 	s.FoundOnBackup(exchange.Genesis{
 		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time, Provisional: true, BackupTime: head.Time,
 		Level: cfg.FoundingLevel,
 		From:  fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.History, head.Time.Format("2006-01-02 15:04:05 MST")),
 	})
-	if hasLaterActs {
-		if err := s.PlanRevocations(later); err != nil {
-			return err
-		}
+	if later != nil {
+		s.PlanRevocations(later)
 	}
 	if err := store.Save(s.TakeChanges(), state.Position(at)); err != nil {
 		return err

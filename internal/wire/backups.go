@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // SavedBackup tells the cluster that a backup has been checked and saved. Only the one who fetched it can know that.
 type SavedBackup struct {
@@ -12,12 +15,35 @@ type SavedBackup struct {
 // Revocations says which tokens were in force at one instant, and which sites were withdrawn or erased. It is small enough
 // to be saved far more often than a backup, and lets a restore repeat what was done after that.
 type Revocations struct {
-	Format  int       `json:"format"`
-	Time    time.Time `json:"time"`
-	History uint32    `json:"history"`
-	// Acts is the length of the audit log.
-	Acts      uint64           `json:"acts"`
-	Exchanges []ExchangeAccess `json:"exchanges"`
+	Format int `json:"format"`
+	// Authority is the digest of the cluster's certificate authority, which a restore keeps.
+	Authority Digest    `json:"authority"`
+	Time      time.Time `json:"time"`
+	AuditPoint
+	// Ancestors says how much of each earlier history this one goes on from.
+	Ancestors []AuditPoint `json:"ancestors,omitempty"`
+	Users     []UserAccess `json:"users,omitempty"`
+	// EndedTokens may never be given to anyone again.
+	EndedTokens []Mark           `json:"ended_tokens,omitempty"`
+	Exchanges   []ExchangeAccess `json:"exchanges"`
+}
+
+// AuditPoint is a length of the audit log in a history.
+type AuditPoint struct {
+	History uint32 `json:"history"`
+	Acts    uint64 `json:"acts"`
+}
+
+// Follows says whether the list's cluster had every act up to p. Any other list could bring ended tokens back.
+func (r *Revocations) Follows(p AuditPoint) bool {
+	covers := func(q AuditPoint) bool { return q.History == p.History && q.Acts >= p.Acts }
+	return covers(r.AuditPoint) || slices.ContainsFunc(r.Ancestors, covers)
+}
+
+// UserAccess is what a user may still do.
+type UserAccess struct {
+	NewUser
+	Revoked bool `json:"revoked"`
 }
 
 // ExchangeAccess has all the sites and readers of an exchange.
@@ -35,6 +61,8 @@ type Access struct {
 	TokenHash Digest `json:"token_hash"`
 	Revoked   bool   `json:"revoked"`
 	Withdrawn bool   `json:"withdrawn"`
+	Kind      string `json:"kind,omitempty"`
+	Region    string `json:"region,omitempty"`
 	// ErasedAtS is the ledger's clock at the site's last erasure, or 0.
 	ErasedAtS uint32 `json:"erased_at_s,omitempty"`
 }

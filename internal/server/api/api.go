@@ -71,7 +71,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/calibrations", exporters, a.calibrations},
 		{"GET " + x + "/receipts/{id}", readers, a.fate},
 		{"GET " + x + "/receipts/{id}/content", []wire.Role{wire.RoleSite, wire.RoleAdmin, wire.RoleAuditor}, a.content},
-		{"GET " + x + "/lost", []wire.Role{wire.RoleSite, wire.RoleAdmin, wire.RoleAuditor, wire.RoleViewer}, a.lost},
+		{"GET " + x + "/lost", []wire.Role{wire.RoleSite, wire.RoleAdmin, wire.RoleAuditor}, a.lost},
 
 		{"POST " + x + "/uploads", site, a.uploads},
 		{"POST " + x + "/lookups", site, a.lookups},
