@@ -28,7 +28,6 @@ func NewAdminCredentials(dir, cluster string) (wire.Credentials, error) {
 	if len(admin.Addresses) == 0 {
 		return admin, fmt.Errorf("no node's file is in %s, so the cluster's addresses are unknown\nNext: copy a node's file there, as NAME.json", dir)
 	}
-	slices.Sort(admin.Addresses)
 	return admin, nil
 }
 
