@@ -636,6 +636,12 @@ These tested mechanisms that [the scheduler](scheduler.md) replaced. Its own tes
 | `TestOneReaderOfEarlierVersionsDoesNotHoldUp...` | No longer reports late uploads, since nothing listens. Its limits are the same. |
 | `TestANodeThatMustSpareItsProcessors...` | Now `TestEveryLookTakesAPermitAndOneAtATimeStillWarns`. |
 
+An independent check read these changes. It found `...GiveWayWhileUploadsAreLate` weaker on purpose (10% to 35%), and requirements that had been lost:
+
+- That a stuck read loses its turn is back in `TestAStuckReadLosesItsPermitHoweverManyAreStuck` and `node/stuck_permits_test.go`. `...UntilThereAreTooMany` keeps its assertions, with lapsing turned off.
+- The reads in between are counted again, at a gate, by `TestTheLabelsOfManyCrowdedShardsLetAnotherReaderInBetween`.
+- `TestRepairTakesNoPermitWhileANodeCatchesUp` restores that case of `repair_pace_test.go`.
+
 ## What the checker may import
 
 `TestSharesNoRuleCodeWithTheServer` now allows `seal` and `crc32c`, which `wire` uses for the lists that a node keeps. Neither has a rule, and the checker calls neither. An independent check found the test as strict as before.

@@ -21,6 +21,13 @@ Time is read from the thread's clock. We rejected three designs by reasoning, an
   Measuring a whole turnover gave 39%. The term for waiting sites was then scaled with the limit.
 - A caller with one 1 ms read at a time got 22% of a simulated core beside one with thirty of 20 ms. Charging each caller's last cost in advance gave 33%. It needs three open reads for its half.
 
+## Stuck reads
+
+An independent check found that reads stuck on a disk took every permit, so cached shards got 429, and a request that had begun hung on a node that was cut off.
+A read's permit now stops counting after 200 ms, at the reckoning that the tick already makes. Fits wait for no disk, and background work must stay one at a time on a slow one, so their permits do not lapse.
+A request's wait for a later permit ends on lost contact, a stop or the node's deadline for a wait. Between two shards it also ends with the request; within a blend it does not, since others may want the shard.
+The restored count of reads in between found another fault: a request's shards ask side by side, and those that had queued before the first began could still get 429. They now wait.
+
 ## The controllers of admission
 
 | before | after |

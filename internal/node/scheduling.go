@@ -30,13 +30,17 @@ func (n *Node) ReadPermit(ctx context.Context, c Caller) Permit {
 	return func(again bool) (func(), error) {
 		if !begun.Load() {
 			permit, err := n.Scheduler.Acquire(ctx, sched.Reads, account)
-			if err != nil {
+			if err == nil {
+				begun.Store(true)
+				return permit.Release, nil
+			}
+			if !begun.Load() { // another of its reads may have begun meanwhile
 				return nil, refuseUnscheduled(err)
 			}
-			begun.Store(true)
-			return permit.Release, nil
 		}
+		request := context.Background() // a blend outlasts its client, since others may be waiting for the shard
 		if !again {
+			request = ctx
 			if ctx.Err() != nil {
 				return nil, refuseUnscheduled(ctx.Err())
 			}
@@ -44,13 +48,29 @@ func (n *Node) ReadPermit(ctx context.Context, c Caller) Permit {
 				return nil, err
 			}
 		}
-		return n.Scheduler.Continue(sched.Reads, account).Release, nil
+		wait, cancel := n.inContact()
+		defer cancel()
+		defer context.AfterFunc(request, cancel)()
+		permit, err := n.Scheduler.Continue(wait, sched.Reads, account)
+		if err == nil {
+			return permit.Release, nil
+		}
+		if request.Err() != nil {
+			return nil, refuseUnscheduled(err)
+		}
+		return nil, n.refusal(err)
 	}
 }
 
 // patientReader is never refused for overload.
 func (n *Node) patientReader(account sched.Caller) *reader {
-	return &reader{Node: n, permit: func(bool) (func(), error) { return n.Scheduler.Continue(sched.Reads, account).Release, nil }}
+	return &reader{Node: n, permit: func(bool) (func(), error) {
+		permit, err := n.Scheduler.Continue(n.whileInContact(), sched.Reads, account)
+		if err != nil {
+			return nil, n.refusal(err)
+		}
+		return permit.Release, nil
+	}}
 }
 
 // backgroundReader blends ahead of the readers. It counts as one of them, because they may be waiting for its shard.

@@ -9,6 +9,7 @@
 package sched
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"runtime"
@@ -57,6 +58,8 @@ type Scheduler struct {
 
 	mu      sync.Mutex
 	classes [classes]class
+	// longestRead is how long a permit of Reads counts as running.
+	longestRead time.Duration
 	// used is the process's time at reckonedAt, up to which the classes have been given their shares.
 	used       time.Duration
 	reckonedAt time.Time
@@ -68,6 +71,9 @@ type class struct {
 	background bool
 	queue      *Queue[*Permit]
 	running    int
+	// lapsing has the running permits, oldest first. It is nil except for Reads: a fit waits for no disk,
+	// and more background work must not start because a disk is slow.
+	lapsing *list.List
 	// credit is what is left of its share. It is negative once the class has gone beyond that.
 	credit time.Duration
 	// A permit is paid for in advance, so that a little credit does not start much work. The estimate is meanCost,
@@ -83,14 +89,22 @@ func New(receiptsLate func() bool) *Scheduler {
 }
 
 func newScheduler(p processors, cores int, receiptsLate func() bool) *Scheduler {
-	s := &Scheduler{processors: p, cores: cores, receiptsLate: receiptsLate}
+	s := &Scheduler{processors: p, cores: cores, receiptsLate: receiptsLate, longestRead: window}
 	for i := range classes {
 		s.classes[i] = class{
 			background: i >= Repair, queue: NewQueue[*Permit](int64(tick), 0),
 			meanCost: tick, lastCost: map[Caller]time.Duration{},
 		}
 	}
+	s.classes[Reads].lapsing = list.New()
 	return s
+}
+
+// SetLongestRead changes how long a permit of Reads counts as running, so that a test can keep all of them taken.
+func (s *Scheduler) SetLongestRead(d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.longestRead = d
 }
 
 // A Permit lets one goroutine work. That same goroutine must release it. It is locked to its thread meanwhile,
@@ -104,7 +118,10 @@ type Permit struct {
 	askedAt time.Time
 	ready   chan struct{}
 
-	granted bool
+	granted, lapsed bool
+	// These are set only for one that can lapse.
+	grantedAt time.Time
+	element   *list.Element
 	// contested is true if work of its class was waiting, and borrowed if the class was beyond its share.
 	contested, borrowed bool
 	prepaid, meter      time.Duration
@@ -122,12 +139,25 @@ func (s *Scheduler) Admit(of Class, caller Caller) error {
 
 // Acquire waits for a permit for new work. It fails with ErrOverloaded, or with the error of ctx.
 func (s *Scheduler) Acquire(ctx context.Context, of Class, caller Caller) (*Permit, error) {
-	p, place := s.ask(of, caller, false)
+	return s.await(ctx, of, caller, false)
+}
+
+// Continue is Acquire for work that has begun, and so is not refused for overload. It goes before its caller's new work.
+func (s *Scheduler) Continue(ctx context.Context, of Class, caller Caller) (*Permit, error) {
+	return s.await(ctx, of, caller, true)
+}
+
+func (s *Scheduler) await(ctx context.Context, of Class, caller Caller, begun bool) (*Permit, error) {
+	p, place := s.ask(of, caller, begun)
 	if p.ready != nil {
+		var tooLong <-chan time.Time
+		if !begun {
+			tooLong = time.After(longestWait)
+		}
 		var err error
 		select {
 		case <-p.ready:
-		case <-time.After(longestWait):
+		case <-tooLong:
 			err = ErrOverloaded
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -140,16 +170,6 @@ func (s *Scheduler) Acquire(ctx context.Context, of Class, caller Caller) (*Perm
 	return p, nil
 }
 
-// Continue is Acquire for work that has begun, and so is not refused. It goes before its caller's new work.
-func (s *Scheduler) Continue(of Class, caller Caller) *Permit {
-	p, _ := s.ask(of, caller, true)
-	if p.ready != nil {
-		<-p.ready
-	}
-	p.begin()
-	return p
-}
-
 // A Job is work of the node's own. A call waits for a permit for its next piece, which the same goroutine must release.
 type Job func() (release func())
 
@@ -158,7 +178,10 @@ func Unlimited() (release func()) { return func() {} }
 
 // Job makes one. Jobs with different names share their class evenly.
 func (s *Scheduler) Job(of Class, name string) Job {
-	return func() func() { return s.Continue(of, Caller{Role: name}).Release }
+	return func() func() {
+		p, _ := s.Continue(context.Background(), of, Caller{Role: name}) // only its context could make it fail
+		return p.Release
+	}
 }
 
 func (s *Scheduler) ask(of Class, caller Caller, urgent bool) (*Permit, Place) {
@@ -214,7 +237,9 @@ func (p *Permit) Release() {
 	const meanOver = 8
 	c.meanCost += (cost - c.meanCost) / meanOver
 	c.lastCost[p.caller] = cost
-	c.running--
+	if !p.lapsed {
+		c.stopCounting(p)
+	}
 	c.charge(p, cost-p.prepaid)
 	s.dispatch(c)
 }
@@ -224,11 +249,34 @@ func (p *Permit) Release() {
 func (c *class) grant(p *Permit) {
 	c.running++
 	p.granted = true
+	if c.lapsing != nil {
+		p.grantedAt, p.element = time.Now(), c.lapsing.PushBack(p)
+	}
 	p.borrowed = c.credit <= 0
 	p.prepaid = max(c.meanCost, c.lastCost[p.caller])
 	c.charge(p, p.prepaid)
 	if p.ready != nil {
 		close(p.ready)
+	}
+}
+
+func (c *class) stopCounting(p *Permit) {
+	c.running--
+	if c.lapsing != nil {
+		c.lapsing.Remove(p.element)
+	}
+}
+
+// lapse makes room beside reads that are stuck, as on a disk. They carry on, and are charged when they end.
+func (s *Scheduler) lapse() {
+	c := &s.classes[Reads]
+	for c.lapsing.Len() > 0 {
+		p := c.lapsing.Front().Value.(*Permit)
+		if time.Since(p.grantedAt) < s.longestRead {
+			return
+		}
+		p.lapsed = true
+		c.stopCounting(p)
 	}
 }
 
@@ -267,6 +315,7 @@ func (s *Scheduler) reckon() {
 	if time.Since(s.reckonedAt) < tick/2 {
 		return
 	}
+	s.lapse()
 	used := s.processors.used()
 	for i, percent := range sharePercent {
 		c := &s.classes[i]

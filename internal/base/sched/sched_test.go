@@ -50,6 +50,11 @@ func (c *core) yield() bool {
 	return !c.flooded
 }
 
+func take(s *Scheduler, of Class, caller Caller) *Permit {
+	p, _ := s.Continue(context.Background(), of, caller)
+	return p
+}
+
 type greedy struct {
 	class   Class
 	caller  Caller
@@ -85,7 +90,7 @@ func TestShares(t *testing.T) {
 					for range u.atOnce {
 						users.Go(func() {
 							for time.Since(began) < span {
-								c.finish(s.Continue(u.class, u.caller), u.cost)
+								c.finish(take(s, u.class, u.caller), u.cost)
 								got[i].Add(int64(u.cost))
 							}
 						})
@@ -107,6 +112,7 @@ func TestShares(t *testing.T) {
 func TestReadsThatWaitForADiskHoldUpNoOthersUntilThereAreTooMany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, c := simulate(false, false)
+		s.SetLongestRead(time.Hour)
 		var stuck *Permit
 		for range permitsPerCore {
 			var err error
@@ -136,11 +142,50 @@ func TestReadsThatWaitForADiskHoldUpNoOthersUntilThereAreTooMany(t *testing.T) {
 	})
 }
 
+func TestAStuckReadLosesItsPermitHoweverManyAreStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, c := simulate(false, false)
+		var stuck []*Permit
+		for range 20 * permitsPerCore {
+			asked := time.Now()
+			p, err := s.Acquire(t.Context(), Reads, Caller{})
+			if err != nil || time.Since(asked) > window+2*tick {
+				t.Fatalf("a read beside %d stuck ones got %v after %v", len(stuck), err, time.Since(asked))
+			}
+			stuck = append(stuck, p)
+		}
+		for _, p := range stuck {
+			c.finish(p, 0)
+		}
+		time.Sleep(2 * tick)
+		if reads := &s.classes[Reads]; reads.running != 0 || reads.lapsing.Len() != 0 {
+			t.Errorf("%d permits count as running after all were released", reads.running)
+		}
+	})
+}
+
+func TestWorkThatHasBegunWaitsUntilItsContextEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, c := simulate(false, true)
+		only := take(s, Repair, Caller{})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*longestWait)
+		defer cancel()
+		if _, err := s.Continue(ctx, Repair, Caller{}); !errors.Is(err, context.DeadlineExceeded) {
+			t.Error(err)
+		}
+		c.finish(only, 0)
+		if _, err := s.Acquire(t.Context(), Repair, Caller{}); err != nil {
+			t.Errorf("the permit went to work that had given up: %v", err)
+		}
+		time.Sleep(2 * tick)
+	})
+}
+
 func TestBackgroundWorkIsOneAtATimeWhileReceiptsAreLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, late := range []bool{false, true} {
 			s, _ := simulate(false, late)
-			s.Continue(Repair, Caller{})
+			take(s, Repair, Caller{})
 			if _, err := s.Acquire(t.Context(), Repair, Caller{}); (err != nil) != late {
 				t.Errorf("late is %v, and a second batch got %v", late, err)
 			}
@@ -152,6 +197,6 @@ func TestBackgroundWorkIsOneAtATimeWhileReceiptsAreLate(t *testing.T) {
 func BenchmarkPermit(b *testing.B) {
 	s := New(func() bool { return false })
 	for b.Loop() {
-		s.Continue(Reads, Caller{}).Release()
+		take(s, Reads, Caller{}).Release()
 	}
 }
