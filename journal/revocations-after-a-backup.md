@@ -21,3 +21,5 @@ The check also brought tokens back from old credentials files. So a restore enro
 
 At first a restore erased for every later withdrawal, because an erasure that found nothing left no trace. That destroyed uploads that nobody had asked to erase. Now every erasure is dated.
 A withdrawal without an erasure that has since been undone leaves no trace, and is not repeated.
+
+`backup --encrypt-to` and `--keep` are off by default, because a lost key loses every backup, and because no command should delete files unasked. The timer's unit uses both.

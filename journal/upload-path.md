@@ -93,3 +93,5 @@ In the last run the sites' backlog was gone after 5 s, and receipts then took 18
 - An earlier sitting, on a host that kept the processors waiting, ran 769f4358 for 30 s. It took 351, 333 and 316 µs, with a p99 of 3.5, 1.8 and 0.26 s. 14aac4f5 took 630, 495 and 488 µs, with 18.6, 4.5 and 1.3 s.
 - On the quiet host the median wait is four times as long. The pauses follow the bytes, and not whether cores are short, so a machine with cores to spare pays for a saving that it does not need.
 - `small.toml` gained only 11%, and still fails at three fifths of its rate. We have not profiled it at that size.
+- At twice the headline, 09ea4fb3 took 247 µs an upload against 364, but counted 43,000 a second in each healthy run, where 14aac4f5 counted more in two of three. That is about 320 MB/s for each node. We have not found whether the disk or the in-flight limit holds it there.
+- A sitting at 1.7 times the headline was meant to tell, but its host kept the processors waiting. eb38b3dd counted 36,400, 13,400 and 21,800 a second, and 14aac4f5 counted 27,800, 32,200 and 21,900. Both wrote 22.3 kB an upload over the three nodes.

@@ -36,6 +36,8 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 	// backup lacks uploads that have receipts. Turn it on only when the nodes that had them will not return. See
 	// journal/reading-payloads.md.
 	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads or replaced receipts are on no node that answers")
+	// These keep a stolen backup unreadable, and a folder from filling. They are off because a lost key loses the backup, and
+	// --keep deletes files. Turn both on for a timer's backups. See journal/revocations-after-a-backup.md.
 	keys := cmd.Flags().StringArray("encrypt-to", nil, "encrypt it in the age format, to this public `KEY`; may be repeated")
 	keep := cmd.Flags().Int("keep", 0, "save it in a folder, and keep only the newest `N` backups there")
 	asJSON := jsonFlag(cmd)

@@ -153,6 +153,8 @@ ARCHIVES/small. "logitx manifest pin" then pins the copy too, and a site takes i
 	}
 	out := requiredFlag(cmd, "out", "the `FOLDER` to write")
 	asJSON := jsonFlag(cmd)
+	// In one trial the small copy was a tenth of the size. It is off because only the operator knows what size the models need.
+	// Turn it on if clinics download their items over slow links. See journal/agent-costs.md.
 	side := cmd.Flags().Uint16("small", 0, "also make a copy for slow links, whose images have so many `PIXELS` on their shorter side")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		packed, err := manifest.Pack(cmd.Context(), args[0], *out)

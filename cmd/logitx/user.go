@@ -37,6 +37,7 @@ FILE has the only copy of the token. If the command is interrupted, repeat it: i
 	}
 	role := requiredFlag(cmd, "role", "the user's `ROLE`: admin, auditor, viewer or backup")
 	out := requiredFlag(cmd, "out", "the credentials `FILE` to write")
+	// With this, a forgotten token ends by itself. It is off because a job would then stop. Turn it on for people. See journal/users.md.
 	lifetime := cmd.Flags().Duration("expires", 0, "how long the token lasts, such as 2160h for 90 days (default for ever)")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		user := wire.NewUser{Name: args[0], Role: wire.Role(*role), Lifetime: wire.Duration(*lifetime)}
