@@ -645,3 +645,8 @@ An independent check read these changes. It found `...GiveWayWhileUploadsAreLate
 ## What the checker may import
 
 `TestSharesNoRuleCodeWithTheServer` now allows `seal` and `crc32c`, which `wire` uses for the lists that a node keeps. Neither has a rule, and the checker calls neither. An independent check found the test as strict as before.
+
+## A long request beside another reader
+
+`TestTheLabelsOfManyCrowdedShardsLetAnotherReaderInBetween` failed in one run of the suite in three, with a 503. It learnt that the other reader was queued from `Admit`, which refuses only after a second.
+So each step held the long request for a second, and by our reading the steps together passed a read's limit of 8 s. It now asks the queue. Its assertions are the same.

@@ -79,7 +79,7 @@ func TestTheLabelsOfManyCrowdedShardsLetAnotherReaderInBetween(t *testing.T) {
 			continue
 		}
 		waitUntil(t, "the other token is answered or queued", func() bool {
-			return answered.Load() > between || c.Scheduler.Admit(sched.Reads, other) != nil
+			return answered.Load() > between || c.Scheduler.IsWaiting(sched.Reads, other)
 		})
 		between = answered.Load() // the long request is still at the gate
 		c.reads.step()

@@ -137,6 +137,14 @@ func (s *Scheduler) Admit(of Class, caller Caller) error {
 	return nil
 }
 
+// IsWaiting says whether a caller has work in the queue, so that a test need not wait for Admit to refuse it.
+func (s *Scheduler) IsWaiting(of Class, caller Caller) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, waits := s.classes[of].queue.First(caller)
+	return waits
+}
+
 // Acquire waits for a permit for new work. It fails with ErrOverloaded, or with the error of ctx.
 func (s *Scheduler) Acquire(ctx context.Context, of Class, caller Caller) (*Permit, error) {
 	return s.await(ctx, of, caller, false)
