@@ -650,3 +650,9 @@ An independent check read these changes. It found `...GiveWayWhileUploadsAreLate
 
 `TestTheLabelsOfManyCrowdedShardsLetAnotherReaderInBetween` failed in one run of the suite in three, with a 503. It learnt that the other reader was queued from `Admit`, which refuses only after a second.
 So each step held the long request for a second, and by our reading the steps together passed a read's limit of 8 s. It now asks the queue. Its assertions are the same.
+
+## A bad bit on each disk that has the archive
+
+`TestTheArchiveOutlivesABadBitOnEachDiskThatHasIt` failed once: no node had some rows. It damaged one node's newest file and the other's newest but one.
+In twelve runs the two nodes' files nearly always had the same rows, so by our reading one node was a save ahead that time, and the test destroyed the same block on both disks, which nothing can mend.
+It now reads the files' keys, and takes the newest file that shares no row with the other. Its assertions are the same.

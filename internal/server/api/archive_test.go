@@ -3,13 +3,18 @@ package api_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
@@ -102,12 +107,24 @@ func awaitInLog(ctx context.Context, t *testing.T, c *cluster.Cluster, node int,
 	}
 }
 
-// archiveFiles lists the oldest first.
-func archiveFiles(c *cluster.Cluster, node int) (files []string) {
+// An archiveFile has the rows between two keys. A newer revision has a lower key.
+type archiveFile struct{ path, lowest, highest string }
+
+// archiveFiles lists the oldest first, and leaves out one that is still being written.
+func archiveFiles(c *cluster.Cluster, node int) (files []archiveFile) {
 	for _, path := range need(filepath.Glob(filepath.Join(c.Dir(), fmt.Sprint("node", node), "state/db-*/*.sst"))) {
-		if content, _ := os.ReadFile(path); len(content) > 4000 && !bytes.Contains(content, []byte(`"Format"`)) {
-			files = append(files, path)
+		content, _ := os.ReadFile(path)
+		if len(content) <= 4000 || bytes.Contains(content, []byte(`"Format"`)) {
+			continue
 		}
+		table, err := sstable.NewReader(context.Background(), need(sstable.NewSimpleReadable(vfs.NewMemFile(content))), sstable.ReaderOptions{})
+		if err != nil {
+			continue
+		}
+		it := need(table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles))
+		lowest := string(it.First().K.UserKey)
+		files = append(files, archiveFile{path, lowest, string(it.Last().K.UserKey)})
+		need(0, errors.Join(it.Close(), table.Close()))
 	}
 	return files
 }
@@ -129,8 +146,11 @@ func TestTheArchiveOutlivesABadBitOnEachDiskThatHasIt(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	first, second := archiveFiles(c, 1), archiveFiles(c, 2)
-	flipBitOfFirstBlock(first[len(first)-2]) // the oldest may be in the cache
-	flipBitOfFirstBlock(second[len(second)-1])
+	// Nodes save at different moments, so only the keys can show that no row is destroyed on both disks.
+	newest := second[len(second)-1]
+	first = slices.DeleteFunc(first, func(f archiveFile) bool { return f.lowest <= newest.highest })
+	flipBitOfFirstBlock(first[len(first)-1].path) // the oldest may be in the cache
+	flipBitOfFirstBlock(newest.path)
 	need(0, startNode3())
 	awaitInLog(ctx, t, c, 3, "the archive is whole again")
 	for revision := uint64(1); revision < archivedRevisions; revision += 47 {
