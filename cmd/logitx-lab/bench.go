@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
@@ -111,15 +110,16 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 			}
 		}
 
-		// The generator shares its machine with the nodes, and memory is cheaper there than collecting it.
-		debug.SetGCPercent(300)
+		go boundGarbage(cmd.Context())
 		run := bench.Run
 		if *findMax {
 			run = bench.FindMax
 		}
-		result, err := run(cmd.Context(), w, o)
-		if err != nil {
-			return err
+		result, failure := run(cmd.Context(), w, o)
+		if unfinished, ok := errors.AsType[*bench.Unfinished](failure); ok {
+			result = unfinished.Result
+		} else if failure != nil {
+			return failure
 		}
 		if *asJSON {
 			err = console.PrintJSON(cmd.OutOrStdout(), result)
@@ -132,7 +132,7 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 		if len(result.Violations) > 0 {
 			err = errors.Join(err, fmt.Errorf("a promise was broken, with seed %d: %s", w.Seed, result.Violations[0]))
 		}
-		return err
+		return errors.Join(failure, err)
 	}
 	return cmd
 }

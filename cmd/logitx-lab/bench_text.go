@@ -30,7 +30,11 @@ func printResult(w io.Writer, r *bench.Result) error {
 		line("nodes", "%s of CPU, %s written, at most %s in memory",
 			figure(r.ServerCPUS, "s"), console.FormatBytes(int64(r.DiskWrittenBytes)), console.FormatBytes(int64(r.PeakRSSMB*1e6)))
 	}
-	line("generator", "%s of CPU", figure(r.GeneratorCPUS, "s"))
+	line("generator", "%s of CPU, at most %s in memory, its own lag p99 %s",
+		figure(r.GeneratorCPUS, "s"), console.FormatBytes(int64(r.GeneratorRSSMB*1e6)), figure(r.GeneratorLagP99Ms, "ms"))
+	if r.GeneratorLimited {
+		line("note", "the generator was itself short of processor time, so the waits may be its own; give it more cores")
+	}
 	line("checked", "%d versions recomputed, %d receipts' calibrations fitted again, %d violations", r.VersionsChecked, r.CalibrationsChecked, len(r.Violations))
 	for _, note := range r.Notes {
 		line("note", "%s", note)

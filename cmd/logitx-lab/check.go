@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
+	"os/signal"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +28,9 @@ The exit status is 1 on any violation.`,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		go boundGarbage(cmd.Context())
+		// There is nothing to clean up, so an interrupt need not wait for a long file to be read.
+		signal.Reset(os.Interrupt, syscall.SIGTERM)
 		record, err := history.Load(paths...)
 		if err != nil {
 			return err

@@ -122,6 +122,9 @@ func (b *ListBlock) Lines() iter.Seq2[uint32, []byte] {
 	}
 }
 
+// Digest is the same for two blocks that have the same lines in the same places.
+func (b *ListBlock) Digest() Digest { return b.totals.digest }
+
 // Number is that of the version whose list this is.
 func (l *SharedList) Number() uint64 { return l.number }
 

@@ -45,7 +45,7 @@ type Options struct {
 
 var errHopeless = errors.New("too many uploads were late")
 
-// Run runs a workload. A broken promise is part of the result; an error means that there is no result.
+// Run runs a workload. A broken promise is part of the result; an error means that there is no verdict.
 // A program that calls it for a cluster of its own must begin with cluster.RunIfNode.
 func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, err error) {
 	if err := w.Check(); err != nil {
@@ -80,13 +80,32 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 		return nil, err
 	}
 	defer r.load.Close()
-	for _, stage := range []func(context.Context) error{r.prepare, r.play, r.sweep} {
-		if err := stage(ctx); err != nil {
+	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
+	for _, stage := range []func(context.Context) error{r.play, r.sweep, r.check} {
+		if err := stage(ctx); errors.Is(err, errHopeless) {
 			return nil, err
+		} else if err != nil {
+			r.note("the run was cut short, and its record is unchecked: " + err.Error())
+			sofar := r.judge()
+			sofar.Sustained = false
+			return nil, &Unfinished{Result: sofar, Cause: err}
 		}
 	}
 	return r.judge(), nil
 }
+
+// Unfinished is the error of a run that failed or was interrupted after its clock had started.
+type Unfinished struct {
+	// Result has what had been measured, and the record. It is no verdict.
+	Result *Result
+	Cause  error
+}
+
+func (e *Unfinished) Error() string { return e.Cause.Error() }
+
+func (e *Unfinished) Unwrap() error { return e.Cause }
 
 // run is one run under way.
 type run struct {
@@ -103,6 +122,7 @@ type run struct {
 	repairLagS   float64
 	// prefillLagS is the longest lag that each node had before the timed part, by name.
 	prefillLagS map[string]float64
+	verdict     check.Result
 	violations  []check.Violation
 	notes       []string
 }
@@ -195,9 +215,13 @@ func (r *run) play(ctx context.Context) error {
 	return err
 }
 
-func ownCPU() time.Duration {
-	var usage syscall.Rusage
+func ownUsage() (usage syscall.Rusage) {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
+	return usage
+}
+
+func ownCPU() time.Duration {
+	usage := ownUsage()
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -209,7 +233,7 @@ func (r *run) sweep(ctx context.Context) error {
 	if r.cluster != nil {
 		settling, cancel := context.WithTimeout(ctx, settleTime)
 		defer cancel()
-		if err := r.cluster.WaitSound(settling); err != nil {
+		if err := r.cluster.WaitSound(settling); err != nil && ctx.Err() == nil {
 			r.violate("P4", "resumes", "%v after the last fault was lifted, not every node is sound: %v", settleTime, err)
 		}
 	}
@@ -218,7 +242,7 @@ func (r *run) sweep(ctx context.Context) error {
 	go r.endOnLoss(sweeping, end)
 	if err := r.load.Sweep(sweeping); errors.Is(context.Cause(sweeping), errLost) {
 		r.violate("P1", "content-kept", "%v", context.Cause(sweeping))
-	} else if err != nil {
+	} else if err != nil && ctx.Err() == nil {
 		r.violate("P4", "resumes", "with no fault in force, the last reads got no answer: %v", err)
 	}
 	r.lookAtRepairs(ctx)
@@ -248,16 +272,19 @@ func (r *run) violate(promise, rule, format string, args ...any) {
 	r.violations = append(r.violations, check.Violation{Promise: promise, Rule: rule, Evidence: fmt.Sprintf(format, args...)})
 }
 
-// judge checks the record and sums up.
-func (r *run) judge() *Result {
-	record := r.load.Recorder().Record()
-	var verdict check.Result
-	if r.load.Parts == 1 {
-		slog.Info("checking the record")
-		verdict = check.Check(record)
-	} else {
+func (r *run) check(ctx context.Context) (err error) {
+	if r.load.Parts > 1 {
 		r.note(`this is one load machine's share, unchecked: give every machine's record to "logitx check"`)
+		return nil
 	}
+	slog.Info("checking the record")
+	r.verdict, err = check.Until(ctx, r.load.Recorder().Record())
+	return err
+}
+
+// judge sums up.
+func (r *run) judge() *Result {
+	record, verdict := r.load.Recorder().Record(), r.verdict
 	if r.cluster != nil {
 		for _, line := range r.cluster.Panics() {
 			r.violate("P4", "request panicked", "%s", line)

@@ -63,6 +63,11 @@ type Result struct {
 	GeneratorCPUS    Figure `json:"generator_cpu_s"`
 	RepairLagS       Figure `json:"repair_lag_s"`
 
+	GeneratorLagP99Ms Figure `json:"generator_lag_p99_ms"`
+	GeneratorRSSMB    Figure `json:"generator_rss_mb"`
+	// GeneratorLimited is true if the waits may be the generator's own, so that they show only the least that the cluster can do.
+	GeneratorLimited bool `json:"generator_limited"`
+
 	CalibrationsChecked int               `json:"calibrations_checked"`
 	VersionsChecked     int               `json:"versions_checked"`
 	VersionsUnchecked   int               `json:"versions_unchecked"`
@@ -92,6 +97,10 @@ type Group struct {
 	SentBytes    int64               `json:"sent_bytes"`
 }
 
+// mostGeneratorLag would explain most of a wait as long as the target. Between being due and being read back,
+// an upload waits about eight times for one of the generator's goroutines to run.
+const mostGeneratorLag = load.Target / 10
+
 func quantileMs(waits []load.Wait, q float64) Figure { return Figure(1000 * load.Quantile(waits, q)) }
 
 func seconds(d time.Duration) Figure { return Figure(d.Seconds()) }
@@ -107,6 +116,9 @@ func (r *run) summarise(m load.Measures) *Result {
 		ServerCPUS: unmeasured, PeakRSSMB: unmeasured, DiskWrittenBytes: unmeasured,
 		GeneratorCPUS: seconds(r.generatorCPU), RepairLagS: Figure(r.repairLagS), Notes: r.notes,
 	}
+	result.GeneratorLagP99Ms = quantileMs(m.Lags, 0.99)
+	result.GeneratorLimited = result.GeneratorLagP99Ms > 1000*seconds(mostGeneratorLag)
+	result.GeneratorRSSMB = Figure(ownUsage().Maxrss) * 1024 / 1e6
 	if r.cluster != nil {
 		result.ServerCPUS, result.PeakRSSMB = seconds(r.usage.CPU), Figure(r.usage.PeakRSSBytes)/1e6
 		result.DiskWrittenBytes = Figure(r.usage.WrittenBytes)

@@ -7,6 +7,7 @@ package check
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -40,12 +41,19 @@ type Result struct {
 
 // Check judges a record, on every core. It reorders the record's events.
 func Check(r *history.Record) Result {
+	result, _ := Until(context.Background(), r) // it fails only with its context
+	return result
+}
+
+// Until is Check, but gives up with no verdict once ctx ends.
+func Until(ctx context.Context, r *history.Record) (Result, error) {
 	var total findings
 	run, err := newRun(r)
 	if err != nil {
 		total.violate(ruleRecord, "%v", err)
-		return total.Result
+		return total.Result, nil
 	}
+	run.interrupted = ctx.Err
 	total.Violations = []Violation{}
 	for _, g := range r.Garbled {
 		total.violate(ruleGarbled, "node %d at %.3fs: %s", g.Node, g.At.Seconds(), g.What)
@@ -64,16 +72,20 @@ func Check(r *history.Record) Result {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, i := range order {
 		workers.Go(func() error {
-			found[i] = run.checkShard(uint32(i))
-			return nil
+			if ctx.Err() == nil {
+				found[i] = run.checkShard(uint32(i))
+			}
+			return context.Cause(ctx)
 		})
 	}
-	_ = workers.Wait() // none fails
+	if err := workers.Wait(); err != nil {
+		return Result{}, err
+	}
 	run.checkQuotas(found, &total)
 	for i := range found {
 		total.add(&found[i])
 	}
-	return total.Result
+	return total.Result, nil
 }
 
 // run is what holds for all shards of a record. It does not change once the shards are being checked.
@@ -97,6 +109,8 @@ type run struct {
 	majorityLosses []span
 	// metQuota is true if any upload was refused as over_quota.
 	metQuota bool
+	// interrupted gives an error once no verdict is wanted any more.
+	interrupted func() error
 }
 
 func newRun(r *history.Record) (*run, error) {

@@ -50,6 +50,9 @@ func (s *shard) checkLists() {
 	var sums blender
 	coming := s.receipts
 	for i := range s.versions {
+		if s.interrupted() != nil {
+			return
+		}
 		v := &s.versions[i]
 		for ; len(coming) > 0 && coming[0].version <= v.number; coming = coming[1:] {
 			live = append(live, coming[0])
@@ -94,11 +97,18 @@ func (s *shard) agreedList(v *version) (first *history.Read) {
 		case !r.HasList:
 		case first == nil:
 			first = r
-		case r.List != first.List && !slices.Equal(lines(r), lines(first)):
+		case r.List != first.List && !s.sameEntries(r.List, first.List) && !slices.Equal(lines(r), lines(first)):
 			s.violate(ruleOneMeaning, "version %d had one list %v and another %v", v.number, when(first.Call), when(r.Call))
 		}
 	}
 	return first
+}
+
+func (s *shard) sameEntries(a, b history.List) bool {
+	s.indexes = a.Append(s.indexes[:0])
+	n := len(s.indexes)
+	s.indexes = b.Append(s.indexes)
+	return slices.Equal(s.indexes[:n], s.indexes[n:])
 }
 
 // listFollows says whether the receipts alone determine a version's list.

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -51,23 +52,35 @@ func (b *ballot) count(labels []uint16) {
 		b.findMedians(others, items)
 	}
 
-	b.sums = slices.Grow(b.sums[:0], items)[:items]
-	sums, lo, hi := b.sums, b.lo[:items], b.hi[:items]
-	clear(sums)
+	b.sums = slices.Grow(b.sums[:0], len(b.lo))[:len(b.lo)]
+	clear(b.sums)
+	for i := range b.lo { // from here on, these are the bounds of the values
+		b.lo[i] = byte(max(int(b.lo[i])-clampWithin, 0))
+		b.hi[i] = byte(min(int(b.hi[i])+clampWithin, math.MaxUint8))
+	}
 	var total uint64
 	for _, v := range b.voters {
-		if v.dropped(usual) {
-			continue
-		}
-		w := min(v.weight, heaviest)
-		total += w
-		for i, value := range v.says[:items] {
-			clamped := min(max(int(value), int(lo[i])-clampWithin), int(hi[i])+clampWithin)
-			sums[i] += w * sigmoid[byte(clamped-128)]
+		if !v.dropped(usual) {
+			w := min(v.weight, heaviest)
+			total += w
+			b.addClamped(v.says, w)
 		}
 	}
-	for i, sum := range sums {
+	for i, sum := range b.sums[:items] {
 		labels[i] = uint16((sum + total/2) / total)
+	}
+}
+
+// addClamped adds a voter's probabilities to the sums, with its values held between lo and hi.
+func (b *ballot) addClamped(says []byte, weight uint64) {
+	for from := 0; from < len(b.sums); from += wordBytes {
+		_, word := orderBytes(binary.LittleEndian.Uint64(says[from:]), binary.LittleEndian.Uint64(b.lo[from:]))
+		word, _ = orderBytes(word, binary.LittleEndian.Uint64(b.hi[from:]))
+		sums := (*[wordBytes]uint64)(b.sums[from:])
+		for i := range sums {
+			sums[i] += weight * sigmoid[byte(word)-128]
+			word >>= 8
+		}
 	}
 }
 

@@ -1,115 +1,168 @@
 package history
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
-
-	"github.com/lanternway/logitx/internal/wire"
+	"sync"
 )
 
-// List is a version's list, as ascending indexes into its shard's Entries. Each is the varint of
-// its distance from the one before, so a line costs about a byte however often it is read.
-type List string
+// List is a version's list, as indexes into its shard's Entries. Most are kept as their difference from the list that
+// was recorded before, so a read costs what has changed. Lists that are == are the same; others may be too.
+// The zero value is the empty list.
+type List struct{ link *link }
 
-// NewList sorts indexes and encodes them.
+// A link is a whole list, or with a base, the indexes that have joined or left that list.
+type link struct {
+	base *link
+	// steps has ascending indexes, each as the varint of its distance from the one before.
+	steps string
+}
+
+// NewList sorts indexes and keeps them whole. Only such a list can have an index twice.
 func NewList(indexes []uint32) List {
+	if len(indexes) == 0 {
+		return List{}
+	}
 	slices.Sort(indexes)
-	b, last := make([]byte, 0, len(indexes)+len(indexes)/4+4), uint32(0)
+	return List{&link{steps: encodeSteps(indexes)}}
+}
+
+func encodeSteps(indexes []uint32) string {
+	b, last := make([]byte, 0, len(indexes)+len(indexes)/4+8), uint32(0)
 	for _, i := range indexes {
-		b, last = binary.AppendUvarint(b, uint64(i-last)), i
+		b = binary.AppendUvarint(b, uint64(i-last))
+		last = i
 	}
-	return List(b)
+	return string(b)
 }
 
-// joinList is NewList for indexes that come in parts and are all below limit. It sorts them by setting a bit for each,
-// which is many times faster for a long list.
-func joinList(parts [][]uint32, limit int) List {
-	set := make([]uint64, limit/64+1)
-	count := 0
-	for _, part := range parts {
-		count += len(part)
-		for _, i := range part {
-			if set[i/64]&(1<<(i%64)) != 0 { // the checker must see that it was listed twice
-				return NewList(slices.Concat(parts...))
-			}
-			set[i/64] |= 1 << (i % 64)
-		}
-	}
-	b := make([]byte, 0, count+count/16+4)
-	last := 0
-	for w, word := range set {
-		for ; word != 0; word &= word - 1 {
-			i := 64*w + bits.TrailingZeros64(word)
-			b = binary.AppendUvarint(b, uint64(i-last))
-			last = i
-		}
-	}
-	return List(b)
-}
-
-// seenBlocks remembers the entries of the blocks of one shard that were used lately. Each reader has blocks of its own.
-type seenBlocks struct {
-	recent, older map[*wire.ListBlock][]uint32
-	// added counts the new blocks since recent was begun.
-	added int
-}
-
-func (s *seenBlocks) find(block *wire.ListBlock) (indexes []uint32, seen bool) {
-	if indexes, seen = s.recent[block]; seen {
-		return indexes, true
-	}
-	if indexes, seen = s.older[block]; seen {
-		s.recent[block] = indexes
-	}
-	return indexes, seen
-}
-
-// add remembers a block of a list that has so many.
-func (s *seenBlocks) add(block *wire.ListBlock, indexes []uint32, blocksInList int) {
-	// A block is forgotten once this many lists' worth of new ones have come without it being used.
-	const listsKept = 8
-	if s.recent == nil || s.added > listsKept*blocksInList {
-		*s = seenBlocks{recent: map[*wire.ListBlock][]uint32{}, older: s.recent}
-	}
-	s.recent[block] = indexes
-	s.added++
-}
-
-// Append appends the list's indexes to dst.
-func (l List) Append(dst []uint32) []uint32 {
+func (l *link) appendSteps(dst []uint32) []uint32 {
 	var index uint32
 	var shift uint
-	for i := range len(l) {
-		index += uint32(l[i]&0x7f) << shift
-		if shift += 7; l[i] < 0x80 {
-			dst, shift = append(dst, index), 0
+	for _, b := range []byte(l.steps) {
+		index += uint32(b&0x7f) << shift
+		shift += 7
+		if b < 0x80 {
+			dst = append(dst, index)
+			shift = 0
 		}
 	}
 	return dst
 }
 
-// WeightsOf returns the positives codes and quality weights of an entry.
-func (s *Shard) WeightsOf(index uint32, classes int) (positives, quality []byte) {
-	w := s.Weights[2*classes*int(index):]
-	return w[:classes], w[classes:][:classes]
+// Append appends the list's indexes to dst, in ascending order.
+func (l List) Append(dst []uint32) []uint32 {
+	if l.link == nil {
+		return dst
+	}
+	if l.link.base == nil {
+		return l.link.appendSteps(dst)
+	}
+	space := borrowSpace()
+	defer spaces.Put(space)
+	for at := l.link; at != nil; at = at.base {
+		space.indexes = at.appendSteps(space.indexes)
+	}
+	space.set.toggleAll(space.indexes)
+	return space.set.appendTo(dst)
 }
 
-// entryIndex finds a shard's entries by the version of their receipt.
-type entryIndex map[uint64]uint32
+// A bitSet has the indexes that have been toggled an odd number of times.
+type bitSet []uint64
 
-// intern returns the index of an entry, adding it if it is new. Lines that disagree
-// about one receipt become separate entries, for the checker to find.
-func (x entryIndex) intern(s *Shard, e Listed, positives, quality []byte) uint32 {
-	if i, ok := x[e.Version]; ok && s.Entries[i] == e {
-		if ev, au := s.WeightsOf(i, len(positives)); bytes.Equal(ev, positives) && bytes.Equal(au, quality) {
-			return i
+func (s *bitSet) toggle(i uint32) {
+	s.extend(int(i/64) + 1)
+	(*s)[i/64] ^= 1 << (i % 64)
+}
+
+// toggleAll writes each run of neighbours at once, since a toggle would have to wait for the one before it.
+func (s *bitSet) toggleAll(indexes []uint32) {
+	for i := 0; i < len(indexes); {
+		at, word := indexes[i]/64, uint64(0)
+		for ; i < len(indexes) && indexes[i]/64 == at; i++ {
+			word ^= 1 << (indexes[i] % 64)
+		}
+		s.extend(int(at) + 1)
+		(*s)[at] ^= word
+	}
+}
+
+func (s *bitSet) extend(words int) {
+	if words > len(*s) {
+		*s = append(*s, make(bitSet, words-len(*s))...)
+	}
+}
+
+func (s bitSet) count() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+func (s bitSet) appendTo(dst []uint32) []uint32 {
+	for w, word := range s {
+		for ; word != 0; word &= word - 1 {
+			dst = append(dst, uint32(64*w+bits.TrailingZeros64(word)))
 		}
 	}
-	i := uint32(len(s.Entries))
-	x[e.Version] = i
-	s.Entries = append(s.Entries, e)
-	s.Weights = append(append(s.Weights, positives...), quality...)
-	return i
+	return dst
+}
+
+type scratchSpace struct {
+	set     bitSet
+	indexes []uint32
+}
+
+var spaces = sync.Pool{New: func() any { return new(scratchSpace) }}
+
+func borrowSpace() *scratchSpace {
+	space := spaces.Get().(*scratchSpace)
+	space.set = space.set[:0]
+	space.indexes = space.indexes[:0]
+	return space
+}
+
+// A listChain makes the Lists of one shard, each from the one before.
+type listChain struct {
+	last    List
+	members bitSet // of last
+	// toggles counts those since the last whole list. Once they outnumber a list's lines it is kept whole, so that
+	// Append takes time in proportion to the list.
+	toggles int
+}
+
+// add gives the List of some indexes, which it may reorder.
+func (c *listChain) add(indexes []uint32) List {
+	space := borrowSpace()
+	defer spaces.Put(space)
+	space.set.toggleAll(indexes)
+	if space.set.count() != len(indexes) { // the checker must see that a line was listed twice
+		return NewList(indexes)
+	}
+	return c.addSet(space.set, len(indexes))
+}
+
+// addSet gives the List of a set with so many members.
+func (c *listChain) addSet(set bitSet, count int) List {
+	space := borrowSpace()
+	defer spaces.Put(space)
+	c.members.extend(len(set))
+	for w, word := range set {
+		c.members[w] ^= word
+	}
+	space.indexes = c.members.appendTo(space.indexes)
+	c.members = append(c.members[:0], set...)
+	c.toggles += len(space.indexes)
+	switch {
+	case len(space.indexes) == 0:
+	case c.toggles >= count:
+		space.indexes = set.appendTo(space.indexes[:0])
+		c.last = NewList(space.indexes)
+		c.toggles = 0
+	default:
+		c.last = List{&link{base: c.last.link, steps: encodeSteps(space.indexes)}}
+	}
+	return c.last
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -30,7 +31,7 @@ func Load(paths ...string) (*Record, error) {
 	if len(paths) == 0 || len(paths) > math.MaxUint8 {
 		return nil, fmt.Errorf("a run has 1 to %d records, not %d", math.MaxUint8, len(paths))
 	}
-	r := new(Record)
+	r := &joiner{Record: new(Record)}
 	for _, path := range paths {
 		if err := r.addFile(path); err != nil {
 			return nil, fmt.Errorf("reading the record %s: %w", path, err)
@@ -40,10 +41,16 @@ func Load(paths ...string) (*Record, error) {
 		// What one machine read lists the others' uploads, which would look made up.
 		return nil, fmt.Errorf("%d load machines shared this run, and each kept a record: give all of them, not %d", r.Parts, len(paths))
 	}
-	return r, nil
+	return r.Record, nil
 }
 
-func (r *Record) addFile(path string) error {
+// A joiner is a record that is being read. Most lines were seen by every machine, and are kept once.
+type joiner struct {
+	*Record
+	indexes []entryIndex // by shard
+}
+
+func (r *joiner) addFile(path string) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err
@@ -62,11 +69,11 @@ func (r *Record) addFile(path string) error {
 }
 
 // add joins one more machine's record to r.
-func (r *Record) add(in io.Reader) error {
+func (r *joiner) add(in io.Reader) error {
 	lines := bufio.NewScanner(in)
 	lines.Buffer(make([]byte, 1<<20), maxLineBytes)
 	p := parser{r: r, withoutRules: lines.Scan() && lines.Text() == fmt.Sprint(magic, " ", 2)}
-	if !p.withoutRules && lines.Text() != fmt.Sprint(magic, " ", format) {
+	if !p.withoutRules && lines.Text() != fmt.Sprint(magic, " ", 3) && lines.Text() != fmt.Sprint(magic, " ", format) {
 		return fmt.Errorf("it does not begin with \"%s %d\"", magic, format)
 	}
 	for n := 2; lines.Scan(); n++ {
@@ -92,13 +99,21 @@ func (r *Record) add(in io.Reader) error {
 
 type parser struct {
 	fields
-	r          *Record
-	machine    uint8
-	shift      time.Duration // from this machine's clock to the record's
-	firstEntry []uint32      // by shard: where this machine's entries begin
-	list       []uint32
+	r       *joiner
+	machine uint8
+	shift   time.Duration // from this machine's clock to the record's
+	shards  []parsedShard
+	list    []uint32
 	// withoutRules is for format 2, whose reads all had rule 0.
 	withoutRules bool
+}
+
+type parsedShard struct {
+	// entries has the index in the joined record of each of this machine's.
+	entries []uint32
+	lists   listChain
+	// previous is the last list that was not empty.
+	previous List
 }
 
 func (p *parser) line(kind string) {
@@ -140,9 +155,11 @@ func (p *parser) line(kind string) {
 		s := &r.Shards[a.Shard%r.Exchange.Shards]
 		s.Attempts = append(s.Attempts, a)
 	case "entry":
-		s, classes := &r.Shards[p.index(len(r.Shards))], len(r.Exchange.Classes)
-		s.Entries = append(s.Entries, Listed{p.entry(), wire.CalibrationID(p.u64()), p.u8(), p.u8()})
-		s.Weights = append(append(s.Weights, p.bytes(classes)...), p.bytes(classes)...)
+		shard, classes := p.index(len(r.Shards)), len(r.Exchange.Classes)
+		line, positives, quality := Listed{p.entry(), wire.CalibrationID(p.u64()), p.u8(), p.u8()}, p.bytes(classes), p.bytes(classes)
+		if p.err == nil {
+			p.shards[shard].entries = append(p.shards[shard].entries, r.indexes[shard].intern(&r.Shards[shard], line, positives, quality))
+		}
 	case "read":
 		p.read()
 	case "fate":
@@ -164,6 +181,9 @@ func (p *parser) header() {
 		p.fail("a validation set cannot have %d items", h.ValidationItems)
 	case r.Machines == 0:
 		r.Header, r.Shards = h, make([]Shard, x.Shards)
+		for range r.Shards {
+			r.indexes = append(r.indexes, entryIndex{})
+		}
 	case h.Seed != r.Seed || h.Realistic != r.Realistic || h.ValidationItems != r.ValidationItems ||
 		!slices.Equal(h.Sites, r.Sites) || !reflect.DeepEqual(x, r.Exchange):
 		p.fail("it is of another run than the first record: the seed, the values, the sites or the exchange differ")
@@ -173,9 +193,7 @@ func (p *parser) header() {
 	}
 	p.machine, p.shift = uint8(r.Machines), h.Start.Sub(r.Start)
 	r.Machines++
-	for i := range r.Shards {
-		p.firstEntry = append(p.firstEntry, uint32(len(r.Shards[i].Entries)))
-	}
+	p.shards = make([]parsedShard, len(r.Shards))
 }
 
 func (p *parser) call() Call {
@@ -202,12 +220,40 @@ func (p *parser) read() {
 		p.fail("%w", err)
 	}
 	read.Labels, read.HasList = p.hash(), p.flag()
-	s, index := &p.r.Shards[shard], uint64(p.firstEntry[shard])
-	for p.list = p.list[:0]; p.rest != "" && p.err == nil; p.list = append(p.list, uint32(index)) {
-		if index += uint64(p.u32()); index >= uint64(len(s.Entries)) {
-			p.fail("the list names an entry that has not been given")
-		}
+	read.List = p.listOf(&p.shards[shard])
+	if read.List != (List{}) {
+		p.shards[shard].previous = read.List
 	}
-	read.List = NewList(p.list)
-	s.Reads = append(s.Reads, read)
+	p.r.Shards[shard].Reads = append(p.r.Shards[shard].Reads, read)
+}
+
+func (p *parser) listOf(s *parsedShard) List {
+	first, _, _ := strings.Cut(p.rest, " ")
+	if first == changedWord {
+		p.word()
+	}
+	p.list = p.list[:0]
+	for index := uint64(0); p.rest != "" && p.err == nil; {
+		index += uint64(p.u32())
+		if index >= uint64(len(s.entries)) {
+			p.fail("the list names an entry that has not been given")
+			return List{}
+		}
+		p.list = append(p.list, s.entries[index])
+	}
+	switch {
+	case first == "":
+		return List{}
+	case first != changedWord:
+		return s.lists.add(p.list)
+	case s.previous != s.lists.last || s.previous == List{}:
+		p.fail("changes need an earlier list, with no entry twice")
+	}
+	space := borrowSpace()
+	defer spaces.Put(space)
+	space.set = append(space.set, s.lists.members...)
+	for _, index := range p.list {
+		space.set.toggle(index)
+	}
+	return s.lists.addSet(space.set, space.set.count())
 }

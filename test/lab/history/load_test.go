@@ -50,16 +50,17 @@ func sample(t testing.TB) (*Record, string) {
 func TestFileKeepsEverything(t *testing.T) {
 	want, file := sample(t)
 	got := new(Record)
-	if err := got.add(strings.NewReader(file)); err != nil {
+	if err := (&joiner{Record: got}).add(strings.NewReader(file)); err != nil {
 		t.Fatal(err)
 	}
-	if diff := cmp.Diff(want, got, cmpopts.EquateEmpty()); diff != "" || len(got.Garbled) != 1 {
+	indexes := cmp.Transformer("indexes", func(l List) []uint32 { return l.Append(nil) })
+	if diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), indexes); diff != "" || len(got.Garbled) != 1 {
 		t.Errorf("garbled: %v\n%s", got.Garbled, diff)
 	}
-	if new(Record).add(strings.NewReader(strings.TrimSuffix(file, "end\n"))) == nil {
+	if (&joiner{Record: new(Record)}).add(strings.NewReader(strings.TrimSuffix(file, "end\n"))) == nil {
 		t.Error("a file that was cut short was read")
 	}
-	if got.add(strings.NewReader(strings.Replace(file, `"seed":7`, `"seed":8`, 1))) == nil {
+	if (&joiner{Record: got}).add(strings.NewReader(strings.Replace(file, `"seed":7`, `"seed":8`, 1))) == nil {
 		t.Error("the record of another run was joined")
 	}
 }
@@ -67,7 +68,7 @@ func TestFileKeepsEverything(t *testing.T) {
 func FuzzLoad(f *testing.F) {
 	_, file := sample(f)
 	f.Add(file)
-	f.Fuzz(func(_ *testing.T, file string) { _ = new(Record).add(strings.NewReader(file)) })
+	f.Fuzz(func(_ *testing.T, file string) { _ = (&joiner{Record: new(Record)}).add(strings.NewReader(file)) })
 }
 
 func TestContentIsNewAndIncompressible(t *testing.T) {

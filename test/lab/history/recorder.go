@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -32,17 +31,9 @@ type shardLock struct {
 	// hundreds of readers may be queueing for the shard, so their wait would be counted against the cluster.
 	attempts sync.Mutex
 
-	index   entryIndex
-	scratch []uint32
-	last    List
-	blocks  seenBlocks
-	lines   []seenLine // by place
-}
-
-// A seenLine is a receipt in its binary form, with its index among the shard's entries.
-type seenLine struct {
-	line  []byte
-	entry uint32
+	index entryIndex
+	lists listChain
+	seen  seenList
 }
 
 // NewRecorder starts a record. Its time 0 is h.Start, which must come from time.Now, or now if that is zero.
@@ -136,90 +127,16 @@ func (r *Recorder) read(read Read, shard uint32, v *wire.Version, err error) {
 		}
 	}
 	l, s := &r.locks[shard], &r.record.Shards[shard]
-	rebuilt := read.Outcome == OK && v.Shared != nil
-	if rebuilt {
-		read.List = r.rebuiltList(c, v)
-	}
 	l.Lock()
 	defer l.Unlock()
-	if read.Outcome == OK && read.HasList && !rebuilt {
-		l.scratch = l.scratch[:0]
-		for i := range v.List {
-			if index, ok := r.entryOf(c, v, &v.List[i]); ok {
-				l.scratch = append(l.scratch, index)
-			}
-		}
-		if list := NewList(l.scratch); list != l.last {
-			l.last = list
-		}
-		read.List = l.last
+	switch {
+	case read.Outcome != OK:
+	case v.Shared != nil:
+		read.List = r.rebuiltList(c, v)
+	case read.HasList:
+		read.List = r.wholeList(c, v)
 	}
 	s.Reads = append(s.Reads, read)
-}
-
-// entryOf gives the index of a line among the shard's entries, unless the line makes no sense. It needs the shard's lock.
-func (r *Recorder) entryOf(c Call, v *wire.Version, line *wire.Listed) (index uint32, ok bool) {
-	l, s := &r.locks[v.Shard], &r.record.Shards[v.Shard]
-	site, ok := r.sites[line.Site]
-	if !ok {
-		r.Garbled(c, "version %d of shard %d lists the unknown site %q", v.Number, v.Shard, line.Site)
-		return 0, false
-	}
-	e := Entry{Site: site, Generation: line.Generation, Version: line.Version, Revision: line.Revision}
-	known := len(s.Entries)
-	index = l.index.intern(s, Listed{e, line.Calibration, line.Pool, line.Group}, line.Positives, line.Quality)
-	if len(s.Entries) > known && line.Calibration != wire.Identity {
-		r.noteNamed(line.Calibration)
-	}
-	return index, true
-}
-
-// entriesOf is entryOf for each line of a block. Most are the very bytes that were last seen in their place.
-func (r *Recorder) entriesOf(c Call, v *wire.Version, block *wire.ListBlock) []uint32 {
-	l := &r.locks[v.Shard]
-	l.scratch = l.scratch[:0]
-	for place, line := range block.Lines() {
-		last := l.lastLine(place, len(r.sites))
-		if !bytes.Equal(last.line, line) {
-			index, ok := r.entryOf(c, v, new(wire.ParseLine(line)))
-			if !ok {
-				continue
-			}
-			*last = seenLine{line: append(last.line[:0], line...), entry: index}
-		}
-		l.scratch = append(l.scratch, last.entry)
-	}
-	return slices.Clone(l.scratch)
-}
-
-// lastLine gives what was last seen in a place. Nothing is remembered of places past those of the record's sites.
-func (l *shardLock) lastLine(place uint32, sites int) *seenLine {
-	if int(place) >= sites {
-		return new(seenLine)
-	}
-	if l.lines == nil {
-		l.lines = make([]seenLine, sites)
-	}
-	return &l.lines[place]
-}
-
-// rebuiltList records the whole of a list that a reader has rebuilt from changes. A block never changes,
-// so only the lines of those that have not been seen lately need looking up.
-func (r *Recorder) rebuiltList(c Call, v *wire.Version) List {
-	l := &r.locks[v.Shard]
-	parts := make([][]uint32, len(v.Shared.Blocks()))
-	l.Lock()
-	for i, block := range v.Shared.Blocks() {
-		indexes, seen := l.blocks.find(block)
-		if !seen {
-			indexes = r.entriesOf(c, v, block)
-			l.blocks.add(block, indexes, len(parts))
-		}
-		parts[i] = indexes
-	}
-	entries := len(r.record.Shards[v.Shard].Entries)
-	l.Unlock()
-	return joinList(parts, entries)
 }
 
 func (r *Recorder) noteNamed(id wire.CalibrationID) {

@@ -17,7 +17,7 @@ import (
 // magic is the first word of a file; format follows it.
 const (
 	magic  = "logitx-history"
-	format = 3
+	format = 4
 )
 
 // Save writes one load machine's record to a file, compressed if its name ends in ".zst".
@@ -91,20 +91,47 @@ func (w *lineWriter) shard(shard uint64, s *Shard, classes int) {
 		w.word("entry").number(shard).entry(e.Entry).number(uint64(e.Calibration), uint64(e.Pool), uint64(e.Group)).
 			bytes(positives).bytes(quality).end()
 	}
-	var list []uint32
+	var lists writtenLists
 	for _, r := range s.Reads {
 		w.call("read", r.Call).number(shard, r.Asked, r.Number, uint64(r.Generation), uint64(r.Receipts), uint64(r.Rule)).
 			word(r.Form.String()).hash(r.Labels).flag(r.HasList)
-		list = r.List.Append(list[:0])
-		var last uint32
-		for _, index := range list {
-			w.number(uint64(index - last))
-			last = index
-		}
+		w.list(&lists, r.List)
 		w.end()
 	}
 	for _, f := range s.Fates {
 		w.call("fate", f.Call).number(shard).entry(f.Entry).word(f.End.String()).number(f.EndVersion).end()
+	}
+}
+
+// changedWord begins a list that is given as its difference from the one before.
+const changedWord = "changed"
+
+// writtenLists follows the lists of one shard as they are written, which may not be the order in which they were recorded.
+type writtenLists struct {
+	listChain
+	// previous is the last that was not empty.
+	previous *link
+}
+
+func (w *lineWriter) list(lists *writtenLists, list List) {
+	if list == (List{}) {
+		return
+	}
+	w.indexes = list.Append(w.indexes[:0])
+	next, previous := lists.add(w.indexes).link, lists.previous
+	lists.previous = next
+	switch {
+	case next == previous:
+		w.word(changedWord)
+		return
+	case next.base != nil && next.base == previous:
+		w.word(changedWord)
+		w.indexes = next.appendSteps(w.indexes[:0])
+	}
+	var last uint32
+	for _, index := range w.indexes {
+		w.number(uint64(index - last))
+		last = index
 	}
 }
 
@@ -113,6 +140,8 @@ type lineWriter struct {
 	out  *bufio.Writer
 	line []byte
 	err  error
+	// indexes is scratch space.
+	indexes []uint32
 }
 
 func (w *lineWriter) word(s string) *lineWriter {

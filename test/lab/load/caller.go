@@ -78,6 +78,7 @@ func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, r
 			if receipts >= longList {
 				listTurns <- struct{}{}
 				endTurn = func() { <-listTurns }
+				c.l.lag.note(time.Since(arrived))
 			}
 		}
 		sent := time.Now()

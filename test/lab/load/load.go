@@ -62,6 +62,7 @@ type Load struct {
 	// owed counts what the drain waits for: uploads with no final answer, and clients with work still to make.
 	owed atomic.Int64
 	late atomic.Int64
+	lag  lagMeter
 	fail context.CancelCauseFunc // ends the run with an error
 	// keepsRepeaters is false if there are too few sockets for sites to keep one for the uploads that they send again.
 	keepsRepeaters bool
@@ -106,6 +107,7 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 	go func() { connecting.Wait(); close(connected) }()
 	select {
 	case <-connected:
+	case <-ctx.Done():
 	case <-time.After(patienceUntimed): // those that are still trying go on against the clock
 	}
 	for _, s := range l.playing() {
@@ -127,6 +129,7 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 	if l.WithdrawAt != 0 {
 		launch(l.withdraw)
 	}
+	clients.Go(func() { l.watchLag(playing) })
 	clients.Go(func() { l.auditor.spotCheck(playing) })
 	clients.Go(func() { l.auditor.watchCalibrations(playing) })
 	for node := range l.admin.Nodes() {

@@ -30,6 +30,8 @@ type Measures struct {
 	ReadsInTime int
 	// Silences holds the longer times in which an online site waited for a receipt.
 	Silences []Silence
+	// Lags holds how long work that was ready waited inside this process, from moment to moment.
+	Lags []Wait
 	// Elapsed is the time from the start of the clock to the end of the drain.
 	Elapsed time.Duration
 }
@@ -54,7 +56,7 @@ type GroupMeasures struct {
 
 // Measure sums up a finished run. Unjustified holds uploads whose refusal the checker does not accept; they are misses.
 func (l *Load) Measure(unjustified []history.Upload) Measures {
-	m := Measures{HotShard: l.hot, Elapsed: l.ended}
+	m := Measures{HotShard: l.hot, Elapsed: l.ended, Lags: l.lag.samples}
 	wronged := map[history.Upload]bool{}
 	for _, u := range unjustified {
 		wronged[u] = true

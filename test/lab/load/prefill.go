@@ -25,7 +25,9 @@ func (l *Load) Prefill(ctx context.Context) error {
 	// Enough sites to keep the nodes busy, but not a handshake for each of thousands.
 	pool := min(len(l.recorder.Record().Sites), max(x.Prefill, 32))
 	filling, fillingCtx := errgroup.WithContext(ctx)
-	filling.SetLimit(32)
+	// A site with few uploads spends its time on round trips, so more of those go at once.
+	const fewestAtOnce, mostAtOnce, uploadsAtOnce = 32, 256, 4096
+	filling.SetLimit(min(max(uploadsAtOnce*pool/max(x.Shards*x.Prefill, 1), fewestAtOnce), mostAtOnce))
 	for _, s := range l.sites {
 		if int(s.index) < pool && x.Prefill > 0 {
 			filling.Go(func() error {
