@@ -36,6 +36,9 @@ const (
 	RoundEvery = timing.Tick
 	// lateAfter is longer than receipts take in a cluster that keeps up.
 	lateAfter = timing.Late
+	// A link that is carrying wideBytesPerS of payloads is not called congested. Busy processors and disks delay probes and
+	// pushes just as a link does, and at that rate the usual in-flight limit keeps any of their queues short.
+	wideBytesPerS = 32 << 20
 	// reportAfter is how long a trouble must last before the operator is told. A busy machine has many shorter ones.
 	reportAfter = 1250 * time.Millisecond
 )
@@ -197,7 +200,7 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	congested, atThisEnd := sample.congestion(v.own)
 	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.
 	// Otherwise the room stays small for as long as reads are held back, or uploads would take all that those may grow into.
-	v.congested = (congested || t.Limited() && sample.probesQueue()) && !sample.needsStarved(v.own)
+	v.congested = (congested || t.Limited() && sample.probesQueue()) && !sample.needsStarved(v.own) && t.budget.payloadBytesPerS < wideBytesPerS
 	for i, to := range others {
 		if t.Peer(to.Name).noteLink(now, judge.linkIsSlow(sample.Links[i])) {
 			v.slowLinks = append(v.slowLinks, to.Name)

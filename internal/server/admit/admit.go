@@ -45,6 +45,7 @@ type Gate struct {
 // siteStreams is what the open requests of one site share.
 type siteStreams struct {
 	open int // guarded by Gate.mu
+	user user
 	// working is held by the stream that is in Pace, and guards restOwed.
 	working  sync.Mutex
 	restOwed time.Duration
@@ -66,7 +67,7 @@ type Stream struct {
 func (g *Gate) Open(site sched.Caller) (*Stream, *wire.Refusal) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	shared := cmp.Or(g.sites[site], new(siteStreams))
+	shared := cmp.Or(g.sites[site], &siteStreams{user: user{caller: site}})
 	open := shared.open
 	_, waiting := g.room.load()
 	switch {
@@ -97,7 +98,7 @@ func (s *Stream) Close() {
 
 // Take waits for room for one upload, and returns when it got it.
 func (s *Stream) Take(bytes int) (taken time.Time) {
-	s.gate.room.take(s.site, int64(bytes))
+	s.gate.room.take(&s.shared.user, int64(bytes))
 	return time.Now()
 }
 
@@ -116,7 +117,9 @@ func (s *Stream) Pace(work func()) {
 }
 
 // Free gives back what Take took.
-func (g *Gate) Free(bytes int, taken time.Time) { g.room.free(int64(bytes), taken) }
+func (s *Stream) Free(bytes int, taken time.Time) {
+	s.gate.room.free(&s.shared.user, int64(bytes), taken)
+}
 
 // Load is how many requests are open, how many sites are waiting for room, and how large the room now is.
 func (g *Gate) Load() (streams, waiting int, roomBytes int64) {

@@ -3,6 +3,7 @@ package admit
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,9 +17,9 @@ func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
 			s, _ := g.Open(Holder{ID: site})
 			streams = append(streams, s)
 		}
-		served := make(chan uint32, len(streams))
+		served := make(chan *Stream, len(streams))
 		for i, s := range streams {
-			go func() { s.Take(1); served <- s.site.ID }()
+			go func() { s.Take(1); served <- s }()
 			synctest.Wait()
 			if _, refusal := g.Open(Holder{ID: 1}); i > 0 && (refusal == nil || refusal.Final) {
 				t.Fatalf("a site that is waiting for room opened another request: %v", refusal)
@@ -29,8 +30,9 @@ func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
 		}
 		var order []uint32
 		for range streams {
-			order = append(order, <-served)
-			g.Free(1, time.Now())
+			s := <-served
+			order = append(order, s.site.ID)
+			s.Free(1, time.Now())
 		}
 		if want := []uint32{1, 1, 2, 1, 1}; !slices.Equal(order, want) {
 			t.Errorf("served %v, want %v", order, want)
@@ -60,7 +62,7 @@ func TestASiteThatWaitsForRoomCanStillMoveItsBacklogHere(t *testing.T) {
 		if _, refusal := g.Open(Holder{ID: 1}); refusal != nil {
 			t.Error(refusal)
 		}
-		g.Free(1, time.Now())
+		retries.Free(1, time.Now())
 	})
 }
 
@@ -77,7 +79,7 @@ func TestASitesSmallUploadsDoNotEachWaitForEveryOtherSite(t *testing.T) {
 		const uploads, bytes = 12, 22
 		began := time.Now()
 		for range uploads {
-			defer g.Free(bytes, stream.Take(bytes))
+			defer stream.Free(bytes, stream.Take(bytes))
 		}
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("%d bytes waited %v for room", uploads*bytes, took)
@@ -101,11 +103,63 @@ func TestOneSiteKeepsItsRateBesideAFloodInAnotherExchange(t *testing.T) {
 			taken := stream.Take(uploadBytes)
 			running.Go(func() {
 				time.Sleep(time.Until(m.answerAt()))
-				g.Free(uploadBytes, taken)
+				stream.Free(uploadBytes, taken)
 			})
 		}
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("%d uploads waited %v for room", uploads, took)
 		}
+	})
+}
+
+func TestASiteFarBelowItsShareNeverWaitsInAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newNodeGate()
+		m := &model{bytesPerS: 40e6, latency: 100 * time.Millisecond}
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() { m.flood(g, 20, 10*time.Second) })
+		time.Sleep(3 * time.Second)
+		stream, _ := g.Open(Holder{ID: 1000})
+		defer stream.Close()
+		for range 6 {
+			began := time.Now()
+			for range 4 {
+				taken := stream.Take(uploadBytes)
+				running.Go(func() {
+					time.Sleep(time.Until(m.answerAt()))
+					stream.Free(uploadBytes, taken)
+				})
+			}
+			if waited := time.Since(began); waited > 0 {
+				t.Errorf("four uploads waited %v for room", waited)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestManyLightSitesCannotOverfillTheRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sizeBytes, bytes = 32 << 20, 8 << 10
+		g := New(Limits{MinBytes: sizeBytes, MaxBytes: sizeBytes, Streams: 1000, SiteStreams: 1, Waiting: 1000})
+		release := make(chan struct{})
+		var held atomic.Int64
+		for site := range uint32(200) {
+			stream, _ := g.Open(Holder{ID: site})
+			go func() {
+				for began := time.Now(); time.Since(began) == 0; {
+					taken := stream.Take(bytes)
+					held.Add(bytes)
+					go func() { <-release; stream.Free(bytes, taken) }()
+				}
+			}()
+			synctest.Wait()
+		}
+		if held.Load() > 2*sizeBytes {
+			t.Errorf("%d bytes were admitted", held.Load())
+		}
+		time.Sleep(time.Second)
+		close(release)
 	})
 }

@@ -41,12 +41,21 @@ type room struct {
 	sizeBytes int64
 	// usedBytes may pass sizeBytes by one upload, so that one of any size is admitted, and by the overdrafts of sites that are owed room.
 	usedBytes int64
+	// users counts the sites that hold room or wait for it.
+	users int64
 	// line is empty unless the room is full.
 	line         *sched.Queue[waiter]
 	waitingBytes int64
 	// idleLatency is how long an upload holds room when there is no queue to wait in.
 	idleLatency time.Duration
 	measurement measurement
+}
+
+// A user is one site's part of the room.
+type user struct {
+	caller sched.Caller
+	// bytes is what it holds or waits for. It is guarded by room.mu.
+	bytes int64
 }
 
 type waiter struct {
@@ -73,26 +82,36 @@ func newRoom(limits Limits) *room {
 }
 
 // take waits until it is the site's turn and there is room.
-func (r *room) take(site sched.Caller, bytes int64) {
+func (r *room) take(site *user, bytes int64) {
 	r.mu.Lock()
+	if site.bytes == 0 {
+		r.users++
+	}
+	site.bytes += bytes
 	if r.fit(bytes) || r.overdraw(site, bytes) {
 		r.mu.Unlock()
 		return
 	}
-	w := waiter{site: site, bytes: bytes, admitted: make(chan struct{})}
-	r.line.Push(site, w, false)
+	w := waiter{site: site.caller, bytes: bytes, admitted: make(chan struct{})}
+	r.line.Push(site.caller, w, false)
 	r.waitingBytes += bytes
 	r.mu.Unlock()
 	<-w.admitted
 }
 
-// overdraw takes room that is full for a site that has had less than its share. The caller holds r.mu.
-func (r *room) overdraw(site sched.Caller, bytes int64) bool {
-	if bytes > siteBurstBytes && r.usedBytes >= r.sizeBytes*5/4 || !r.line.IsOwed(site) {
+// overdraw takes room that is full for a site that has less than its share. The caller holds r.mu.
+//
+// Room is freed only once in a commit, so even the head of the line waits for long. A site that holds less than half of
+// an even share is therefore not made to wait at all. It is not such sites that have filled the room.
+func (r *room) overdraw(site *user, bytes int64) bool {
+	switch {
+	case 2*site.bytes*r.users <= r.sizeBytes && r.usedBytes < 2*r.sizeBytes:
+	case (bytes <= siteBurstBytes || r.usedBytes < r.sizeBytes*5/4) && r.line.IsOwed(site.caller):
+		r.line.Charge(site.caller, bytes+recordBytes)
+	default:
 		return false
 	}
 	r.usedBytes += bytes
-	r.line.Charge(site, bytes+recordBytes)
 	return true
 }
 
@@ -114,12 +133,16 @@ func (r *room) fit(bytes int64) bool {
 }
 
 // free gives back bytes that were taken at the given time.
-func (r *room) free(bytes int64, taken time.Time) {
+func (r *room) free(site *user, bytes int64, taken time.Time) {
 	held := time.Since(taken)
 	now := taken.Add(held)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.usedBytes -= bytes
+	site.bytes -= bytes
+	if site.bytes == 0 {
+		r.users--
+	}
 	m := &r.measurement
 	m.freed++
 	m.freedBytes += bytes

@@ -43,9 +43,9 @@ func (m *model) flood(g *Gate, sites int, length time.Duration) (o outcome) {
 	began := time.Now()
 	var mu sync.Mutex
 	var running sync.WaitGroup
-	answer := func(taken time.Time) {
+	answer := func(stream *Stream, taken time.Time) {
 		time.Sleep(time.Until(m.answerAt()))
-		g.Free(uploadBytes, taken)
+		stream.Free(uploadBytes, taken)
 		mu.Lock()
 		defer mu.Unlock()
 		if at := time.Since(began); at > length/2 && at <= length {
@@ -59,7 +59,7 @@ func (m *model) flood(g *Gate, sites int, length time.Duration) (o outcome) {
 			defer stream.Close()
 			for time.Since(began) < length {
 				taken := stream.Take(uploadBytes)
-				running.Go(func() { answer(taken) })
+				running.Go(func() { answer(stream, taken) })
 			}
 		})
 	}
@@ -88,7 +88,7 @@ func TestDistanceIsNotTakenForAQueue(t *testing.T) {
 		for range 50 {
 			taken := stream.Take(uploadBytes)
 			time.Sleep(time.Until(m.answerAt()))
-			g.Free(uploadBytes, taken)
+			stream.Free(uploadBytes, taken)
 		}
 		if o := m.flood(g, 5, 10*time.Second); o.bytesPerS < 0.95*m.bytesPerS {
 			t.Errorf("only %.0f of %.0f bytes a second were answered", o.bytesPerS, m.bytesPerS)

@@ -40,7 +40,7 @@ type pending struct {
 }
 
 func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
-	p.stream.api.gate.Free(len(*p.content), p.admitted)
+	p.stream.admitted.Free(len(*p.content), p.admitted)
 	p.settle(version, refusal)
 }
 
@@ -58,11 +58,12 @@ func (p *pending) settle(version uint64, refusal *wire.Refusal) {
 
 // uploadStream is one request: a goroutine reads its frames, while another writes their answers in order.
 type uploadStream struct {
-	api     *API
-	caller  node.Caller
-	shape   wire.Shape
-	buffers *sync.Pool
-	order   chan *pending // nil is the end
+	api      *API
+	admitted *admit.Stream
+	caller   node.Caller
+	shape    wire.Shape
+	buffers  *sync.Pool
+	order    chan *pending // nil is the end
 	// wake tells the writer of an answer or of the end. An arrival does not wake it, as it would have nothing to write.
 	wake chan struct{}
 }
@@ -109,7 +110,7 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	}
 
 	s := &uploadStream{
-		api: a, caller: c, shape: charter.Shape(), buffers: a.buffers(charter.Shape().ContentBytes()),
+		api: a, admitted: admitted, caller: c, shape: charter.Shape(), buffers: a.buffers(charter.Shape().ContentBytes()),
 		order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
 	}
 	var writing sync.WaitGroup

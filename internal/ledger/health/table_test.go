@@ -1,0 +1,35 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// tableBeside has judged so many rounds beside one peer, which says the same in each.
+func tableBeside(theirs row, payloadBytesPerS int) *Table {
+	t := &Table{peers: map[string]*Peer{}, cfg: Config{
+		Members: func() *roster.Membership { return nil }, InSync: func() bool { return true }, DiskWait: func() time.Duration { return 0 },
+	}}
+	t.verdict.Store(new(verdict))
+	peer := t.Peer("node2")
+	peer.small.answers = true
+	peer.theirs = theirs
+	var judge Judge
+	for range 100 {
+		t.Carried(payloadBytesPerS / int(time.Second/RoundEvery))
+		t.round(&judge, []roster.Address{{Name: "node2"}}, time.Now(), RoundEvery)
+	}
+	return t
+}
+
+func TestALinkThatCarriesMuchIsNotCongested(t *testing.T) {
+	late := row{ReceiptsLate: true, Backlog: 300 * ms}
+	if !tableBeside(late, 2e6).Congested() {
+		t.Error("pushes queue on a link that carries 2 MB/s, and it is not congested")
+	}
+	if tableBeside(late, 100e6).Congested() {
+		t.Error("a link that carries 100 MB/s is congested")
+	}
+}
