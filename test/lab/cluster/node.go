@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -100,8 +99,7 @@ func (n *node) start() error {
 	// A node is usually killed, and so would never report its races in its exit status.
 	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1")
 	if os.Getenv("GOMAXPROCS") == "" {
-		// Each node would otherwise take the whole machine for its own, and spend its idle cores looking for work.
-		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/(c.options.Nodes+1), min(runtime.NumCPU(), 8))))
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", c.options.coresPerNode()))
 	}
 	n.note("starting")
 	trouble := &c.switches.trouble[n.number]

@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"context"
+	"math"
+	"runtime"
 	"sync"
 	"time"
 
@@ -15,6 +17,18 @@ const (
 	starvePeriod = 100 * time.Millisecond
 	starvePoll   = 2 * time.Millisecond
 )
+
+// coresPerNode is what each node is told that it has. It would otherwise take the whole machine for its own, and spend its
+// idle cores looking for work. A plan that starves all nodes from its start stands for small machines, or for containers,
+// whose limit Go finds by itself and rounds up in this way.
+func (o *Options) coresPerNode() int {
+	for _, f := range o.Plan {
+		if f.Do == Starve && f.Target == All && f.At == 0 {
+			return max(int(math.Ceil(f.Cores)), 2)
+		}
+	}
+	return max(runtime.NumCPU()/(o.Nodes+1), min(runtime.NumCPU(), 8))
+}
 
 // starve holds the node's processes to so many cores until end is called.
 //
