@@ -43,6 +43,18 @@ func codeQuotients(codes []uint64, row []byte, width uint8) {
 	codeQuotientsPortably(codes[whole/groupValues:], row[whole:], width)
 }
 
+func (c *cursor) putCodes(dst []byte, codes []uint64) (count int) {
+	if hasAVX2 {
+		count = putCodesAMD64(c, dst, codes)
+	}
+	return count + c.putCodesPortably(dst, codes[count:])
+}
+
+// putCodesAMD64 also stops where dst has no room for a store.
+//
+//go:noescape
+func putCodesAMD64(c *cursor, dst []byte, codes []uint64) (count int)
+
 //go:noescape
 func surveyAVX2(row []byte, first uint8) (differences uint64, biasedSum int)
 

@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 #define EACH_BYTE(value, xmm, ymm) \
@@ -157,4 +158,49 @@ values:
 	SUBQ     $32, DX
 	JGT      values
 	VZEROUPPER
+	RET
+
+// func putCodesAMD64(c *cursor, dst []byte, codes []uint64) (count int)
+TEXT ·putCodesAMD64(SB), NOSPLIT, $0-64
+	MOVQ c+0(FP), R12
+	MOVQ dst_base+8(FP), DI
+	MOVQ dst_len+16(FP), R8
+	SUBQ $8, R8                           // where the last store may begin
+	MOVQ codes_base+32(FP), SI
+	MOVQ codes_len+40(FP), R9
+	MOVQ cursor_end(R12), R10
+	MOVQ cursor_pending(R12), R11
+	MOVQ cursor_pendingBits(R12), CX
+	MOVQ $((1<<const_longestCode)-1), R13
+	XORQ BX, BX
+
+code:
+	CMPQ BX, R9
+	JGE  done
+	CMPQ R10, R8
+	JGT  done
+	MOVQ (SI)(BX*8), AX
+	MOVQ AX, DX
+	SHRQ $const_longestCode, DX
+	JEQ  done
+	ANDQ R13, AX
+	SHLQ CX, AX
+	ORQ  AX, R11
+	MOVQ R11, (DI)(R10*1)
+	ADDQ CX, DX                 // the bits that are pending now
+	MOVQ DX, CX
+	ANDQ $~7, CX
+	SHRQ CX, R11
+	SHRQ $3, CX
+	ADDQ CX, R10
+	MOVQ DX, CX
+	ANDQ $7, CX
+	INCQ BX
+	JMP  code
+
+done:
+	MOVQ R10, cursor_end(R12)
+	MOVQ R11, cursor_pending(R12)
+	MOVQ CX, cursor_pendingBits(R12)
+	MOVQ BX, count+56(FP)
 	RET

@@ -4,31 +4,38 @@ import "golang.org/x/sys/cpu"
 
 var (
 	hasAVX2  = cpu.X86.HasAVX2
-	hasVBMI2 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2
+	hasVBMI2 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512GFNI && cpu.X86.HasBMI2
 )
 
-// avx2Values is the width of an AVX2 register.
-const avx2Values = 32
+// These are the widths of the registers.
+const avx2Values, avx512Values = 32, 64
 
 // The assembly checks no bounds, so each function here first cuts its slices to the length that the assembly may touch.
 
 // readQuotients fills dst with count quotients, and returns what follows them.
 func readQuotients(dst []byte, count int, packed []byte) (rest []byte, ok bool) {
-	if !hasVBMI2 {
+	if !hasVBMI2 || count == 0 {
 		return readQuotientsPortably(dst, count, packed, 0)
 	}
 	filled, read, zeros := readQuotientsVBMI2(dst[:count+Slack-groupValues], count, packed)
+	if filled >= count {
+		return packed[read:], true
+	}
 	return readQuotientsPortably(dst[filled:], count-filled, packed[read:], zeros)
 }
 
 // merge turns a row's quotients into its values.
 func merge(row, planes []byte, h header) {
+	groups := len(row) / groupValues
+	if hasVBMI2 && len(row) >= avx512Values {
+		mergeGFNI(row, planes[:int(h.width)*groups], groups, h.centre, h.step)
+		return
+	}
 	whole := len(row) - len(row)%avx2Values
 	if !hasAVX2 || whole == 0 {
 		mergePortably(row, planes, h, 0)
 		return
 	}
-	groups := len(row) / groupValues
 	mergeAVX2(row[:whole], planes[:int(h.width)*groups], groups, h.centre, h.step)
 	mergePortably(row, planes, h, whole/groupValues)
 }
@@ -36,7 +43,10 @@ func merge(row, planes []byte, h header) {
 //go:noescape
 func mergeAVX2(row, planes []byte, planeBytes int, centre, step uint8)
 
-// readQuotientsVBMI2 reads eight bytes at a time, and stops before those that have the last quotient.
+//go:noescape
+func mergeGFNI(row, planes []byte, planeBytes int, centre, step uint8)
+
+// readQuotientsVBMI2 reads eight bytes at a time. It stops early if fewer are left, or if they are all zero.
 //
 //go:noescape
 func readQuotientsVBMI2(dst []byte, count int, packed []byte) (filled, read int, zeros uint8)

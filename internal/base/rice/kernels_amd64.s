@@ -69,6 +69,63 @@ unfold:
 	VZEROUPPER
 	RET
 
+// UNFOLDING is the matrix over GF(2) that takes a folded number to its distance: bit k of that is bit k+1 plus bit 0.
+#define UNFOLDING $0x0305091121418101
+
+// func mergeGFNI(row, planes []byte, planeBytes int, centre, step uint8)
+TEXT ·mergeGFNI(SB), NOSPLIT, $0-58
+	MOVQ         row_base+0(FP), DI
+	MOVQ         planes_base+24(FP), SI
+	MOVQ         planes_len+32(FP), R9
+	MOVQ         planeBytes+48(FP), DX
+	SUBQ         DX, R9                 // where the highest plane begins, or negative if there is none
+	MOVBQZX      centre+56(FP), BX
+	VPBROADCASTB BX, Z2
+	MOVBQZX      step+57(FP), CX
+	SHLQ         $3, CX
+	MOVQ         UNFOLDING, AX
+	SHRQ         CX, AX                 // which multiplies its result by the step
+	VPBROADCASTQ AX, Z3
+
+	// The row's last register may overlap the one before it, so its quotients are loaded before any is overwritten.
+	LEAQ      -8(DX), R8       // its first group
+	VMOVDQU64 (DI)(R8*8), Z1
+	XORQ      BX, BX           // the first group of the present register
+
+values:
+	CMPQ      BX, R8
+	JGE       last
+	VMOVDQU64 (DI)(BX*8), Z0
+
+planes:
+	LEAQ  (SI)(BX*1), R10
+	MOVQ  R9, AX
+	TESTQ AX, AX
+	JLT   unfold
+
+plane:
+	KMOVQ    (R10)(AX*1), K1
+	VPMOVM2B K1, Z4          // -1 where the bit is set
+	VPADDB   Z0, Z0, Z0
+	VPSUBB   Z4, Z0, Z0
+	SUBQ     DX, AX
+	JGE      plane
+
+unfold:
+	VGF2P8AFFINEQB $0, Z3, Z0, Z0
+	VPADDB         Z2, Z0, Z0
+	VMOVDQU64      Z0, (DI)(BX*8)
+	ADDQ           $8, BX
+	CMPQ           BX, DX
+	JLT            values
+	VZEROUPPER
+	RET
+
+last:
+	MOVQ      R8, BX
+	VMOVDQA64 Z1, Z0
+	JMP       planes
+
 // positions has 0 to 63.
 DATA positions<>+0(SB)/8, $0x0706050403020100
 DATA positions<>+8(SB)/8, $0x0f0e0d0c0b0a0908
@@ -99,8 +156,6 @@ word:
 	POPCNTQ R10, CX
 	JEQ     done            // so many zeros are rare
 	ADDQ    AX, CX
-	CMPQ    CX, R8
-	JGE     done
 
 	// A quotient is the position of its one bit, less that at which its code begins: 0, or just after the one before.
 	// The compressions merge into a register that was just cleared, since some processors wait for its old contents even when zeroing.
@@ -115,10 +170,24 @@ word:
 	VMOVD       DX, X3
 	VPADDB      Z3, Z1, Z1
 	VMOVDQU64   Z1, (DI)(AX*1)
+	CMPQ        CX, R8
+	JGE         last
 	LZCNTQ      R10, DX
 	MOVQ        CX, AX
 	ADDQ        $8, BX
 	JMP         word
+
+last:
+	// The row ends in the byte that has the one bit of its last quotient.
+	LEAQ   -1(R8), CX
+	SUBQ   AX, CX
+	XORQ   R11, R11
+	BTSQ   CX, R11
+	PDEPQ  R10, R11, R11
+	TZCNTQ R11, R11
+	SHRQ   $3, R11
+	LEAQ   1(BX)(R11*1), BX
+	MOVQ   R8, AX
 
 done:
 	MOVQ AX, filled+56(FP)

@@ -17,3 +17,5 @@ func fold(row []byte, h header) (total int) { return foldPortably(row, h) }
 func fillPlane(plane, row []byte, bit uint8) { fillPlanePortably(plane, row, bit) }
 
 func codeQuotients(codes []uint64, row []byte, width uint8) { codeQuotientsPortably(codes, row, width) }
+
+func (c *cursor) putCodes(dst []byte, codes []uint64) int { return c.putCodesPortably(dst, codes) }

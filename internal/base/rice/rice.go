@@ -172,6 +172,16 @@ func (c cursor) put(dst []byte, code, length uint64) cursor {
 	return cursor{c.end + int(pendingBits/8), pending >> (pendingBits & longestCode), pendingBits % 8}
 }
 
+// putCodesPortably writes the codes of codeQuotientsPortably up to the first that is 0, and returns how many.
+func (c *cursor) putCodesPortably(dst []byte, codes []uint64) int {
+	at, count := *c, 0
+	for ; count < len(codes) && codes[count] != 0; count++ {
+		at = at.put(dst, codes[count]%(1<<longestCode), codes[count]>>longestCode)
+	}
+	*c = at
+	return count
+}
+
 // appendQuotients is given the sum of the numbers, which bounds the length of their quotients.
 func (e *Encoder) appendQuotients(dst []byte, width uint8, total int) []byte {
 	const storeBytes = 8
@@ -179,11 +189,7 @@ func (e *Encoder) appendQuotients(dst []byte, width uint8, total int) []byte {
 	dst = slices.Grow(dst, len(e.codes)+total>>width/8+1+storeBytes)
 	dst = dst[:cap(dst)]
 	codeQuotients(e.codes, e.row, width)
-	for i, code := range e.codes {
-		if code != 0 {
-			at = at.put(dst, code%(1<<longestCode), code>>longestCode)
-			continue
-		}
+	for i := at.putCodes(dst, e.codes); i < len(e.codes); i += 1 + at.putCodes(dst, e.codes[i+1:]) {
 		for _, number := range e.row[i*groupValues:][:groupValues] {
 			zeros := uint64(number >> width)
 			for ; zeros >= longestCode; zeros -= longestCode {

@@ -135,7 +135,7 @@ func TestReadingQuotientsAgreesWithItsPortableTwinOnAnyBytes(t *testing.T) {
 
 func TestMergingAgreesWithItsPortableTwinOnAnyBytes(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
-	for groups := 1; groups < 20; groups++ {
+	for groups := 1; groups < 28; groups++ {
 		for step := range uint8(valueBits) {
 			for width := range valueBits - step {
 				h := header{centre: uint8(random.Uint64()), step: step, width: width}
