@@ -185,14 +185,11 @@ func measure(a, b *party, onShard bool, shared []int) distance {
 		gainA, gainB := int64(unit/sa.spread), int64(unit/sb.spread)
 		shift := int64(float64(gainA)*sa.mean - float64(gainB)*sb.mean)
 		rowA, rowB := x.row(class)[:len(byItem)], y.row(class)[:len(byItem)]
-		var sum, squares, wild, unheardOf int64
-		for i := range byItem {
-			apart := gainA*int64(int8(rowA[i])) - gainB*int64(int8(rowB[i])) - shift
-			apart = max(apart, -apart)
-			byItem[i] += apart
-			sum += apart
-			squares += apart * apart
-			if apart > wildDistance && isToBlame(i) {
+		r := ruler{gainA, gainB, shift}
+		sum, squares, farthest := r.addDistances(byItem, rowA, rowB)
+		var wild, unheardOf int64
+		for i := 0; farthest > wildDistance && i < len(byItem); i++ {
+			if r.distance(rowA[i], rowB[i]) > wildDistance && isToBlame(i) {
 				wild++
 				if b, z := a.Predictions.Bounds, int8(rowA[i]); b.Items > 0 && (z < int8(b.Lowest[class]) || z > int8(b.Highest[class])) {
 					unheardOf++
