@@ -12,11 +12,12 @@ import (
 // An answer with no score tells the site that nothing was recorded. A node that stalls after its command has been
 // committed must not say that, even if the site's later scores have pushed the recorded one out meanwhile.
 func TestANodeDoesNotDenyAScoreThatWasPushedOutWhileItStalled(t *testing.T) {
-	t.Run("and nothing else happened", func(t *testing.T) { pushScoreOutDuringStall(t, false) })
-	t.Run("and the site was withdrawn", func(t *testing.T) { pushScoreOutDuringStall(t, true) })
+	t.Run("and nothing else happened", func(t *testing.T) { pushScoreOutDuringStall(t, false, false) })
+	t.Run("and the site was withdrawn", func(t *testing.T) { pushScoreOutDuringStall(t, true, false) })
+	t.Run("and it applied them all at once", func(t *testing.T) { pushScoreOutDuringStall(t, false, true) })
 }
 
-func pushScoreOutDuringStall(t *testing.T, withdraw bool) {
+func pushScoreOutDuringStall(t *testing.T, withdraw, stallsFirst bool) {
 	const name, laterScores = "scored", 8
 	nodes := startCluster(t, 3)
 	leader := nodes[0]
@@ -30,19 +31,20 @@ func pushScoreOutDuringStall(t *testing.T, withdraw bool) {
 	enrolment := wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)}
 	leader.administer(name, exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{enrolment}}})
 	site := node.Caller{Principal: stalled.principal(name), Of: name}
-	barrier, err := leader.Barrier()
-	require(t, err)
-	set, shape, err := leader.ValidationSet(barrier, site, "initial")
+	set, shape, err := leader.ValidationSet(site, "initial")
 	require(t, err)
 	score := func(n *testNode, revision uint64) (wire.Standing, error) {
-		barrier, err := n.Barrier()
-		if err != nil {
-			return wire.Standing{}, err
-		}
-		return n.Score(barrier, site, set, shape, wire.Frame{Revision: revision, Content: wire.NewContent(1, []byte{1}, []byte{0, 8})})
+		return n.Score(site, set, shape, wire.Frame{Revision: revision, Content: wire.NewContent(1, []byte{1}, []byte{0, 8})})
 	}
 
-	stalled.applyingScores.shut()
+	stall := &stalled.applyingScores
+	if stallsFirst {
+		stall = &stalled.applying
+	}
+	stall.shut()
+	if stallsFirst {
+		waitUntil(t, "the node stalls", stall.holdsSomeone)
+	}
 	var standing wire.Standing
 	answered := make(chan error, 1)
 	go func() {
@@ -50,7 +52,12 @@ func pushScoreOutDuringStall(t *testing.T, withdraw bool) {
 		standing, err = score(stalled, 1)
 		answered <- err
 	}()
-	waitUntil(t, "the score is committed", stalled.applyingScores.holdsSomeone)
+	waitUntil(t, "the score is committed", func() (committed bool) {
+		leader.Machine.View(func(s *exchange.State) {
+			committed = s.Exchanges[site.Exchange].StandingOf(site.ID, 1).ScoredRevision == 1
+		})
+		return committed && stall.holdsSomeone()
+	})
 	for later := range uint64(laterScores) {
 		revision := 2 + later
 		waitUntil(t, "a later model is scored", func() bool {
@@ -60,7 +67,7 @@ func pushScoreOutDuringStall(t *testing.T, withdraw bool) {
 	}
 	amend := exchange.Amend{Role: wire.RoleSite, Name: name, Amendment: wire.Amendment{Withdraw: &withdraw}}
 	leader.administer(name, exchange.Act{Amend: &amend})
-	stalled.applyingScores.open()
+	stall.open()
 
 	err = <-answered
 	if wire.IsFinal(err) || err == nil && standing.ScoredRevision != 1 {

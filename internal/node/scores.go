@@ -39,18 +39,32 @@ func takeTurn(ctx context.Context, turns chan struct{}) error {
 }
 
 // ValidationSet gives the exchange's set and the shape of predictions for it, unless it has another name.
-func (n *Node) ValidationSet(b Barrier, c Caller, name string) (set *exchange.ValidationSet, shape wire.Shape, err error) {
-	err = n.readAfter(b, c, func(e *exchange.Exchange) error {
-		set = e.TestedValidation()
-		shape = e.ValidationShape()
-		return asError(e.CheckValidationSet(name))
-	})
+// It passes no barrier unless it is to refuse. A name never changes its labels, and the rules check that the set is current.
+func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet, shape wire.Shape, err error) {
+	read := func(s *exchange.State) error {
+		e, refusal := c.enter(s)
+		if refusal == nil {
+			set, shape = e.TestedValidation(), e.ValidationShape()
+			refusal = e.CheckValidationSet(name)
+		}
+		return asError(refusal)
+	}
+	if !n.passesLocally(read) {
+		err = n.current(read)
+	}
 	return set, shape, err
 }
 
+// passesLocally runs f on this node's own state, which may be out of date. So its error is no answer for a caller.
+func (n *Node) passesLocally(f func(*exchange.State) error) bool {
+	return n.Ledger.Ready() == nil && n.after(Barrier{resets: n.Machine.Resets()}, f) == nil
+}
+
 // Score has a model scored by its predictions for a validation set, and gives its standing.
-// A retry, and a model that inherits its site's last score, cost no fit, and no barrier but the one that the request has passed.
-func (n *Node) Score(b Barrier, c Caller, set *exchange.ValidationSet, shape wire.Shape, f wire.Frame) (wire.Standing, error) {
+//
+// The model's uploads wait for the answer, so it passes through the ledger only once. A new score does so by its command.
+// A retry, a refusal, and a model that inherits its site's last score pass a barrier instead, and cost no fit.
+func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f wire.Frame) (wire.Standing, error) {
 	request := exchange.ScoreRequest{
 		By: c.Principal, ValidationSerial: set.Serial,
 		Revision: f.Revision, Generation: f.Content.Generation(), Digest: f.Content.Digest(),
@@ -62,6 +76,9 @@ func (n *Node) Score(b Barrier, c Caller, set *exchange.ValidationSet, shape wir
 		if refusal == nil {
 			standing = e.StandingOf(c.ID, f.Revision)
 			request.For = s.Heeds(c.For)
+			if e.Validation.Name == set.Name { // it may have been replaced, and have come back
+				request.ValidationSerial = e.Validation.Serial
+			}
 			wanted, refusal = s.WouldScore(&request)
 		}
 		return asError(refusal)
@@ -75,7 +92,10 @@ func (n *Node) Score(b Barrier, c Caller, set *exchange.ValidationSet, shape wir
 		}
 		return read(s)
 	}
-	err := n.after(b, read)
+	var err error
+	if !n.passesLocally(read) || !wanted {
+		err = n.current(read)
+	}
 	// A fit that was not recorded is wanted again if a generation has just begun, or if another's made its command void.
 	const mostFits = 3
 	for fits := 0; err == nil && wanted; fits++ {
@@ -83,14 +103,21 @@ func (n *Node) Score(b Barrier, c Caller, set *exchange.ValidationSet, shape wir
 			err = wire.Refuse(wire.Unavailable, "the score of revision %d could not be recorded", f.Revision)
 			break
 		}
+		// Once the command has been applied here, so has all that was committed before the request.
+		barrier := Barrier{resets: n.Machine.Resets()}
 		err = n.fitAndRecord(c, request, set, shape, f.Content)
 		if err == nil {
+			err = n.after(barrier, readAgain)
+		} else if errors.Is(err, errNotWanted) {
 			err = n.current(readAgain)
 		}
 	}
 	standing.Addresses = n.addresses()
 	return standing, n.refusal(err)
 }
+
+// errNotWanted means that by this node's own state, which may be out of date, the model is no longer to be scored.
+var errNotWanted = errors.New("the score is not wanted")
 
 // fitAndRecord makes the fit outside the ledger and the state's lock, and has the ledger record its integers.
 func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchange.ValidationSet, shape wire.Shape, content wire.Content) error {
@@ -113,7 +140,7 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	var declined uint32
 	var level wire.Level
 	n.Machine.View(func(s *exchange.State) {
-		wanted, refusal = s.WouldScore(&request)
+		wanted, _ = s.WouldScore(&request)
 		if wanted {
 			level = s.Level
 			keptItems = s.Exchanges[c.Exchange].KeptItems(c.ID)
@@ -121,8 +148,11 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 			refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
 		}
 	})
-	if !wanted || refusal != nil {
-		return asError(refusal)
+	if !wanted {
+		return errNotWanted
+	}
+	if refusal != nil {
+		return refusal
 	}
 
 	var fit scoring.Score

@@ -23,24 +23,19 @@ func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if p.frame.Revision != revision {
 		return wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0 and revision %d", revision)
 	}
-	standing, err := a.node.Score(p.barrier, c, p.set, p.shape, p.frame)
+	standing, err := a.node.Score(c, p.set, p.shape, p.frame)
 	return reply(w, standing, err)
 }
 
-// predictions are a model's for the present validation set, with the barrier that their request has passed.
+// predictions are a model's for the present validation set.
 type predictions struct {
-	barrier node.Barrier
-	set     *exchange.ValidationSet
-	shape   wire.Shape
-	frame   wire.Frame
+	set   *exchange.ValidationSet
+	shape wire.Shape
+	frame wire.Frame
 }
 
 func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Caller) (p predictions, err error) {
-	// One barrier serves the whole request. A site's uploads wait for this answer, and each barrier is a round trip to a majority.
-	if p.barrier, err = a.node.Barrier(); err != nil {
-		return p, err
-	}
-	p.set, p.shape, err = a.node.ValidationSet(p.barrier, c, cmp.Or(r.URL.Query().Get("set"), wire.InitialValidationSet))
+	p.set, p.shape, err = a.node.ValidationSet(c, cmp.Or(r.URL.Query().Get("set"), wire.InitialValidationSet))
 	if err != nil {
 		return p, err
 	}

@@ -7,10 +7,14 @@ import (
 )
 
 func (a *API) scoreTriage(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	barrier, err := a.node.Barrier()
+	if err != nil {
+		return err
+	}
 	p, err := a.readPredictions(w, r, c)
 	if err != nil {
 		return err
 	}
-	answer, err := a.node.ScoreTriage(p.barrier, c, p.set, p.frame.Content)
+	answer, err := a.node.ScoreTriage(barrier, c, p.set, p.frame.Content)
 	return reply(w, answer, err)
 }
