@@ -12,3 +12,10 @@ def test_uploads_gather_only_while_they_queue_in_the_cluster() -> None:
     assert gathering_after(0.6) == 0  # far away, and quiet
     assert gathering_after(0.9) == MAX_GATHERING_S
     assert gathering_after(0.6) == 0
+
+
+def test_requests_grow_while_answers_take_under_half_a_second() -> None:
+    pace = Pace()
+    for _ in range(12):
+        pace.delivered(pace.batch(), 0.3)
+    assert pace.batch() > 100

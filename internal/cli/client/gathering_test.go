@@ -18,6 +18,7 @@ func TestOnlyAFewFreshUploadsForABusyClusterWaitForMore(t *testing.T) {
 	}
 	for why, change := range map[string]func(*stream){
 		"the cluster is quiet":     func(s *stream) { s.queueing = 0 },
+		"it is the first":          func(s *stream) { s.queueing, s.boardedAt = 0, time.Time{} },
 		"it has waited long":       func(s *stream) { s.boardedAt = now.Add(-maxGathering) },
 		"a whole write is waiting": func(s *stream) { s.queue = make([]*Upload, limit) },
 		"it fills the window":      func(s *stream) { s.window = 2 },

@@ -49,7 +49,7 @@ func TestTheWindowWidensCautiouslyOnceAQueueForms(t *testing.T) {
 	for range before {
 		u.pace(slowAnswer*3/4, u.window)
 	}
-	if u.window != before+1 {
+	if u.window != before*4/3 { // which would make the answers take slowAnswer
 		t.Errorf("one window of answers took it from %d to %d", before, u.window)
 	}
 }
@@ -130,5 +130,17 @@ func TestAfterAStallOnlyAnUploadThatHasHadItsTimeIsGivenLess(t *testing.T) {
 		if got := s.patience(1); got != want {
 			t.Errorf("an upload that had waited %v at the last answer is given %v more; want %v", waited, got, want)
 		}
+	}
+}
+
+func TestOneSlowSpellDoesNotCloseTheWindow(t *testing.T) {
+	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 7000})
+	u.pace(10*time.Millisecond, 1)
+	before := u.window
+	for range before {
+		u.pace(slowAnswer*5/4, u.window)
+	}
+	if u.window >= before || u.window < before*3/4 {
+		t.Errorf("one window of answers that were a quarter too slow took it from %d to %d", before, u.window)
 	}
 }

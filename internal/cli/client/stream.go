@@ -178,24 +178,21 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 
 const (
 	// maxGathering is the most that an upload waits at its site for others to go with.
-	maxGathering = 150 * time.Millisecond
+	maxGathering = 100 * time.Millisecond
 	// quietQueueing is what the pauses of a quiet cluster can add to an answer.
 	quietQueueing = 25 * time.Millisecond
 )
 
 // gathering is how much longer the uploads that are waiting should wait for more. A write costs a node more than the frame
-// in it, so a site spaces its writes by twice the time that its uploads have lately queued in the cluster. It does not
-// while the cluster is quiet, however far away that is. Uploads that fill a write or the window, or that are going
+// in it, so a site spaces its writes by twice the time that its uploads have lately queued in the cluster, beyond what they would
+// in a quiet one, however far away. Uploads that fill a write or the window, or that are going
 // again, never wait. Nor do those on a slow link, which must not idle. The caller holds s.mu.
 func (s *stream) gathering(now time.Time, limit int) time.Duration {
-	if s.queueing < quietQueueing {
-		return 0
-	}
 	waiting := len(s.queue)
 	if waiting == 0 || waiting >= limit || waiting+len(s.flight) >= s.window || len(s.again) > 0 || s.Path.BytesPerS > 0 {
 		return 0
 	}
-	return min(2*s.queueing, maxGathering) - now.Sub(s.boardedAt)
+	return min(2*max(s.queueing-quietQueueing, 0), maxGathering) - now.Sub(s.boardedAt)
 }
 
 // awaitsSlowAnswer keeps new uploads at the site while the oldest in flight is overdue. The window learns of a queue only

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -65,8 +66,8 @@ type Uploader struct {
 	submittedAt time.Time
 	// quickest is the least time that a final answer has taken; 0 before the first.
 	quickest time.Duration
-	// fairAnswers counts those that were neither prompt nor slow, since the window was last widened.
-	fairAnswers int
+	// windowFraction is by how much the window has moved without a whole step, from -1 to 1.
+	windowFraction float64
 }
 
 // firstWindow is where a window restarts after a node has turned work away, so that little is sent in vain.
@@ -224,34 +225,34 @@ func (u *Uploader) pace(took time.Duration, flying int) {
 	if u.quickest == 0 || took < u.quickest {
 		u.quickest = took
 	}
-	// A busy node lets its batches gather for longer, which is no queue.
-	prompt := max(slowAnswer/2, u.quickest+slowAnswer/4, u.quickest*9/8)
+	// A window of answers scales the window to what would take slowAfter, and at most doubles it. Narrowing it any
+	// further after one slow spell would leave the site with a backlog for seconds, while the cluster has room.
+	step := min(u.slowAfter().Seconds()/took.Seconds()-1, 1)
 	least := u.leastWindow()
 	switch {
 	case u.window < least:
-		u.widen()
-	case took > u.slowAfter():
-		u.window = max(u.window-1, least)
+		u.moveWindow(1)
+	case step < 0:
+		u.moveWindow(step)
+		u.window = max(u.window, least)
 	case 2*(flying+len(u.queue)) <= u.window:
 		// A window that is not in use has proved nothing, and would only let more be sent twice when a node fails.
 		// What waits counts as use, since answers come in bursts, which empty the flight before it can be filled again.
 		if u.Path.BytesPerS == 0 && !u.Path.isLong() && u.window > u.usualWindow() {
 			u.window--
 		}
-	case took <= prompt || u.Path.BytesPerS > 0:
-		u.widen()
+	case u.Path.BytesPerS > 0:
+		u.moveWindow(1)
 	default:
-		// A queue is forming. To widen at each answer would double the window before a slow one could say so.
-		u.fairAnswers++
-		if u.fairAnswers >= u.window {
-			u.widen()
-		}
+		u.moveWindow(step)
 	}
 }
 
 // slowAfter is how long an answer may take without showing a queue. A cluster whose nodes are far apart is slow however
 // little is in flight. The caller holds u.mu.
-func (u *Uploader) slowAfter() time.Duration { return max(slowAnswer+2*u.Path.RTT, u.quickest*3/2) }
+func (u *Uploader) slowAfter() time.Duration {
+	return max(slowAnswer+max(2*u.Path.RTT, u.quickest), u.quickest*3/2)
+}
 
 // usualWindow is what the site sends in a little more than the time of a prompt answer. The caller holds u.mu.
 func (u *Uploader) usualWindow() int {
@@ -259,9 +260,10 @@ func (u *Uploader) usualWindow() int {
 	return max(int(span/max(u.submitEvery, time.Microsecond)), least)
 }
 
-func (u *Uploader) widen() {
-	u.window = min(u.window+1, u.maxWindow)
-	u.fairAnswers = 0
+func (u *Uploader) moveWindow(by float64) {
+	whole, fraction := math.Modf(u.windowFraction + by)
+	u.window = min(u.window+int(whole), u.maxWindow)
+	u.windowFraction = fraction
 }
 
 // leastWindow is how far slow answers may narrow the window. On a fast link they can only mean a queue at the cluster.

@@ -17,7 +17,7 @@ MAX_BATCH = 256
 """The most frames that a client which reads only after it has sent may put in a request."""
 LANES = 3
 _BATCH_AFTER_SCORE = 6
-MAX_GATHERING_S = 0.15
+MAX_GATHERING_S = 0.1
 """The most that an upload waits in the spool, because the cluster is busy, for others to go with."""
 _QUIET_QUEUEING_S = 0.025
 """What the pauses of a quiet cluster can add to an answer."""
@@ -88,7 +88,7 @@ class Pace:
 
     def gathering_s(self) -> float:
         """How far apart to send requests that are not full. Each costs a busy node more than the frames in it."""
-        return 0.0 if self._queueing_s < _QUIET_QUEUEING_S else min(2 * self._queueing_s, MAX_GATHERING_S)
+        return min(2 * max(self._queueing_s - _QUIET_QUEUEING_S, 0.0), MAX_GATHERING_S)
 
     def answered(self, took_s: float) -> None:
         """Notes a small request."""
@@ -119,8 +119,10 @@ class Pace:
             self._quickest_s = min(self._quickest_s, took_s)
             self._queueing_s += (min(took_s - self._quickest_s, MAX_GATHERING_S) - self._queueing_s) / 8
             aim_s = max(0.25, 6 * self._round_trip_s())
-            if took_s < aim_s and 2 * frames > self._batch:
-                self._batch = min(max(2 * self._batch, 4), MAX_BATCH)
+            if took_s < max(aim_s, SLACK_S / 2) and 2 * frames > self._batch:
+                # Nodes that are far apart miss the aim however little they are sent.
+                growth = 2 * aim_s / max(took_s, aim_s)
+                self._batch = min(max(math.ceil(growth * self._batch), 4), MAX_BATCH)
             elif took_s > 2 * aim_s or self._batch == 1:
                 self._batch = max(self._batch * 2 // 3, 2)
 
