@@ -2,7 +2,7 @@
 // All arithmetic is on exact integers, so the labels are the same bytes however they were reached.
 //
 // The work has three stages. The list alone says which uploads form each voice (list.go, voices.go). The payloads are then
-// gathered into their voices (gather.go, sums.go). A Running keeps those from one version to the next, and adds and
+// gathered into their voices (work.go, gather.go, sums.go). A Running keeps those from one version to the next, and adds and
 // subtracts only the uploads that came and went. Last, the clinics are trimmed where few voices are skilled (trim.go), and the
 // voices vote on each class (vote.go). The loops over items are in kernels.go.
 package blend
@@ -67,16 +67,16 @@ func (l *Labels) Compact() []byte {
 
 // Blend computes a version's labels from nothing.
 func Blend(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload, fetch Fetch) (*Labels, error) {
+	return new(Work).join(beginAnew(shape, halfLife, rule, uploads)).Finish(fetch)
+}
+
+func beginAnew(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload) (twin, error) {
 	b, err := newBlending(shape, halfLife, rule, uploads)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		b.formVoices()
+		b.startAnew()
 	}
-	defer b.release()
-	b.formVoices()
-	if err := b.fetchParts(b.startAnew(), add, fetch); err != nil {
-		return nil, err
-	}
-	return b.labels(len(uploads))
+	return twin{blending: b}, err
 }
 
 // Inputs identifies all that the labels of a list depend on. The order of the list counts.
@@ -147,17 +147,19 @@ func Explain(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload
 	}
 	defer b.release()
 	b.formVoices()
-	parts := b.startAnew()
+	b.startAnew()
+	b.awaitParts()
+	parts := b.scratch.parts
 	for i, p := range parts {
 		if len(values[p.index]) != shape.Values() {
 			return nil, fmt.Errorf("explaining upload %d: it has %d values, not %d", p.index, len(values[p.index]), shape.Values())
 		}
 		parts[i].values = values[p.index]
 	}
-	if err := b.mix(parts, add); err != nil {
+	if err := b.mix(parts); err != nil {
 		return nil, err
 	}
-	labels, err := b.labels(len(uploads))
+	labels, err := b.labels()
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package blend
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -40,7 +39,8 @@ func newBlending(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Up
 		return nil, err
 	}
 	b := spareBlendings.Get().(*blending)
-	b.takeScratch(shape)
+	b.takeScratch()
+	b.scratch.fit(shape)
 	if err := b.list.encode(shape.Classes, uploads); err != nil {
 		b.release()
 		return nil, err
@@ -50,6 +50,7 @@ func newBlending(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Up
 	b.rule = rule
 	b.base = base
 	b.recordAt = b.list.at
+	b.scratch.indices = len(uploads)
 	return b, nil
 }
 
@@ -146,24 +147,25 @@ type part struct {
 	record record
 	index  int // in the list, or among the members of a Running
 	seat   seat
+	leaves bool   // it is to be subtracted
 	values []byte // set only while it is mixed
 }
 
-// startAnew makes an empty voice for each seat that needs one, and returns all the uploads.
+// startAnew makes an empty voice for each seat that needs one, and a part for each upload.
 // Those of one voice come together, so that its totals stay in the processor's cache.
-func (b *blending) startAnew() []part {
+func (b *blending) startAnew() {
 	for s, members := range b.members {
 		if len(members) > 0 && b.division.uses(seat(s)) {
 			b.startVoice(seat(s), len(members))
 		}
 	}
-	parts := make([]part, 0, b.list.len())
+	parts := slices.Grow(b.scratch.parts[:0], b.list.len())
 	for s := range allClinics {
 		for _, i := range b.members[s] {
 			parts = append(parts, part{voices: voicesOf(s, &b.voices), record: b.list.at(i), index: i, seat: s})
 		}
 	}
-	return parts
+	b.scratch.parts = parts
 }
 
 // voicesOf picks those to which an upload in this seat belongs.
@@ -174,40 +176,35 @@ func voicesOf(s seat, voices *[seatCount]*voice) [2]*voice {
 	return [2]*voice{voices[s], voices[allClinics]}
 }
 
-// fetchParts makes a single call to fetch, since that may have to ask a peer.
-func (b *blending) fetchParts(parts []part, how mixing, fetch Fetch) error {
-	if len(parts) == 0 {
-		return nil
-	}
-	digests := make([]wire.Digest, len(parts))
-	for i, p := range parts {
-		digests[i] = p.record.digest()
-	}
-	var bad error
-	fetched := 0
-	err := fetch(digests, func(first int, contents ...wire.Content) {
-		fetched += len(contents)
-		batch := parts[first:][:len(contents)]
-		for i, content := range contents {
-			if len(content) != b.shape.ContentBytes() {
-				bad = fmt.Errorf("blending the upload of version %d: it has %d bytes, not %d", batch[i].record.version(), len(content), b.shape.ContentBytes())
-				return
+// awaitParts leaves out the parts that have been mixed already, and tells each voice how many of the others are its own.
+func (b *blending) awaitParts() {
+	s := b.scratch
+	s.parts = slices.DeleteFunc(s.parts, func(p part) bool { return p.record == nil })
+	clear(s.awaited[:])
+	for i := range s.parts {
+		for which, v := range s.parts[i].voices {
+			if v != nil {
+				s.awaited[s.parts[i].seatOf(which)]++
 			}
-			batch[i].values = content.Values(b.shape.Classes)
 		}
-		bad = cmp.Or(bad, b.mix(batch, how))
-	})
-	switch {
-	case err != nil:
-		return fmt.Errorf("fetching uploads to blend: %w", err)
-	case fetched != len(parts):
-		return fmt.Errorf("fetching uploads to blend: got %d of %d", fetched, len(parts))
 	}
-	return bad
+}
+
+// seatOf gives that of one of the part's two voices.
+func (p *part) seatOf(which int) seat { return [...]seat{p.seat, allClinics}[which] }
+
+func (b *blending) mixContents(parts []part, contents []wire.Content) error {
+	for i, content := range contents {
+		if len(content) != b.shape.ContentBytes() {
+			return fmt.Errorf("blending the upload of version %d: it has %d bytes, not %d", parts[i].record.version(), len(content), b.shape.ContentBytes())
+		}
+		parts[i].values = content.Values(b.shape.Classes)
+	}
+	return b.mix(parts)
 }
 
 // mix gives each voice its parts together, as far as they are neighbours.
-func (b *blending) mix(parts []part, how mixing) error {
+func (b *blending) mix(parts []part) error {
 	for _, p := range parts {
 		if err := p.record.checkWeights(); err != nil {
 			return fmt.Errorf("blending the upload of version %d: %w", p.record.version(), err)
@@ -220,13 +217,16 @@ func (b *blending) mix(parts []part, how mixing) error {
 				count++
 			}
 			if v != nil {
-				v.mix(rest[:count], how, b.halfLife, b.scratch)
+				s := rest[0].seatOf(which)
+				b.scratch.awaited[s] -= count
+				votesAsItIs := b.scratch.awaited[s] == 0 && b.trimming == nil && b.averaged&(1<<s) == 0
+				v.mix(rest[:count], votesAsItIs, b.halfLife, b.scratch)
 			}
 			rest = rest[count:]
 		}
 	}
 	if b.trimming != nil {
-		b.trimming.note(parts, how, b.shape, b.scratch)
+		b.trimming.note(parts, b.shape, b.scratch)
 	}
 	return nil
 }

@@ -54,7 +54,9 @@
 	KSHIFTRQ  $item, K7, K1 \
 	VMOVDQU64 sums, K1, (8*item)(DI)(AX*8)
 
+// Totals that have been kept are seldom in the processor's cache, which by itself looks no further ahead than its page.
 #define ADD_SUMS(sums, item) \
+	PREFETCHT0 (4096+8*item)(DI)(AX*8)           \
 	KSHIFTRQ  $item, K7, K1                      \
 	VPADDQ    (8*item)(DI)(AX*8), sums, K1, sums \
 	VMOVDQU64 sums, K1, (8*item)(DI)(AX*8)
@@ -113,6 +115,7 @@ loop:
 term:
 	MOVQ       term_values(BX), SI
 	VMOVDQU8.Z (SI)(AX*1), K7, Z0
+	PREFETCHT0 192(SI)(AX*1)
 	CMPL       term_scale(BX), $16 // the scale and the offset of the identity
 	JEQ        calibrated
 

@@ -53,11 +53,14 @@ func (r record) decay(halfLife, base uint32) uint64 {
 	return uint64(factor) << (doublings - base)
 }
 
-// term gives all but the values of the record's share in a class. Its weight is 0 if the upload abstains.
-func (r record) term(class, classes int, decay uint64) term {
-	fields := r[classesAt+class:]
-	weight := uint64(wire.Positives(fields[0])) * uint64(max(fields[classes], 1)) * decay
-	return term{weight: weight, scale: uint16(fields[2*classes]), offset: int16(int8(fields[3*classes]))}
+// weight is that of the record in a class, or 0 if the upload abstains.
+func (r record) weight(class, classes int, decay uint64) uint64 {
+	return uint64(wire.Positives(r[classesAt+class])) * uint64(max(r[classesAt+classes+class], 1)) * decay
+}
+
+// calibration is that of a class, as a term has it.
+func (r record) calibration(class, classes int) (scale uint16, offset int16) {
+	return uint16(r[classesAt+2*classes+class]), int16(int8(r[classesAt+3*classes+class]))
 }
 
 // scored is false for the identity, which is what a model with no score has.

@@ -108,8 +108,29 @@ func (r *Running) Release() {
 
 // Become is Advance for a caller that has the whole list, and does not know what has changed.
 func (r *Running) Become(uploads []Upload, fetch Fetch) (*Labels, error) {
-	if err := r.check(nil); err != nil {
-		return nil, err
+	return new(Work).join(r.asTwin(), r.beginWhole(uploads)).Finish(fetch)
+}
+
+// Advance takes out the uploads of the sites that have left, puts the given ones in place of any that their sites had,
+// and returns the same labels as Blend would for all that it then has. Its cost does not grow with the uploads that stay.
+// A site may have only one of the uploads. Nothing that they point to is kept. After an error it is of no further use.
+func (r *Running) Advance(left []uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
+	return new(Work).join(r.asTwin(), r.begin(left, uploads)).Finish(fetch)
+}
+
+// asTwin comes before begin or beginWhole. The Work gives back the scratch.
+func (r *Running) asTwin() twin {
+	r.b.takeScratch()
+	return twin{&r.b, r}
+}
+
+// beginWhole finds out what has changed, and begins the first round.
+func (r *Running) beginWhole(uploads []Upload) error {
+	if err := r.checkSums(); err != nil {
+		return err
+	}
+	if len(r.members) == 0 {
+		return r.change(nil, uploads)
 	}
 	stays := make([]bool, len(r.members))
 	wanted := make(record, recordBytes(r.b.shape.Classes))
@@ -118,7 +139,7 @@ func (r *Running) Become(uploads []Upload, fetch Fetch) (*Labels, error) {
 		u := &uploads[i]
 		at, known := r.memberOf[u.Site]
 		if known && (at < 0 || at >= len(stays)) {
-			return nil, ErrChanged
+			return ErrChanged
 		}
 		if known && checkForm(u, r.b.shape.Classes) == nil {
 			stays[at] = true
@@ -136,63 +157,112 @@ func (r *Running) Become(uploads []Upload, fetch Fetch) (*Labels, error) {
 			continue
 		}
 		if !m.intact() {
-			return nil, ErrChanged
+			return ErrChanged
 		}
 		left = append(left, m.site)
 	}
-	return r.Advance(left, fresh, fetch)
+	return r.change(left, fresh)
 }
 
-// Advance takes out the uploads of the sites that have left, puts the given ones in place of any that their sites had,
-// and returns the same labels as Blend would for all that it then has. Its cost does not grow with the uploads that stay.
-// A site may have only one of the uploads. Nothing that they point to is kept. After an error it is of no further use.
-func (r *Running) Advance(left []uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
-	sites := sitesOf(uploads)
-	if err := r.check(slices.Concat(left, sites)); err != nil {
-		return nil, err
+// begin begins the first round.
+func (r *Running) begin(left []uint32, uploads []Upload) error {
+	if err := r.checkSums(); err != nil {
+		return err
 	}
-	var fresh records
-	if err := fresh.encode(r.b.shape.Classes, uploads); err != nil {
-		return nil, err
-	}
-	gone := r.remove(r.remove(nil, left), sites)
-	if err := r.admit(sites, fresh); err != nil {
-		return nil, err
-	}
-	base, err := r.fewestDoublings()
-	if err != nil {
-		return nil, err
-	}
-	r.b.takeScratch(r.b.shape)
-	defer r.b.releaseScratch()
-	r.fillBallots()
-	r.b.divideClasses()
-	r.subtract(gone, fetch)
-	r.b.base = base
-	for _, v := range r.b.voices {
-		if v != nil {
-			v.rebase(base)
+	return r.change(left, uploads)
+}
+
+// A round is one fetch of payloads. Most versions need only one, which is mixing.
+type round uint8
+
+const (
+	// mixingRound both subtracts and adds, so that the totals come from memory only once.
+	mixingRound round = iota
+	// subtractingRound must come first where the base changes, or a class is trimmed.
+	subtractingRound
+	addingRound
+	// lastRound adds up the clinics again, if a trimmed class has run out of keys.
+	lastRound
+)
+
+// change is begin for sums that have been tested.
+func (r *Running) change(left []uint32, uploads []Upload) error {
+	s := r.b.scratch
+	s.fit(r.b.shape)
+	s.changed = slices.Grow(s.changed[:0], len(uploads))
+	for i := range uploads {
+		s.changed = append(s.changed, uploads[i].Site)
+		if err := checkForm(&uploads[i], r.b.shape.Classes); err != nil {
+			return fmt.Errorf("blending the upload of version %d: %w", uploads[i].Version, err)
 		}
 	}
-	err = r.addMissing(sites, fetch)
-	if err == nil && r.b.trimming.isExhausted() {
-		r.b.dropClinics()
-		err = r.addMissing(nil, fetch)
+	if err := r.checkSites(append(s.changed, left...)); err != nil {
+		return err
 	}
+	s.gone = r.remove(r.remove(s.gone[:0], left), s.changed)
+	if err := r.admit(uploads); err != nil {
+		return err
+	}
+	s.indices = len(r.members)
+	base, err := r.fewestDoublings()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	labels, err := r.b.labels(len(r.members))
-	r.seal = r.checksum()
-	return labels, err
+	r.fillBallots()
+	r.b.divideClasses()
+	r.dropOutdatedVoices()
+	if base != r.b.base || r.b.trimming != nil {
+		s.round = subtractingRound
+		r.planSubtracting()
+		s.sortParts()
+		return nil
+	}
+	s.round = mixingRound
+	r.b.prepareTrimming() // which may drop voices, so it comes before any part
+	r.planSubtracting()
+	return r.planAdding(s.changed)
 }
 
-func sitesOf(uploads []Upload) []uint32 {
-	sites := make([]uint32, len(uploads))
-	for i := range uploads {
-		sites[i] = uploads[i].Site
+// nextRound is given the failure of the round that has ended, if any. It says whether it has begun another.
+func (r *Running) nextRound(failure error) (begun bool, err error) {
+	s := r.b.scratch
+	hadToSubtract := slices.ContainsFunc(s.parts, func(p part) bool { return p.leaves })
+	if failure != nil && !hadToSubtract {
+		return false, failure
 	}
-	return sites
+	// A payload that left the version long ago may have been reclaimed. Starting again does not need it.
+	for i := 0; failure != nil && i < len(s.parts); i++ {
+		for which, v := range s.parts[i].voices {
+			if v != nil {
+				r.b.dropVoice(s.parts[i].seatOf(which))
+			}
+		}
+	}
+	s.parts = s.parts[:0]
+	switch {
+	case failure != nil || s.round == subtractingRound:
+		s.round = addingRound
+		if err := r.rebase(); err != nil {
+			return false, err
+		}
+		return true, r.planAdding(s.changed)
+	case s.round != lastRound && r.b.trimming.isExhausted():
+		s.round = lastRound
+		r.b.dropClinics()
+		return true, r.planAdding(nil)
+	}
+	return false, nil
+}
+
+// rebase is for voices from which all that has gone has been subtracted.
+func (r *Running) rebase() (err error) {
+	r.b.base, err = r.fewestDoublings()
+	for _, v := range r.b.voices {
+		if v != nil && err == nil {
+			v.rebase(r.b.base)
+		}
+	}
+	return err
 }
 
 // remove takes the uploads of some sites out of the counts, though not yet out of the voices, and appends them to gone.
@@ -205,7 +275,7 @@ func (r *Running) remove(gone []member, sites []uint32) []member {
 		m := r.members[at]
 		r.members[at].record = nil
 		r.members[at].seal = r.members[at].checksum()
-		r.countInShard(m.record, -1)
+		r.countInShard(m.record[poolAt], m.record.generation(), -1)
 		r.countInSeat(m, -1)
 		gone = append(gone, m)
 	}
@@ -213,9 +283,9 @@ func (r *Running) remove(gone []member, sites []uint32) []member {
 }
 
 // admit counts and seats the new uploads of sites that now have none.
-func (r *Running) admit(sites []uint32, fresh records) error {
-	for i := range sites {
-		r.countInShard(fresh.at(i), +1)
+func (r *Running) admit(uploads []Upload) error {
+	for i := range uploads {
+		r.countInShard(uploads[i].Pool, uploads[i].Generation, +1)
 	}
 	if grouped := r.hospitals > wire.HospitalGroups; grouped != r.grouped {
 		if err := r.checkMembers(); err != nil {
@@ -224,9 +294,15 @@ func (r *Running) admit(sites []uint32, fresh records) error {
 		r.grouped = grouped
 		r.reseatHospitals()
 	}
-	for i, site := range sites {
-		// The record is copied, since one that stays for long would otherwise keep all that came with it in memory.
-		r.seat(site, append(record(nil), fresh.at(i)...))
+	if len(r.members) == 0 {
+		r.members = make([]member, 0, len(uploads))
+		r.memberOf = make(map[uint32]int, len(uploads))
+	}
+	for i := range uploads {
+		// Each has memory of its own, since one that stays for long would otherwise keep all that came with it.
+		fresh := make(record, recordBytes(r.b.shape.Classes))
+		fresh.fill(&uploads[i])
+		r.seat(uploads[i].Site, fresh)
 	}
 	return nil
 }
@@ -270,12 +346,11 @@ func (r *Running) place(m member) {
 	r.countInSeat(m, +1)
 }
 
-func (r *Running) countInShard(upload record, by int) {
+func (r *Running) countInShard(pool uint8, generation uint32, by int) {
 	r.uploads += by
-	if upload[poolAt] == wire.HospitalPool {
+	if pool == wire.HospitalPool {
 		r.hospitals += by
 	}
-	generation := upload.generation()
 	r.generations[generation] += by
 	if r.generations[generation] == 0 {
 		delete(r.generations, generation)
@@ -319,9 +394,9 @@ func (r *Running) fewestDoublings() (uint32, error) {
 	return fewestDoublings(r.b.halfLife, oneOfEach)
 }
 
-// subtract takes uploads out of their voices, or drops those voices for which starting again is cheaper.
+// dropOutdatedVoices drops those for which starting again is cheaper than subtracting.
 // A voice that has no totals to add to is dropped at any change.
-func (r *Running) subtract(gone []member, fetch Fetch) {
+func (r *Running) dropOutdatedVoices() {
 	for s, v := range r.b.voices {
 		t := &r.seats[s]
 		if v != nil && (t.changes >= t.uploads || t.changes > 0 && !v.pooled()) {
@@ -329,17 +404,16 @@ func (r *Running) subtract(gone []member, fetch Fetch) {
 		}
 		t.changes = 0
 	}
-	var parts []part
-	for _, m := range gone {
-		parts = appendPart(parts, &m, r.memberOf[m.site], &r.b.voices)
+}
+
+// planSubtracting gives the round a part for each upload that has gone from a voice that stays.
+func (r *Running) planSubtracting() {
+	s := r.b.scratch
+	for i := range s.gone {
+		s.parts = appendPart(s.parts, &s.gone[i], r.memberOf[s.gone[i].site], &r.b.voices)
 	}
-	if err := r.b.fetchParts(bySeat(parts), subtract, fetch); err != nil {
-		// A payload that left the version long ago may have been reclaimed. Starting again does not need it.
-		for _, m := range gone {
-			for s := range m.seats().all() {
-				r.b.dropVoice(s)
-			}
-		}
+	for i := range s.parts {
+		s.parts[i].leaves = true
 	}
 }
 
@@ -352,23 +426,6 @@ func appendPart(parts []part, m *member, index int, voices *[seatCount]*voice) [
 	return append(parts, p)
 }
 
-// bySeat brings the parts of each voice together.
-func bySeat(parts []part) []part {
-	var starts [seatCount + 1]int
-	for i := range parts {
-		starts[parts[i].seat+1]++
-	}
-	for s := range seatCount {
-		starts[s+1] += starts[s]
-	}
-	sorted := make([]part, len(parts))
-	for _, p := range parts {
-		sorted[starts[p.seat]] = p
-		starts[p.seat]++
-	}
-	return sorted
-}
-
 // seatsWithoutVoice gives those that need one.
 func (r *Running) seatsWithoutVoice() (seats seatSet) {
 	for s := range seat(seatCount) {
@@ -379,14 +436,14 @@ func (r *Running) seatsWithoutVoice() (seats seatSet) {
 	return seats
 }
 
-// addMissing makes a voice for each seat that needs one, from all its uploads. To the other voices it adds the uploads
-// of the sites that have just changed.
-func (r *Running) addMissing(changed []uint32, fetch Fetch) error {
+// planAdding starts a voice for each seat that needs one, and gives the round a part for each of its uploads.
+// The other voices get one for each upload of the sites that have just changed.
+func (r *Running) planAdding(changed []uint32) error {
 	if r.seatsWithoutVoice()&^hospitalSeats != 0 {
 		r.b.trimming = nil // or it could be told of an upload once for each of its two voices
 	}
 	r.b.prepareTrimming()
-	var parts []part
+	parts := slices.Grow(r.b.scratch.parts, len(changed))
 	for _, site := range changed {
 		at := r.memberOf[site]
 		parts = appendPart(parts, &r.members[at], at, &r.b.voices)
@@ -411,7 +468,9 @@ func (r *Running) addMissing(changed []uint32, fetch Fetch) error {
 		parts = appendPart(parts, m, at, &empty)
 		unseen -= (m.seats() & seats).count()
 	}
-	return r.b.fetchParts(bySeat(parts), add, fetch)
+	r.b.scratch.parts = parts
+	r.b.scratch.sortParts()
+	return nil
 }
 
 func (r *Running) fillBallots() {

@@ -61,10 +61,18 @@ func (r *Running) checksum() seal.Sum {
 	return s
 }
 
-// check tests the sums, and the members of some sites. A site that seems to be new must not have a member whose key has gone astray.
-func (r *Running) check(sites []uint32) error {
+// checkSums leaves out the members.
+func (r *Running) checkSums() error {
 	if r.seal != r.checksum() {
 		return ErrChanged
+	}
+	return nil
+}
+
+// checkSites tests the members of some sites. A site that seems to be new must not have a member whose key has gone astray.
+func (r *Running) checkSites(sites []uint32) error {
+	if len(r.members) == 0 {
+		return nil
 	}
 	unknown := map[uint32]bool{}
 	var mayBeUnknown [1024]bool // spares most members a search of the map

@@ -97,37 +97,68 @@ func (v *voice) bytes() int64 {
 
 func (v *voice) row(class int) []byte { return v.values[class*v.shape.Items:][:v.shape.Items] }
 
-// mix adds or subtracts some uploads, class by class, so that each total is loaded and stored once for all of them.
-func (v *voice) mix(parts []part, how mixing, halfLife uint32, s *scratch) {
+// mix adds or subtracts some uploads, class by class, so that each total comes from memory once for all of them.
+// With settle, it also works out the values while the totals are at hand.
+func (v *voice) mix(parts []part, settle bool, halfLife uint32, s *scratch) {
 	if !v.pooled() && len(parts) != v.uploads {
 		v.addTotals()
 	}
-	s.decays = s.decays[:0]
+	s.decays = resize(s.decays, len(parts))
 	for i := range parts {
-		s.decays = append(s.decays, parts[i].record.decay(halfLife, v.base))
+		s.decays[i] = parts[i].record.decay(halfLife, v.base)
 	}
-	classes, items := v.shape.Classes, v.shape.Items
+	s.terms = resize(s.terms, len(parts))
 	for c, speaks := range v.classes {
-		terms := s.terms[:0]
-		var weight uint64
-		for i := 0; speaks && i < len(parts); i++ {
-			t := parts[i].record.term(c, classes, s.decays[i])
-			if t.weight != 0 {
-				t.values = parts[i].values[c*items:][:items]
-				terms = append(terms, t)
-				weight += t.weight
-			}
+		var coming, leaving []term
+		if speaks {
+			coming, leaving = v.weigh(c, parts, s)
 		}
-		s.terms = terms
-		v.weights[c] += weight * how.sign()
-		switch {
-		case !v.pooled():
-			v.setValues(c, terms, s)
-		case len(terms) > 0:
-			addUploads(v.totals.rows[c], terms, how, s.values)
+		if !v.pooled() {
+			v.setValues(c, coming, s)
+			continue
+		}
+		if len(coming) > 0 {
+			addUploads(v.totals.rows[c], coming, add, s.values)
 			v.valuesAreTrue[c] = false
 		}
+		if len(leaving) > 0 {
+			addUploads(v.totals.rows[c], leaving, subtract, s.values)
+			v.valuesAreTrue[c] = false
+		}
+		if settle && speaks && !v.valuesAreTrue[c] && v.weights[c] != 0 {
+			v.settle(c, v.totals.rows[c], s)
+		}
 	}
+}
+
+// weigh changes the weight of a class by that of some parts, and gives the terms of those that do not abstain from it.
+func (v *voice) weigh(class int, parts []part, s *scratch) (coming, leaving []term) {
+	classes, items := v.shape.Classes, v.shape.Items
+	terms, decays := s.terms[:len(parts)], s.decays[:len(parts)]
+	front, back := 0, len(terms)
+	weight := v.weights[class]
+	for i := range parts {
+		p := &parts[i]
+		own := p.record.weight(class, classes, decays[i])
+		if own == 0 {
+			continue
+		}
+		var t *term
+		if p.leaves {
+			back--
+			t = &terms[back]
+			weight -= own
+		} else {
+			t = &terms[front]
+			front++
+			weight += own
+		}
+		t.values = p.values[class*items:][:items]
+		t.weight = own
+		t.scale, t.offset = p.record.calibration(class, classes)
+	}
+	v.weights[class] = weight
+	return terms[:front], terms[back:]
 }
 
 // setValues is for a voice with no totals. It is given all the uploads that answer the class.

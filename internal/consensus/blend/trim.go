@@ -102,22 +102,22 @@ func (t *trimming) isExhausted() bool {
 }
 
 // note must be given each clinic's upload once as it is added, and once as it is subtracted. It ignores hospitals.
-func (t *trimming) note(parts []part, how mixing, shape wire.Shape, s *scratch) {
+func (t *trimming) note(parts []part, shape wire.Shape, s *scratch) {
 	for c, tails := range t.tails {
 		for i := 0; len(tails) != 0 && i < len(parts); i++ {
 			p := &parts[i]
-			term := p.record.term(c, shape.Classes, 1)
-			if term.weight == 0 || p.record[poolAt] == wire.HospitalPool {
+			if p.record.weight(c, shape.Classes, 1) == 0 || p.record[poolAt] == wire.HospitalPool {
 				continue
 			}
 			values := s.values[:tails[0].stride]
-			calibrate(values, p.values[c*shape.Items:][:shape.Items], uint8(term.scale), int8(term.offset))
+			scale, offset := p.record.calibration(c, shape.Classes)
+			calibrate(values, p.values[c*shape.Items:][:shape.Items], uint8(scale), int8(offset))
 			for spare := shape.Items; spare < len(values); spare++ {
 				values[spare] = values[0] // so that the spare lanes run out of keys no sooner than a real one
 			}
 			for _, tail := range tails {
 				key := uint32(tail.flip)<<keyValueShift | uint32(p.index)
-				if how == subtract {
+				if p.leaves {
 					removeKeys(tail.keys, values, key)
 				} else {
 					insertKeys(tail.keys, values, key)
@@ -169,7 +169,7 @@ func (b *blending) trim(class int) (ok bool) {
 				return false
 			}
 			r := clinics[index].record
-			c := correction{&rows[r[poolAt]][i], difference * r.term(class, b.shape.Classes, clinics[index].decay).weight}
+			c := correction{&rows[r[poolAt]][i], difference * r.weight(class, b.shape.Classes, clinics[index].decay)}
 			*c.total += c.by
 			made = append(made, c)
 		}

@@ -1,11 +1,9 @@
 package blend
 
 import (
-	"bytes"
-	"slices"
 	"sync"
+	"unsafe"
 
-	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -14,7 +12,11 @@ import (
 
 // Twice is Blend, but fails with ErrChanged if a second blend differs.
 func Twice(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload, fetch Fetch) (*Labels, error) {
-	return inStep(fetch, func(_ int, fetch Fetch) (*Labels, error) { return Blend(shape, halfLife, rule, uploads, fetch) })
+	w := &Work{twins: make([]twin, 0, 2)}
+	for range 2 {
+		w.join(beginAnew(shape, halfLife, rule, uploads))
+	}
+	return w.Finish(fetch)
 }
 
 // Twins have the methods of a Running, and fail with ErrChanged if two of those differ.
@@ -28,11 +30,12 @@ func NewTwins(shape wire.Shape, halfLife uint32, rule wire.Rule) *Twins {
 // Bytes is about how much memory they hold.
 func (t *Twins) Bytes() int64 { return t.both[0].Bytes() + t.both[1].Bytes() }
 
-// WorkingBytes is about how much they need beside Bytes while they wait for payloads: each twin's scratch and tallies.
+// WorkingBytes is about how much they need beside Bytes while their Work waits for payloads.
 func (t *Twins) WorkingBytes() int64 {
-	const fixed, perItem, perClass = 8 << 10, 1 + 2 + 8, 64 * seatCount
-	shape := t.both[0].b.shape
-	return 2 * int64(fixed+perItem*shape.Items+perClass*shape.Classes)
+	const fixed, perItem, perClass = 16 << 10, 1 + 2 + 8, 64 * seatCount
+	b := &t.both[0].b
+	perUpload := int(unsafe.Sizeof(part{})) + 4
+	return 2 * int64(fixed+perItem*b.shape.Items+perClass*b.shape.Classes+perUpload*len(b.scratch.parts))
 }
 
 // IsFor says whether they were made for these settings.
@@ -46,55 +49,27 @@ func (t *Twins) Release() {
 	t.both[1].Release()
 }
 
+// Begin is the first half of Become. The twins are of no use until the work has been finished.
+func (t *Twins) Begin(uploads []Upload) *Work {
+	w := &Work{twins: make([]twin, 0, 2)}
+	for _, r := range t.both {
+		w.join(r.asTwin(), r.beginWhole(uploads))
+	}
+	return w
+}
+
 // Become is Running.Become.
 func (t *Twins) Become(uploads []Upload, fetch Fetch) (*Labels, error) {
-	return inStep(fetch, func(twin int, fetch Fetch) (*Labels, error) { return t.both[twin].Become(uploads, fetch) })
+	return t.Begin(uploads).Finish(fetch)
 }
 
 // Advance is Running.Advance.
 func (t *Twins) Advance(left []uint32, uploads []Upload, fetch Fetch) (*Labels, error) {
-	return inStep(fetch, func(twin int, fetch Fetch) (*Labels, error) { return t.both[twin].Advance(left, uploads, fetch) })
-}
-
-// A request is a call of a Fetch that is waiting for its twin's.
-type request struct {
-	digests []wire.Digest
-	use     func(int, ...wire.Content)
-	err     error
-}
-
-// inStep runs work for twins 0 and 1, which must ask for the same payloads in the same order.
-func inStep(fetch Fetch, work func(twin int, fetch Fetch) (*Labels, error)) (*Labels, error) {
-	var second *Labels
-	var secondErr error
-	next, stop := sched.Pull(func(yield func(*request) bool) {
-		second, secondErr = work(1, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
-			r := &request{digests: digests, use: use, err: ErrChanged}
-			yield(r)
-			return r.err
-		})
-	})
-	defer stop()
-	first, err := work(0, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
-		r, asked := next()
-		if !asked || !slices.Equal(r.digests, digests) {
-			return ErrChanged
-		}
-		r.err = fetch(digests, func(first int, contents ...wire.Content) {
-			use(first, contents...)
-			r.use(first, contents...)
-		})
-		return r.err
-	})
-	if err != nil {
-		return nil, err
+	w := &Work{twins: make([]twin, 0, 2)}
+	for _, r := range t.both {
+		w.join(r.asTwin(), r.begin(left, uploads))
 	}
-	// The seals are compared too, since the first labels are to be tested against theirs from now on.
-	if _, asksMore := next(); asksMore || secondErr != nil || first.seal != second.seal || !bytes.Equal(first.Exact, second.Exact) {
-		return nil, ErrChanged
-	}
-	spareLabels.Put(second)
-	return first, nil
+	return w.Finish(fetch)
 }
 
 // spareLabels are those of second twins, which nobody has seen.

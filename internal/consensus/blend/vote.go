@@ -2,9 +2,6 @@ package blend
 
 import (
 	"slices"
-	"sync"
-
-	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -16,46 +13,15 @@ const (
 	weightCap = 2
 )
 
-// scratch is the memory for the work on one class.
-type scratch struct {
-	values  []byte   // one for each item
-	labels  []byte   // two bytes for each item
-	totals  []uint64 // one for each item
-	sorted  []byte   // a row of items for each voice
-	rows    [maxVoices][]byte
-	weights [maxVoices]uint64
-
-	terms       []term
-	decays      []uint64
-	corrections []correction
-	clinics     []trimmedClinic // by the index of their parts
-}
-
-var spareScratch = sync.Pool{New: func() any { return new(scratch) }}
-
-func (b *blending) takeScratch(shape wire.Shape) {
-	s := spareScratch.Get().(*scratch)
-	s.values = resize(s.values, roundUp(shape.Items, keyLanes))[:shape.Items]
-	s.labels = resize(s.labels, 2*shape.Items)
-	s.totals = resize(s.totals, shape.Items)
-	b.scratch = s
-}
-
-func (b *blending) releaseScratch() {
-	spareScratch.Put(b.scratch)
-	b.scratch = nil
-}
-
 // row returns one class of some class-major values.
 func (b *blending) row(values []byte, class int) []byte {
 	return values[class*b.shape.Items:][:b.shape.Items]
 }
 
 // labels finishes a blending whose voices have been gathered.
-// Their parts have indices below indices.
-func (b *blending) labels(indices int) (*Labels, error) {
+func (b *blending) labels() (*Labels, error) {
 	if b.trimming != nil {
-		b.scratch.clinics = resize(b.scratch.clinics, indices)
+		b.scratch.clinics = resize(b.scratch.clinics, b.scratch.indices)
 		clear(b.scratch.clinics)
 	}
 	present, exact := make([]byte, b.shape.Classes), newExact(2*b.shape.Values())
