@@ -656,3 +656,13 @@ So each step held the long request for a second, and by our reading the steps to
 `TestTheArchiveOutlivesABadBitOnEachDiskThatHasIt` failed once: no node had some rows. It damaged one node's newest file and the other's newest but one.
 In twelve runs the two nodes' files nearly always had the same rows, so by our reading one node was a save ahead that time, and the test destroyed the same block on both disks, which nothing can mend.
 It now reads the files' keys, and takes the newest file that shares no row with the other. Its assertions are the same.
+
+## Reads that wait for a permit, and sweeps
+
+`TestTheLabelsOfManyCrowdedShardsLetAnotherReaderInBetween` still failed on slow cores, and the fault was the system's. Reads that had begun queued last in, first out,
+so six of a request's eight waited for the whole request, and ran out of time. They now take turns. The test is unchanged.
+
+`TestReadsOfSingleShardsWaitForTheirTurn` failed once with no read refused. A permit lapses after 0.2 s, so a busy process can admit 80 stuck reads for each core in the 2 s for which one waits,
+and the test starts 64. Its permits now never lapse. Its assertion is the same, and `TestReadsThatAreStuckInTheDiskLeaveCachedShardsReadable` still covers the lapsing.
+
+The tests of sweeps now mark the store as cold, and see that a sweep has begun by its first read of the disk. A sweep's sums now count against the cache's budget, so the table of its memory has no column for sums that are kept already.

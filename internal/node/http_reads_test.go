@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/server/api"
 	"github.com/lanternway/logitx/internal/wire"
@@ -43,10 +44,10 @@ func TestJSONHasTheWholeListEvenIfOnlyItsChangesAreAskedFor(t *testing.T) {
 func TestReadsOfSingleShardsWaitForTheirTurn(t *testing.T) {
 	for _, suffix := range []string{"", "/versions/1?labels=exact"} {
 		t.Run("shard"+suffix, func(t *testing.T) {
-			// A turn lapses after a while, so a core starts some dozens of reads in the time for which one waits.
 			const readsPerCore = 64
 			c := newCrowd(startCluster(t, 1)[0], 1, uint32(readsPerCore*max(runtime.GOMAXPROCS(0), 2)), oneValue)
 			c.upload(c.sites, 1, 7)
+			c.Scheduler.SetLongestRead(time.Hour) // permits that lapse could admit all the reads in time
 			handler := api.New(c.Node, slog.New(slog.DiscardHandler))
 
 			var readers sync.WaitGroup

@@ -1,6 +1,10 @@
 package node
 
-import "context"
+import (
+	"context"
+
+	"github.com/lanternway/logitx/internal/exchange"
+)
 
 // A Permit waits until a read may use a processor, which it then may until it calls release. An error ends the read.
 //
@@ -12,14 +16,14 @@ type Permit func(again bool) (release func(), err error)
 
 // A reader makes the versions for one request. It belongs to one goroutine.
 type reader struct {
-	*Node
+	*readPath
 	// permit is nil for a read that has no limit.
 	permit   Permit
 	admitted bool
 	// release is nil unless a permit is held.
 	release func()
-	// mayBeginAgain is set during a blend that could use the sums of a sweep instead.
-	mayBeginAgain bool
+	// ended has the receipts of an earlier version that have ended since, whose payloads may be gone for good.
+	ended []exchange.Ended
 	// noDeadline is set for work that would lose too much by being told to ask again, such as an export.
 	noDeadline bool
 }
@@ -29,7 +33,7 @@ func (n *reader) waitContext() (context.Context, context.CancelFunc) {
 	if n.noDeadline {
 		return context.WithCancel(n.whileInContact())
 	}
-	return n.inContact()
+	return context.WithTimeout(n.whileInContact(), patience)
 }
 
 // takePermit does nothing if one is held.

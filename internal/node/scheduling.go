@@ -62,19 +62,16 @@ func (n *Node) ReadPermit(ctx context.Context, c Caller) Permit {
 	}
 }
 
-// patientReader is never refused for overload.
-func (n *Node) patientReader(account sched.Caller) *reader {
-	return &reader{Node: n, permit: func(bool) (func(), error) {
+// patientPermit is never refused for overload.
+func (n *Node) patientPermit(account sched.Caller) Permit {
+	return func(bool) (func(), error) {
 		permit, err := n.Scheduler.Continue(n.whileInContact(), sched.Reads, account)
 		if err != nil {
 			return nil, n.refusal(err)
 		}
 		return permit.Release, nil
-	}}
+	}
 }
-
-// backgroundReader blends ahead of the readers. It counts as one of them, because they may be waiting for its shard.
-func (n *Node) backgroundReader() *reader { return n.patientReader(sched.Caller{Role: "ahead"}) }
 
 // fit runs the arithmetic of a score under a permit.
 func (n *Node) fit(ctx context.Context, c Caller, work func()) error {

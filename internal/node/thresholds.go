@@ -2,7 +2,10 @@ package node
 
 import (
 	"cmp"
+	"math"
 	"time"
+
+	"github.com/lanternway/logitx/internal/base/memory"
 )
 
 // ListThresholds say from which length a shard's list is read by the paths for long lists. They change no answer's
@@ -16,13 +19,16 @@ type ListThresholds struct {
 	FollowedBytes int64
 	// AheadEvery is how often the node looks for shards to blend before their readers come.
 	AheadEvery time.Duration
+	// PageCacheBytes is how much of the payloads the machine can keep in memory. A store with more of them is cold.
+	PageCacheBytes int64
 }
 
 func (t ListThresholds) withDefaults() ListThresholds {
 	return ListThresholds{
-		SentAsChanges: cmp.Or(t.SentAsChanges, fewestSentAsChanges),
-		Followed:      cmp.Or(t.Followed, fewestFollowed),
-		FollowedBytes: cmp.Or(t.FollowedBytes, followedBytes),
-		AheadEvery:    cmp.Or(t.AheadEvery, time.Second),
+		SentAsChanges:  cmp.Or(t.SentAsChanges, fewestSentAsChanges),
+		Followed:       cmp.Or(t.Followed, fewestFollowed),
+		FollowedBytes:  cmp.Or(t.FollowedBytes, followedBytes),
+		AheadEvery:     cmp.Or(t.AheadEvery, time.Second),
+		PageCacheBytes: cmp.Or(t.PageCacheBytes, memory.Total()/2, math.MaxInt64),
 	}
 }

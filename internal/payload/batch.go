@@ -16,6 +16,10 @@ import (
 // A read that takes seekTime, beyond a nanosecond for each byte, has waited for a disk. The page cache takes a twentieth of that.
 const seekTime = 150 * time.Microsecond
 
+func wasSeek(began time.Time, bytes int) bool {
+	return time.Since(began) > seekTime+time.Duration(bytes)
+}
+
 // A Batch holds the contents of several payloads at once, so that a blend can add them up side by side.
 type Batch struct {
 	// Seeks counts the payloads that had to wait for the disk.
@@ -190,7 +194,7 @@ func (b *Batch) open(record []byte) (content wire.Content, seal batchSeal, ok bo
 func (s *Store) readInto(b *Batch, i int, d wire.Digest) error {
 	began := time.Now()
 	if record, err := s.readWhole(d, b.take); err == nil {
-		if time.Since(began) > seekTime+time.Duration(len(record)) {
+		if wasSeek(began, len(record)) {
 			b.Seeks++
 		}
 		if content, seal, ok := b.open(record); ok {

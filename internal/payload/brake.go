@@ -53,7 +53,7 @@ func (s *Store) noteDeadSpace(all []*segment) {
 func (s *Store) answer(c *call) {
 	if failure := c.failure.Load(); failure != nil {
 		c.done(*failure)
-	} else if delay := s.Brake(); delay > time.Millisecond && c.uploadBytes > 0 {
+	} else if delay := max(s.Brake(), s.preloads.pace(c.uploadBytes)); delay > time.Millisecond && c.uploadBytes > 0 {
 		time.AfterFunc(delay, func() { c.done(nil) })
 	} else {
 		c.done(nil)

@@ -1,6 +1,9 @@
 package payload
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // A disk serves its requests roughly in turn. On a store that is larger than memory, hundreds of readers may each be
 // waiting for it, and every step of every sync would then wait for all of them. So reads that are likely to need a busy
@@ -16,22 +19,25 @@ const (
 )
 
 // inTurn runs a read of the segment g, unless the store closes while it waits.
+func (s *Store) inTurn(g *segment, read func()) { g.inTurn(s.ctx, s.coldReads, read) }
+
+// inTurn waits for one of some places if the segment is cold, and runs the read unless ctx has ended first.
 //
 // A read keeps its place at the segment even if it hangs. So the other readers of a hung file wait there, and not in the store's queue.
-func (s *Store) inTurn(g *segment, read func()) {
+func (g *segment) inTurn(ctx context.Context, places chan struct{}, read func()) {
 	cold := g.coldness.Load() > 0
 	if cold {
-		if !s.takePlace(g.coldReads) {
+		if !takePlace(ctx, g.coldReads) {
 			return
 		}
 		defer func() { <-g.coldReads }()
-		if !s.takePlace(s.coldReads) {
+		if !takePlace(ctx, places) {
 			return
 		}
-		makeWay := time.AfterFunc(hungRead, func() { <-s.coldReads })
+		makeWay := time.AfterFunc(hungRead, func() { <-places })
 		defer func() {
 			if makeWay.Stop() {
-				<-s.coldReads
+				<-places
 			}
 		}()
 	}
@@ -44,12 +50,12 @@ func (s *Store) inTurn(g *segment, read func()) {
 	}
 }
 
-// takePlace fails if the store closes first.
-func (s *Store) takePlace(places chan<- struct{}) bool {
+// takePlace fails if ctx ends first.
+func takePlace(ctx context.Context, places chan<- struct{}) bool {
 	select {
 	case places <- struct{}{}:
 		return true
-	case <-s.ctx.Done():
+	case <-ctx.Done():
 		return false
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternway/logitx/internal/base/multisha"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -13,10 +15,16 @@ import (
 const (
 	// A standard disk moves skippedBytes in the time of one more operation, so a shorter gap is read through.
 	skippedBytes = 40 << 10
-	// stretchBytes keep a standard disk from a receipt's sync for 4 ms.
-	stretchBytes = 512 << 10
-	// stretchesAhead keep the disk busy while the payloads are used.
-	stretchesAhead = 32
+	// stretchesAtOnce of stretchBytes keep a standard disk busy beside other reads, and keep it from a receipt's sync for 12 ms.
+	stretchBytes    = 512 << 10
+	stretchesAtOnce = 3
+	// A list's sums are far larger than a payload, so a sweep gathers windowBytesPerList before it has them brought from memory.
+	windowBytesPerList = 32 << 10
+	mostWindowBytes    = 96 << 20
+	// SweepBytes is the most that a sweep's payloads take: one window is read while another is used.
+	SweepBytes = 2 * mostWindowBytes
+	// usedTogether is how many payloads are unpacked, hashed and used in one piece of work.
+	usedTogether = 2 * multisha.Lanes
 )
 
 var errChangedInUse = errors.New("a payload has changed in memory while it was used")
@@ -24,54 +32,59 @@ var errChangedInUse = errors.New("a payload has changed in memory while it was u
 // A Sweep reads the payloads of many lists in the order in which they lie on the disk.
 type Sweep struct {
 	Lists [][]wire.Digest
-	// Use is called serially, with a content that is valid only during the call.
-	Use func(list, index int, content wire.Content)
-	// Work runs the use of each stretch of the disk, and may wait first. Its error ends the sweep.
+	// Use is called serially, with indices that rise, and contents that are valid only during the call.
+	Use func(list int, indices []int, contents []wire.Content)
+	// Work runs the use of some payloads, and may wait first. Its error ends the sweep.
 	Work func(work func()) error
 }
 
 // A want is a payload of a sweep, and where it lay when the sweep began.
 type want struct{ segment, offset, bytes, list, index uint32 }
 
-// A stretch has some wants that lie close together, and the bytes from the first to the last. It has none if it could not be read.
-type stretch struct {
-	wants  []want
-	memory *Batch
-	bytes  []byte
+// A window has the records of some wants.
+type window struct {
+	found  []found
+	memory []byte
 }
 
-// Sweep returns, for each list, the indices of the payloads that it could not give. An ordinary read finds out why.
+type found struct {
+	want
+	// record is nil if it could not be read.
+	record []byte
+}
+
+// Sweep passes over any payload that it cannot give. An ordinary read finds out why.
 // After an error, what has been given is not to be trusted.
-func (s *Store) Sweep(ctx context.Context, sweep Sweep) (missed [][]int, err error) {
+func (s *Store) Sweep(ctx context.Context, sweep Sweep) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stretches := make(chan stretch, stretchesAhead)
+	filled := make(chan *window)
 	go func() {
-		defer close(stretches)
-		for wants := s.locate(sweep.Lists); len(wants) > 0 && ctx.Err() == nil; {
-			next := s.readStretch(wants)
-			wants = wants[len(next.wants):]
+		defer close(filled)
+		var windows [2]window // by the time that one is taken, the other has been used
+		wants := s.locate(sweep.Lists)
+		for turn := 0; len(wants) > 0 && ctx.Err() == nil; turn++ {
+			w := &windows[turn%len(windows)]
+			wants = w.layOut(wants, min(max(len(sweep.Lists)*windowBytesPerList, 4*stretchesAtOnce*stretchBytes), mostWindowBytes))
+			s.readWindow(ctx, w)
 			select {
-			case stretches <- next:
+			case filled <- w:
 			case <-ctx.Done():
 			}
 		}
 	}()
-	missed = make([][]int, len(sweep.Lists))
 	for {
-		var next stretch
+		var w *window
 		select {
-		case next = <-stretches:
+		case w = <-filled:
 		case <-ctx.Done(): // a disk that hangs must not keep the node from stopping
 		}
-		if next.wants == nil {
-			return missed, ctx.Err()
+		if w == nil {
+			return ctx.Err()
 		}
-		intact := false
-		if err := sweep.Work(func() { intact = s.useStretch(&sweep, next, missed) }); err != nil || !intact {
-			return nil, cmp.Or(err, errChangedInUse)
+		if err := s.useWindow(ctx, &sweep, w); err != nil {
+			return err
 		}
-		next.memory.Release()
 	}
 }
 
@@ -94,57 +107,114 @@ func (s *Store) locate(lists [][]wire.Digest) []want {
 	return wants
 }
 
-// readStretch reads as many of the first wants as one operation should.
-func (s *Store) readStretch(wants []want) stretch {
-	first := wants[0]
-	count, end := 1, first.offset+first.bytes
-	for _, w := range wants[1:] {
-		if w.segment != first.segment || w.offset > end+skippedBytes || w.offset+w.bytes > first.offset+stretchBytes {
-			break
-		}
-		count++
-		end = w.offset + w.bytes
+// layOut gives memory to as many of the first wants as fit, and to at least one. It returns the others.
+func (w *window) layOut(wants []want, mostBytes int) (rest []want) {
+	count, bytes := 1, int(wants[0].bytes)
+	for ; count < len(wants) && bytes+int(wants[count].bytes) <= mostBytes; count++ {
+		bytes += int(wants[count].bytes)
 	}
-	read := stretch{wants: wants[:count], memory: newBatch(0)}
-	g := s.segments.get(first.segment)
-	if g == nil {
-		return read
+	if count < len(wants) {
+		bytes = max(bytes, mostBytes) // so that it serves the later windows too
 	}
-	g.readers.RLock()
-	defer g.readers.RUnlock()
-	if g.reader != nil {
-		bytes := read.memory.take(int(end - first.offset))
-		if n, _ := g.reader.ReadAt(bytes, int64(first.offset)); n == len(bytes) {
-			read.bytes = bytes
-		}
+	w.memory = slices.Grow(w.memory[:0], bytes)[:bytes]
+	w.found = w.found[:0]
+	free := w.memory
+	for _, wanted := range wants[:count] {
+		w.found = append(w.found, found{wanted, free[:wanted.bytes]})
+		free = free[wanted.bytes:]
 	}
-	return read
+	return wants[count:]
 }
 
-// useStretch compares each payload with its digest, since after a restart none has been.
-func (s *Store) useStretch(sweep *Sweep, from stretch, missed [][]int) (intact bool) {
-	for wants := range slices.Chunk(from.wants, multisha.Lanes) {
-		b := newBatch(len(wants))
-		contents := make([][]byte, len(wants))
-		for i := 0; from.bytes != nil && i < len(wants); i++ {
-			if content, seal, ok := b.open(from.bytes[wants[i].offset-from.wants[0].offset:][:wants[i].bytes]); ok {
-				contents[i], b.seals[i] = content, seal
-			}
-		}
-		intact := b.Use(func([]wire.Content) {
-			for i, digest := range multisha.Sum(contents) {
-				w := wants[i]
-				if contents[i] != nil && digest == sweep.Lists[w.list][w.index] && s.noteMatch(digest, w.segment, w.offset) {
-					sweep.Use(int(w.list), int(w.index), contents[i])
-				} else {
-					missed[w.list] = append(missed[w.list], int(w.index))
+func (s *Store) readWindow(ctx context.Context, w *window) {
+	var reads errgroup.Group
+	reads.SetLimit(stretchesAtOnce)
+	for rest := w.found; len(rest) > 0; {
+		stretch := rest[:stretchLength(rest)]
+		rest = rest[len(stretch):]
+		reads.Go(func() error {
+			if ctx.Err() != nil || !s.readStretch(stretch) {
+				for i := range stretch {
+					stretch[i].record = nil
 				}
 			}
+			return nil
 		})
-		b.Release()
-		if !intact {
-			return false
+	}
+	_ = reads.Wait() // none fails
+}
+
+// stretchLength is how many of the first records one operation should read.
+func stretchLength(records []found) int {
+	first := records[0]
+	for count := 1; count < len(records); count++ {
+		last, next := records[count-1], records[count]
+		if next.segment != first.segment || next.offset > last.offset+last.bytes+skippedBytes || next.offset+next.bytes > first.offset+stretchBytes {
+			return count
 		}
 	}
+	return len(records)
+}
+
+func (s *Store) readStretch(stretch []found) (ok bool) {
+	first, last := stretch[0], stretch[len(stretch)-1]
+	g := s.segments.get(first.segment)
+	if g == nil {
+		return false
+	}
+	memory := newBatch(0)
+	defer memory.Release()
+	bytes := memory.take(int(last.offset + last.bytes - first.offset))
+	g.readers.RLock()
+	defer g.readers.RUnlock()
+	if g.reader == nil {
+		return false
+	}
+	if n, _ := g.reader.ReadAt(bytes, int64(first.offset)); n != len(bytes) {
+		return false
+	}
+	for _, f := range stretch {
+		copy(f.record, bytes[f.offset-first.offset:])
+	}
 	return true
+}
+
+func (s *Store) useWindow(ctx context.Context, sweep *Sweep, w *window) error {
+	slices.SortFunc(w.found, func(a, b found) int { return cmp.Or(cmp.Compare(a.list, b.list), cmp.Compare(a.index, b.index)) })
+	for some := range slices.Chunk(w.found, usedTogether) {
+		intact := false
+		if err := cmp.Or(sweep.Work(func() { intact = s.useTogether(sweep, some) }), ctx.Err()); err != nil || !intact {
+			return cmp.Or(err, errChangedInUse)
+		}
+	}
+	return nil
+}
+
+// useTogether compares each payload with its digest, since after a restart none has been.
+func (s *Store) useTogether(sweep *Sweep, some []found) (intact bool) {
+	b := newBatch(len(some))
+	defer b.Release()
+	contents := make([][]byte, len(some))
+	for i, f := range some {
+		if f.record == nil {
+			continue
+		}
+		if content, seal, ok := b.open(f.record); ok {
+			contents[i], b.seals[i] = content, seal
+		}
+	}
+	return b.Use(func([]wire.Content) {
+		var indices []int
+		var matching []wire.Content
+		for i, digest := range multisha.Sum(contents) {
+			f := some[i]
+			if contents[i] != nil && digest == sweep.Lists[f.list][f.index] && s.noteMatch(digest, f.segment, f.offset) {
+				indices, matching = append(indices, int(f.index)), append(matching, contents[i])
+			}
+			if endsItsList := i+1 == len(some) || some[i+1].list != f.list; endsItsList && len(indices) > 0 {
+				sweep.Use(int(f.list), indices, matching)
+				indices, matching = indices[:0], matching[:0]
+			}
+		}
+	})
 }

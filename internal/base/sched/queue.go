@@ -42,7 +42,7 @@ type Place struct {
 // Len is how many values wait.
 func (q *Queue[T]) Len() int { return q.length }
 
-// Push adds a value behind its caller's others, or before them if it is urgent.
+// Push adds a value behind its caller's others. One that is urgent goes behind only those that are urgent too.
 func (q *Queue[T]) Push(c Caller, value T, urgent bool) Place {
 	f := q.flowOf(c)
 	if f.values.Len() == 0 {
@@ -52,10 +52,15 @@ func (q *Queue[T]) Push(c Caller, value T, urgent bool) Place {
 		f.exchange.callers.join(f)
 	}
 	q.length++
-	if urgent {
-		return Place{f, f.values.PushFront(value)}
+	switch {
+	case !urgent:
+		return Place{f, f.values.PushBack(value)}
+	case f.lastUrgent == nil:
+		f.lastUrgent = f.values.PushFront(value)
+	default:
+		f.lastUrgent = f.values.InsertAfter(value, f.lastUrgent)
 	}
-	return Place{f, f.values.PushBack(value)}
+	return Place{f, f.lastUrgent}
 }
 
 // Pop takes the next value from a queue that is not empty. Charge its caller before the next call.
@@ -68,6 +73,9 @@ func (q *Queue[T]) Pop() T {
 
 // Remove takes out a value that is still waiting.
 func (q *Queue[T]) Remove(p Place) {
+	if p.element == p.caller.lastUrgent {
+		p.caller.lastUrgent = p.element.Prev()
+	}
 	f := p.caller
 	f.values.Remove(p.element)
 	q.length--
@@ -134,8 +142,9 @@ type flow struct {
 
 	callers *level // of an exchange
 
-	exchange *flow     // of a caller
-	values   list.List // of a caller
+	exchange   *flow         // of a caller
+	values     list.List     // of a caller
+	lastUrgent *list.Element // of the values, or nil
 }
 
 // absent is the index of a flow that has nothing waiting.

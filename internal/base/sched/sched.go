@@ -107,8 +107,7 @@ func (s *Scheduler) SetLongestRead(d time.Duration) {
 	s.longestRead = d
 }
 
-// A Permit lets one goroutine work. That same goroutine must release it. It is locked to its thread meanwhile,
-// so use Pull in place of iter.Pull.
+// A Permit lets one goroutine work. That same goroutine must release it. It is locked to its thread meanwhile.
 type Permit struct {
 	scheduler *Scheduler
 	class     *class

@@ -72,7 +72,7 @@ func (p *Peer) Standing() Standing {
 		return Silent
 	case quiet > 2*Heartbeat:
 		return Quiet
-	case p.Pushes.Wait() > lateAfter || p.saysSlow():
+	case p.Pushes.Wait() > lateAfter || p.SaysSlow():
 		return Lagging
 	}
 	return Prompt
@@ -85,7 +85,8 @@ func (p *Peer) SaysOutOfSync() bool {
 	return p.small.answers && p.theirs.OutOfSync
 }
 
-func (p *Peer) saysSlow() bool {
+// SaysSlow is the peer's own verdict.
+func (p *Peer) SaysSlow() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.theirs.Slow

@@ -16,9 +16,6 @@ import (
 	"github.com/lanternway/logitx/internal/network/peer"
 )
 
-// patience bounds one job. The caller can always fetch the payloads instead.
-const patience = time.Second
-
 // An answer is a seal, then which classes are present, and then the exact labels. The seal joins that of the labels to the
 // checksum of the job as it was when they had been made.
 const sealBytes = 4
@@ -59,10 +56,8 @@ func serve(c net.Conn, do func(*Job) (*blend.Labels, error)) {
 	}
 }
 
-// Ask has the named node do a job.
+// Ask has the named node do a job, for as long as ctx lasts.
 func (d *Delegates) Ask(ctx context.Context, name, peer string, job *Job) (*blend.Labels, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
 	pool, _ := d.pools.LoadOrStore(address{name, peer}, new(idle.Pool))
 	dial := func() (net.Conn, error) { return d.network.Dial(ctx, name, peer, service) }
 	answer := make([]byte, sealBytes+int(job.Classes)+2*job.Shape().Values())

@@ -111,6 +111,7 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 			if l.CacheBytes > 0 {
 				troubled.Speed.Cache = disk.NewCache(l.CacheBytes)
 				env.NoMappings = true
+				env.Lists.PageCacheBytes = l.CacheBytes
 			}
 		}
 		if l.SkipSyncsIn != "" {

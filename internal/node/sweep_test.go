@@ -11,15 +11,15 @@ import (
 
 func TestASweepTakesOnlyWhatTheProcessAndTheMappingsLeave(t *testing.T) {
 	const GiB = 1 << 30
-	for _, c := range []struct{ total, process, mappings, kept, want int64 }{
-		{8 * GiB, 1 * GiB, 2 * GiB, 0, 16 * GiB / 5},
-		{8 * GiB, 2 * GiB, 2 * GiB, 0, 3 * GiB},
-		{8 * GiB, 4 * GiB, 2 * GiB, GiB, GiB},
-		{8 * GiB, 6 * GiB, 2 * GiB, 0, 0},
-		{64 * GiB, 5 * GiB, 4 * GiB, 3 * GiB, 5 * GiB},
-		{0, GiB, 0, 0, 0},
+	for _, c := range []struct{ total, process, mappings, want int64 }{
+		{8 * GiB, 1 * GiB, 2 * GiB, 16 * GiB / 5},
+		{8 * GiB, 2 * GiB, 2 * GiB, 3 * GiB},
+		{8 * GiB, 4 * GiB, 2 * GiB, GiB},
+		{8 * GiB, 6 * GiB, 2 * GiB, 0},
+		{64 * GiB, 5 * GiB, 4 * GiB, 8 * GiB},
+		{0, GiB, 0, 0},
 	} {
-		if got := sweepBytes(c.total, c.process, c.mappings, c.kept); got != c.want {
+		if got := coldSumsBytes(c.total, c.process, c.mappings); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}
@@ -58,20 +58,18 @@ func TestAWaitingBlendHoldsNoMoreThanItIsChargedFor(t *testing.T) {
 				}
 			}
 			b := beginBlend(r.jobOf(&charter, v))
-			if b.err != nil {
-				t.Fatal(b.err)
+			if wanted := len(b.work.Wanted()); wanted != sites {
+				t.Fatalf("it wants %d payloads of %d", wanted, sites)
 			}
 			blends, charged = append(blends, b), charged+b.bytes()
-			for i := range b.digests {
-				b.use(i, content)
+			for i := range sites {
+				b.work.Use([]int{i}, []wire.Content{content})
 			}
 		}
 		share := float64(held()-before) / float64(charged)
 		if t.Logf("%+v: each is charged %d kB, and holds %.2f of that", c, charged/int64(len(blends))/1000, share); share > 1 {
 			t.Fail()
 		}
-		for _, b := range blends {
-			b.abandon()
-		}
+		runtime.KeepAlive(blends)
 	}
 }

@@ -1,0 +1,175 @@
+package node
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/memory"
+	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node/delegate"
+	"github.com/lanternway/logitx/internal/payload"
+)
+
+// Payloads lie in the order of their arrival, so a shard that is not in the page cache costs an operation of the disk for
+// each of its sites. A store is "cold" if it has outgrown the page cache, or if readers have lately paid for many such seeks,
+// as they do after a reboot. The node then avoids blending a long list from nothing:
+//
+//   - The nodes divide the shards, and each keeps the sums of its own. A replaced payload is then read once in the cluster,
+//     and not once at each node.
+//   - Sums may take much more memory, and the first are made by a sweep, in the disk's order.
+//   - The payloads that a blend still needs are preloaded side by side, and uploads give way to that.
+
+const (
+	// seeksForASweep take a standard disk a second, and a sweep of a full store takes a hundred.
+	seeksForASweep = 3000
+	// seeksLast is how long seeks count after the last of them.
+	seeksLast = 10 * time.Second
+	// coldLasts is how long a store counts as cold after the last sign of it.
+	coldLasts = 10 * time.Minute
+	// fewestSwept is the length of list from which sums take less memory than the payloads would.
+	fewestSwept = 64
+	// coldBlendsAtOnce from nothing keep a disk busy. More would only make each of them, and a sweep, take longer.
+	coldBlendsAtOnce = 4
+)
+
+type shardKey struct{ exchange, shard uint32 }
+
+// coldness knows whether the store is cold, and whether readers lack sums that a sweep could make.
+type coldness struct {
+	on atomic.Bool
+	// blends has a token for each blend from nothing of a long list.
+	blends chan struct{}
+
+	mu    sync.Mutex
+	until time.Time
+	// seeks counts the payloads that have needed the disk, and misses those of this node's shards that had no sums.
+	seeks, misses recentCount
+	missed        shardKey
+}
+
+// A recentCount falls to 0 once nothing has been added for seeksLast.
+type recentCount struct {
+	count int
+	at    time.Time
+}
+
+func (c *recentCount) add(count int) {
+	if count > 0 {
+		c.count += count
+		c.at = time.Now()
+	}
+}
+
+// takeIfMany says whether it has reached seeksForASweep, and then begins again.
+func (c *recentCount) takeIfMany() bool {
+	many, old := c.count >= seeksForASweep, time.Since(c.at) > seeksLast
+	if many || old {
+		c.count = 0
+	}
+	return many && !old
+}
+
+func (c *coldness) noteSeeks(seeks int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seeks.add(seeks)
+}
+
+func (c *coldness) noteMiss(key shardKey, payloads int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.misses.add(payloads)
+	c.missed = key
+}
+
+// review is called once in a while.
+func (c *coldness) review(outgrown bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.seeks.takeIfMany() || outgrown {
+		c.until = time.Now().Add(coldLasts)
+	}
+	c.on.Store(time.Now().Before(c.until))
+}
+
+// takeDemand says whether readers have lacked many sums since it last said so, and which they lacked last.
+func (c *coldness) takeDemand() (last shardKey, many bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.missed, c.misses.takeIfMany()
+}
+
+// divides says whether only one node is to keep the sums of a list of this length.
+func (n *readPath) divides(receipts int) bool { return n.cold.on.Load() && n.mayDivide(receipts) }
+
+// mayDivide is false for a list that is too long to be sent to a peer for each read.
+func (n *readPath) mayDivide(receipts int) bool {
+	return receipts >= fewestSwept && receipts < n.lists.Followed
+}
+
+// isOutgrown estimates whether the live payloads of the lists that may be divided are more than the page cache holds.
+func (n *readPath) isOutgrown() bool {
+	const samples = 16
+	var bytes int64
+	n.machine.View(func(state *exchange.State) {
+		for _, e := range state.Exchanges {
+			step := (e.Shards + samples - 1) / samples
+			for shard := uint32(0); shard < e.Shards && len(e.Sites) >= fewestSwept; shard += step {
+				if live := e.MostReceipts(shard, false); n.mayDivide(live) {
+					bytes += int64(min(step, e.Shards-shard)) * int64(live*e.Shape().ContentBytes())
+				}
+			}
+		}
+	})
+	return bytes > n.lists.PageCacheBytes
+}
+
+// reviewColdness also gives the cache the memory that goes with it.
+func (n *readPath) reviewColdness() {
+	was := n.cold.on.Load()
+	n.cold.review(n.isOutgrown())
+	switch is := n.cold.on.Load(); {
+	case is && !was:
+		// The mappings count in full, since readers may lock whatever a sweep brings into the page cache.
+		bytes := max(n.lists.FollowedBytes, coldSumsBytes(memory.Total(), memory.Needed(), payload.UsualMappedBytes()))
+		n.log.Info("the payloads are not all in memory, so this node keeps the sums of its share of the shards", "most_bytes", bytes)
+		n.cache.resize(bytes)
+	case was && !is:
+		n.cache.resize(n.lists.FollowedBytes)
+	}
+}
+
+// coldSumsBytes is how much of a machine's memory the sums of a cold store may take.
+// An eighth is left for the system, and for what the process gains meanwhile.
+func coldSumsBytes(total, process, mappings int64) int64 {
+	return max(min(2*total/5, 8<<30, total-total/8-process-mappings), 0)
+}
+
+// awaitSumsOrDisk is for a long list of a cold store, for which the reader has no sums. It gives those of a sweep
+// if there are any. Otherwise it waits until the list may be blended from nothing, after which leave must be called.
+func (n *reader) awaitSumsOrDisk(job *delegate.Job) (sums *blend.Twins, leave func(), err error) {
+	key := shardKey{job.Exchange, job.Shard}
+	if sums := n.cache.takeSums(key.forGivenLists()); sums != nil {
+		return sums, func() {}, nil
+	}
+	if n.copies.Blender(job.Shard) == nil {
+		n.cold.noteMiss(key, len(job.Uploads))
+	}
+	n.releasePermit()
+	ctx, cancel := n.waitContext()
+	defer cancel()
+	select {
+	case n.cold.blends <- struct{}{}:
+	case <-ctx.Done():
+		return nil, nil, fmt.Errorf("waiting while it reads the payloads of many shards from its disk: %w", ctx.Err())
+	}
+	leave = func() { <-n.cold.blends }
+	if err := n.takePermit(); err != nil {
+		leave()
+		return nil, nil, err
+	}
+	return n.cache.takeSums(key.forGivenLists()), leave, nil
+}

@@ -1,0 +1,108 @@
+package node_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const coldShards = 6
+
+// coldCrowd is one crowd as seen from each of three nodes whose stores are cold, and the same crowd in another cluster.
+// It returns once each shard has been added up by exactly one node.
+func coldCrowd(t *testing.T) (views []*crowd, other *crowd) {
+	t.Parallel()
+	const sites = 80
+	shape := wire.Shape{Classes: 2, Items: 70}
+	nodes := startNodes(t, 3, node.ListThresholds{PageCacheBytes: 1})
+	first, other := newCrowd(nodes[0], sites, coldShards, shape), newCrowd(startNodes(t, 1, node.ListThresholds{})[0], sites, coldShards, shape)
+	for _, c := range []*crowd{first, other} {
+		for part := range 4 {
+			c.upload(c.sites[part*sites/4:][:sites/4], 1, byte(3*part))
+		}
+	}
+	for _, n := range nodes {
+		view := *first
+		view.testNode = n
+		views = append(views, &view)
+		waitUntil(t, "the node has added up its share", func() bool {
+			n.BlendAheadOnce(t.Context())
+			for shard := range uint32(coldShards) {
+				if _, err := n.Barrier(); err != nil || n.Copies.IsUsualBlender(shard) && !n.IsWarm(crowdExchange, shard) {
+					return false
+				}
+			}
+			return true
+		})
+	}
+	for shard := range uint32(coldShards) {
+		if keepers := keepersOfSums(views, shard); len(keepers) != 1 {
+			t.Fatalf("%d nodes have the sums of shard %d", len(keepers), shard)
+		}
+	}
+	return views, other
+}
+
+func keepersOfSums(views []*crowd, shard uint32) (keepers []*crowd) {
+	for _, c := range views {
+		if c.IsWarm(crowdExchange, shard) {
+			keepers = append(keepers, c)
+		}
+	}
+	return keepers
+}
+
+// expectLabelsOf asks again if it is told to.
+func (c *crowd) expectLabelsOf(other *crowd, shard uint32) {
+	q := node.Query{Shard: shard, Labels: wire.ExactLabels}
+	waitUntil(c.t, "a read succeeds", func() bool {
+		got, err := c.read(q)
+		if err == nil && !bytes.Equal(got.Labels, other.mustRead(q).Labels) {
+			c.t.Errorf("%s has other labels for shard %d", c.Self.Name, shard)
+		}
+		return err == nil
+	})
+}
+
+func TestNodesWithColdStoresDivideTheSumsAndGiveTheSameLabels(t *testing.T) {
+	views, other := coldCrowd(t)
+	shares := map[*crowd]int{}
+	for shard := range uint32(coldShards) {
+		for _, c := range keepersOfSums(views, shard) {
+			shares[c]++
+		}
+	}
+	for _, c := range views {
+		if shares[c] != coldShards/len(views) {
+			t.Errorf("%s has the sums of %d shards of %d", c.Self.Name, shares[c], coldShards)
+		}
+	}
+	for round, reader := range views {
+		for _, c := range []*crowd{views[0], other} {
+			c.upload(c.sites[round:][:3], uint64(2+round), byte(40+round))
+		}
+		for shard := range uint32(coldShards) {
+			reader.expectLabelsOf(other, shard)
+		}
+	}
+}
+
+func TestAShardCanBeReadWhileTheNodeWithItsSumsHangs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for as long as a peer may take")
+	}
+	views, other := coldCrowd(t)
+	hung := keepersOfSums(views, 0)[0]
+	hung.reads.shut()
+	defer hung.reads.open()
+	for _, c := range []*crowd{views[0], other} {
+		c.upload(c.sites[:1], 2, 40)
+	}
+	for _, c := range views {
+		if c != hung {
+			c.expectLabelsOf(other, 0)
+		}
+	}
+}

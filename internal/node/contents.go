@@ -1,0 +1,38 @@
+package node
+
+import (
+	"context"
+
+	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// contents reads payloads of one shard, from peers if need be.
+func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
+	ctx, cancel := n.inContact()
+	defer cancel()
+	return n.contentsWithin(ctx, shard, digests, use)
+}
+
+// contentsWithin is contents for a caller that has a deadline of its own.
+// It compares each payload with its digest once it has been used. Its checksum was tested before it was unpacked.
+func (n *Node) contentsWithin(ctx context.Context, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
+	changed := false
+	err := n.Copies.View(ctx, itemsOf(shard, digests), func(i int, data []byte) {
+		use(i, data)
+		changed = changed || wire.Content(data).Digest() != digests[i]
+	})
+	if changed {
+		return blend.ErrChanged
+	}
+	return err
+}
+
+func itemsOf(shard uint32, digests []wire.Digest) []payload.Item {
+	items := make([]payload.Item, len(digests))
+	for i, d := range digests {
+		items[i] = payload.Item{Digest: d, Group: shard}
+	}
+	return items
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+
+	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// A batch of payloads is read, added up by both twins and tested while it is in a core's own cache.
+	blendBatchBytes = 512 << 10
+	// blendBatchPayloads bounds the time of a permit where payloads are tiny.
+	blendBatchPayloads = 1024
+	// Busy processors make a few reads of a batch slow too, but not more than fewestSeeks, and not one in four.
+	fewestSeeks = 4
+)
+
+// fetcher reads the payloads of one shard for the blend. It lets other reads in between two batches.
+func (n *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
+	each := min(max(blendBatchBytes/shape.ContentBytes(), 1), blendBatchPayloads)
+	return func(digests []wire.Digest, use func(int, ...wire.Content)) error {
+		for first := 0; first < len(digests); first += each {
+			if first > 0 {
+				n.releasePermit()
+				if err := n.ready(); err != nil { // the permits can take longer than a node that is cut off may
+					return err
+				}
+			}
+			some := digests[first:min(first+each, len(digests))]
+			if err := n.useBatch(shard, some, func(contents []wire.Content) { use(first, contents...) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// useBatch obtains some payloads, has them used under a permit, and then tests that they have not changed.
+func (n *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.Content)) error {
+	if err := n.preload(digests); err != nil {
+		return err
+	}
+	if err := n.takePermit(); err != nil {
+		return err
+	}
+	batch, lacking := n.payloads.ReadBatch(digests)
+	defer batch.Release()
+	if batch.Seeks > fewestSeeks && batch.Seeks > len(digests)/4 {
+		n.cold.noteSeeks(batch.Seeks)
+	}
+	if len(lacking) > 0 {
+		n.releasePermit()
+		ctx, cancel := context.WithTimeout(n.whileInContact(), patience)
+		defer cancel()
+		if err := n.copies.ViewFromPeers(ctx, itemsOf(shard, digests), lacking, batch.Set); err != nil {
+			return err
+		}
+		if err := n.takePermit(); err != nil {
+			return err
+		}
+	}
+	if !batch.Use(use) {
+		return blend.ErrChanged
+	}
+	return nil
+}
+
+// preload waits for the disk of a cold store, without a permit.
+func (n *reader) preload(digests []wire.Digest) error {
+	if !n.cold.on.Load() {
+		return nil
+	}
+	ctx, cancel := n.waitContext()
+	defer cancel()
+	n.cold.noteSeeks(n.payloads.Preload(ctx, digests, n.releasePermit))
+	return ctx.Err()
+}
