@@ -77,6 +77,8 @@ type Link struct {
 	leads  bool
 	theirs row
 	stores bool
+	// roundTrip is that of a small probe which meets no queue.
+	roundTrip time.Duration
 	// small and large are how much longer such probes take than the distance explains.
 	small, large time.Duration
 	// backlog is how much longer pushes take than a small probe.

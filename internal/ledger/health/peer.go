@@ -118,7 +118,7 @@ func (p *Peer) link(now time.Time) Link {
 	theirs := p.theirs
 	theirs.Backlog = max(theirs.Backlog-distance, 0)
 	return Link{
-		Answers: p.small.answers, Theirs: p.theirs.Averages, theirs: theirs, stores: p.Stores(),
+		Answers: p.small.answers, Theirs: p.theirs.Averages, theirs: theirs, stores: p.Stores(), roundTrip: p.small.least(),
 		small: max(trip-distance, 0), large: max(largeTrip-distance, 0), backlog: max(pushWait-trip, 0),
 	}
 }

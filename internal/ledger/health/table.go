@@ -88,6 +88,7 @@ type verdict struct {
 	congested    bool
 	receiptsLate bool
 	slowLinks    []string
+	roundTrip    time.Duration
 }
 
 // New answers the peers' probes from now on.
@@ -120,6 +121,9 @@ func (t *Table) ReceiptsLate() bool { return t.verdict.Load().receiptsLate }
 
 // Congested says whether receipts are late because of a link to or from this node.
 func (t *Table) Congested() bool { return t.verdict.Load().congested }
+
+// RoundTrip is how long it takes to hear back from a majority when nothing queues. It is 0 while no majority answers.
+func (t *Table) RoundTrip() time.Duration { return t.verdict.Load().roundTrip }
 
 // Troubles is for the operator, and has only what has lasted. It says why this node is slow, if it is, and names the
 // peers that answer small probes but with which large ones get through late or not at all.
@@ -196,6 +200,9 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: sample.Receipts > lateAfter,
 	}
 	v.receiptsLate = sample.slowestReceipts(v.own) > lateAfter
+	if trip := sample.ofMajority(0, func(l Link) time.Duration { return l.roundTrip }); trip != unknown {
+		v.roundTrip = trip
+	}
 	v.awaitsRepair = sample.awaitsRepair(v.own)
 	congested, atThisEnd := sample.congestion(v.own)
 	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.

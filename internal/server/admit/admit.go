@@ -18,6 +18,8 @@ type Limits struct {
 	// The room for uploads that have been read and not yet answered stays between MinBytes and MaxBytes.
 	// Within those, it follows the rate at which they are answered.
 	MinBytes, MaxBytes int64
+	// RoundTrip, if set, is the time between this node and a majority when nothing queues.
+	RoundTrip func() time.Duration
 	// Congested, if set, says whether receipts are late because of the node's link, or of the brake on a nearly full disk.
 	// The room may then fall below MinBytes.
 	Congested func() bool

@@ -10,8 +10,10 @@ import (
 const (
 	// drainTime is how much work the room holds. It is enough to keep the disks and links busy. More would only be
 	// a queue inside the cluster, where it is not fair, and where a site cannot tell a busy node from a dead one.
-	// Between nodes that are 40 ms apart, large batches take 300 ms with no queue at all.
 	drainTime = 400 * time.Millisecond
+	// tripsPerUpload are the round trips between nodes, which add to that time: for the payloads, to the leader, for the
+	// commit, and for settling it.
+	tripsPerUpload = 4
 	// maxDrainTime bounds the work for a cluster that is slow even when idle. Clients look elsewhere after a second.
 	maxDrainTime = 750 * time.Millisecond
 	// resizeEvery is the usual least length of a measurement.
@@ -36,6 +38,7 @@ const (
 type room struct {
 	minBytes, maxBytes int64
 	congested          func() bool
+	roundTrip          func() time.Duration
 
 	mu        sync.Mutex
 	sizeBytes int64
@@ -75,7 +78,7 @@ type measurement struct {
 
 func newRoom(limits Limits) *room {
 	return &room{
-		minBytes: limits.MinBytes, maxBytes: limits.MaxBytes, congested: limits.Congested,
+		minBytes: limits.MinBytes, maxBytes: limits.MaxBytes, congested: limits.Congested, roundTrip: limits.RoundTrip,
 		sizeBytes: limits.MinBytes, measurement: measurement{began: time.Now()},
 		line: sched.NewQueue[waiter](exchangeBurstBytes, siteBurstBytes),
 	}
@@ -176,9 +179,7 @@ func (r *room) resize(now time.Time) {
 	elapsed := max(now.Sub(m.began), time.Microsecond)
 	r.noteLatency(m, elapsed)
 
-	// Where nodes are far apart, uploads take long without any queue, and the room must hold more to keep them busy.
-	target := min(max(drainTime, r.idleLatency*3/2), maxDrainTime)
-	wanted := int64(float64(m.freedBytes) * target.Seconds() / elapsed.Seconds())
+	wanted := int64(float64(m.freedBytes) * r.target().Seconds() / elapsed.Seconds())
 	// On a narrow link minBytes is many seconds of work, whose senders would give up before they were answered.
 	// But a cluster that is slow for any other reason, such as its syncs, would only get slower with less to do.
 	// It holds less than the rate would allow, since this node's own uploads may be quick and yet take the link from its peers'.
@@ -195,6 +196,16 @@ func (r *room) resize(now time.Time) {
 	wanted = min(max(wanted, r.sizeBytes*3/4), 2*r.sizeBytes)
 	least := min(r.minBytes, r.sizeBytes*5/4) // after congestion, it goes back to minBytes step by step
 	r.sizeBytes = min(max(wanted, least), r.maxBytes)
+}
+
+// target is how long the room should take to turn over. Where nodes are far apart or their syncs are slow, uploads take
+// long without any queue, and the room must hold more to keep the disks busy.
+func (r *room) target() time.Duration {
+	target := drainTime
+	if r.roundTrip != nil {
+		target += tripsPerUpload * r.roundTrip()
+	}
+	return min(max(target, r.idleLatency*3/2), maxDrainTime)
 }
 
 // noteLatency lets idleLatency fall at once. It rises only slowly, and only while this node adds no queue of its own:

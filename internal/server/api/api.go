@@ -127,7 +127,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.memory = admit.NewMemory(bufferBytes)
 	// A larger in-flight limit would only be a longer queue for a site that sends little.
 	a.gate = admit.New(admit.Limits{
-		MinBytes: 4 << 20, MaxBytes: 64 << 20,
+		MinBytes: 4 << 20, MaxBytes: 64 << 20, RoundTrip: n.Health.RoundTrip,
 		Congested: func() bool { return n.Health.Congested() || n.Payloads.AdmitsFewer() },
 		Streams:   40_000, SiteStreams: 16, Waiting: 8192,
 	})
