@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import csv
+import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -18,6 +19,7 @@ Array = NDArray[Any]
 
 ECG_CLASSES = ("fast", "inverted_t", "wide")
 ECG_LEADS = ("I", "II")
+_DISTINCT_IMAGES = 100
 
 
 def write_png(path: Path, image: Array) -> Path:
@@ -25,6 +27,21 @@ def write_png(path: Path, image: Array) -> Path:
     path.parent.mkdir(parents=True, exist_ok=True)
     Image.fromarray(np.rint(image * 255).astype(np.uint8)).save(path)
     return path
+
+
+def write_images(folder: Path, count: int, side: int, suffix: str = "jpg") -> list[Path]:
+    """Smooth shapes with grain, as in a radiograph. Most of the files are links to the first few."""
+    rng, paths = np.random.default_rng(0), [folder / f"{n // 1000:04}/{n:07}.{suffix}" for n in range(count)]
+    for number, path in enumerate(paths):
+        if number % 1000 == 0:
+            path.parent.mkdir(parents=True)
+        if number >= _DISTINCT_IMAGES:
+            os.link(paths[number % _DISTINCT_IMAGES], path)
+            continue
+        shapes = Image.fromarray(rng.integers(20, 236, (8, 8), np.uint8)).resize((side, side))
+        pixels = np.asarray(shapes) + rng.normal(0, 4, (side, side))
+        Image.fromarray(pixels.clip(0, 255).astype(np.uint8)).save(path)
+    return paths
 
 
 def write_dicom(path: Path, image: Array, *, inverted: bool = True, **tags: object) -> Path:
