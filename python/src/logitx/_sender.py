@@ -278,7 +278,7 @@ class Sender:
         if uploads:
             self._lanes.send(uploads)
         if is_last and 0 < len(uploads) < batch:
-            self._gathers_until = time.monotonic() + self._link.pace.gathering_s()
+            self._gathers_until = time.monotonic() + max(_LINGER_S, self._link.pace.gathering_s())
         return bool(uploads)
 
     def _send_validation(self, model: sqlite3.Row) -> None:
