@@ -9,7 +9,7 @@ import zlib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
-from zipfile import BadZipFile
+from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,16 +20,21 @@ from ._exchange import Exchange
 from ._values import Floats
 from ._version import parse_version
 
+_VALUES_IN_CACHE = 1 << 16
+"""A block of labels that stays in a processor's cache while it is copied and hashed."""
+
 
 def labels_of(exchange: Exchange, shards: Sequence[int], encoded: Mapping[int, bytes]) -> tuple[Floats, dict[int, int]]:
     """Shards x items x classes, with NaN for a shard that has no version, and the number of each one that has."""
-    labels = np.full((len(shards), exchange.items_per_shard, len(exchange.classes)), np.nan, np.float32)
+    labels = np.empty((len(shards), exchange.items_per_shard, len(exchange.classes)), np.float32)
     numbers = {}
     for i, shard in enumerate(shards):
         if shard in encoded:
             version = parse_version(encoded[shard], exchange)
             labels[i] = version.probabilities
             numbers[int(shard)] = version.number
+        else:
+            labels[i] = np.nan
     return labels, numbers
 
 
@@ -68,10 +73,11 @@ class Dataset:
         cls, exchange: Exchange, shards: Sequence[int], labels: Floats, versions: Mapping[int, int], items: Any = None
     ) -> Dataset:
         """Takes what `labels_of` gives."""
-        size, flat = exchange.items_per_shard, labels.reshape(-1, len(exchange.classes))
-        rows = (np.array(shards, np.int64)[:, None] * size + np.arange(size)).ravel()
-        known = ~np.isnan(flat).all(axis=1)
-        return cls(rows[known], flat[known], items, exchange=exchange.name, classes=exchange.classes, versions=versions)
+        known = ~np.isnan(labels[:, 0]).all(axis=1)  # a class has labels for all of a shard's items, or for none
+        size = exchange.items_per_shard
+        rows = (np.array(shards, np.int64)[known, None] * size + np.arange(size)).ravel()
+        flat = (labels if known.all() else labels[known]).reshape(-1, len(exchange.classes))
+        return cls(rows, flat, items, exchange=exchange.name, classes=exchange.classes, versions=versions)
 
     def __len__(self) -> int:
         return len(self.rows)
@@ -84,20 +90,25 @@ class Dataset:
     def digest(self) -> str:
         """The SHA-256 of the rows and their labels, to be put into a model that was trained on them."""
         digest = hashlib.sha256(self.rows.astype("<i8").tobytes())
-        digest.update(canonical_bytes(self.labels))
+        for block in np.array_split(self.labels, 1 + np.size(self.labels) // _VALUES_IN_CACHE):
+            digest.update(canonical_bytes(block))
         return digest.hexdigest()
 
     def save(self, file: str | os.PathLike[str]) -> None:
         """Writes all but the items to one file, which `Dataset.load` and `numpy.load` read with no cluster."""
+        arrays: dict[str, Any] = {
+            "exchange": self.exchange,
+            "classes": self.classes,
+            "versions": np.array(list(self.versions.items()), np.uint64).reshape(-1, 2),
+            "rows": self.rows,
+            "labels": self.labels,
+        }
         content = io.BytesIO()
-        np.savez_compressed(
-            content,
-            exchange=self.exchange,
-            classes=self.classes,
-            versions=np.array(list(self.versions.items()), np.uint64).reshape(-1, 2),
-            rows=self.rows,
-            labels=self.labels,
-        )
+        # The level that savez_compressed uses takes seven times as long, for a file that is a seventh smaller.
+        with ZipFile(content, "w", ZIP_DEFLATED, compresslevel=1) as archive:
+            for name, array in arrays.items():
+                with archive.open(f"{name}.npy", "w", force_zip64=True) as member:
+                    np.save(member, array)
         disk.replace(Path(file), content.getvalue())
 
     @classmethod

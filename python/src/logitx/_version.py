@@ -149,12 +149,14 @@ def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, He
         raise ValueError(f"it has {items} items and {classes} classes, unlike the credentials file")
     at = _HEADER.size + classes
     present, labels = np.frombuffer(data[_HEADER.size : at], np.uint8), data[at : at + size]
+    precision = np.float64 if exchange.single_label else np.float32  # labels that are normalised are rounded after that
     if form == _NO_LABELS:
         p = np.full((items, classes), np.nan)
     elif form == _EXACT:
-        p = np.frombuffer(labels, "<u2").reshape(classes, items).T / 65535
+        p = np.frombuffer(labels, "<u2").reshape(classes, items).T.astype(precision, order="C")
+        p /= 65535
     else:
-        p = _SIGMOID.take(unpack(labels, classes, items).T.view(np.uint8))
+        p = _SIGMOID.astype(precision).take(unpack(labels, classes, items).T.view(np.uint8))
     p[:, present == 0] = np.nan
     if exchange.single_label:
         p = np.maximum(p, 1e-12)  # all of an item's labels may have been rounded to 0
