@@ -19,6 +19,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -219,14 +220,24 @@ func inParallel(ctx context.Context, n int, do func(i int) error) error {
 	return errors.Join(g.Wait(), ctx.Err())
 }
 
-func hash(root, name string) (line, error) {
+func hash(root, name string) (line, error) { return copyAndHash(io.Discard, root, name) }
+
+// buffers are shared, because to allocate one takes longer than to hash a small file.
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+
+const bufferBytes = 128 << 10
+
+func copyAndHash(to io.Writer, root, name string) (line, error) {
 	f, err := os.Open(filepath.Join(root, name))
 	if err != nil {
 		return line{}, err
 	}
 	defer f.Close()
 	sum := sha256.New()
-	_, err = io.Copy(sum, f)
+	buffer := buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(buffer)
+	// A bare file would do the copying itself, with a buffer of its own.
+	_, err = io.CopyBuffer(io.MultiWriter(to, sum), struct{ io.Reader }{f}, buffer[:])
 	return line{digest: wire.Digest(sum.Sum(nil)), path: name}, err
 }
 

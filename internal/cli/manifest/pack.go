@@ -2,8 +2,8 @@ package manifest
 
 import (
 	"archive/zip"
+	"bufio"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/lanternway/logitx/internal/wire"
+	"github.com/klauspost/compress/flate"
 )
 
 // Packed describes a folder of archives.
@@ -116,7 +116,8 @@ func writeArchive(root, name string, listing line, files []line) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	w := zip.NewWriter(f)
+	buffered := bufio.NewWriterSize(f, bufferBytes)
+	w := newArchive(buffered)
 	added := map[string]bool{} // items may share a further file
 	for _, file := range append([]line{listing}, files...) {
 		if added[file.path] {
@@ -127,28 +128,37 @@ func writeArchive(root, name string, listing line, files []line) (err error) {
 			return err
 		}
 	}
-	if err := errors.Join(w.SetComment(listing.digest.String()), w.Close()); err != nil {
+	if err := errors.Join(w.SetComment(listing.digest.String()), w.Close(), buffered.Flush()); err != nil {
 		return err
 	}
 	return f.Sync()
 }
 
+// deflateLevel gives archives as small as the standard library's, in as little as a third of its time. Lower levels are
+// quicker still, but every clinic would download more.
+const deflateLevel = 7
+
+func newArchive(out *bufio.Writer) *zip.Writer {
+	w := zip.NewWriter(out)
+	deflater, err := flate.NewWriter(nil, deflateLevel)
+	w.RegisterCompressor(zip.Deflate, func(member io.Writer) (io.WriteCloser, error) {
+		if err != nil {
+			return nil, err
+		}
+		deflater.Reset(member)
+		return deflater, nil
+	})
+	return w
+}
+
 func addFile(w *zip.Writer, root string, file line) error {
-	in, err := os.Open(filepath.Join(root, file.path))
-	if err != nil {
-		return err
-	}
-	defer in.Close()
 	member, err := w.Create(file.path)
 	if err != nil {
 		return err
 	}
-	sum := sha256.New()
-	if _, err := io.Copy(io.MultiWriter(member, sum), in); err != nil {
-		return err
+	found, err := copyAndHash(member, root, file.path)
+	if err == nil && found.digest != file.digest {
+		return fmt.Errorf("%s has changed since the manifest was built; put back the file as it was", filepath.Join(root, file.path))
 	}
-	if wire.Digest(sum.Sum(nil)) != file.digest {
-		return fmt.Errorf("%s has changed since the manifest was built; put back the file as it was", in.Name())
-	}
-	return nil
+	return err
 }
