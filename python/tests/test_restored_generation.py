@@ -1,7 +1,9 @@
 """A restore to a backup of an earlier generation."""
 
 import json
+import shutil
 import ssl
+import subprocess
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
@@ -13,7 +15,9 @@ from test_agent import SHARDS, make_clinic
 from test_restore import ClusterWithAWrongClock, alter_spool
 
 import logitx
+from lab import agents
 from lab.cluster import Cluster, Link, rewrite, wait_for
+from lab.known_bug import known_bug
 
 QUICK = "--generation", "1ms"
 """Each generation ends as soon as enough sites have uploaded in it, and is held up until then."""
@@ -191,3 +195,52 @@ def test_an_agent_with_no_proof_gets_its_dates_back_with_the_generation(
         assert site.generation() >= 9
     clinic.once()
     assert [receipt.generation for receipt in clinic.version(1).receipts] == [before.generation]
+
+
+@pytest.fixture
+def _agents_of_level_0(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each agent that the test starts is that of the last release of level 0, from the repository's history."""
+    package = tmp_path / "level-0.zip"
+    subprocess.run(
+        ["git", "archive", "--output", package, "14aac4f5:python/src"], cwd=Path(__file__).parents[2], check=True
+    )
+    shutil.unpack_archive(package, tmp_path / "level-0")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "level-0"))
+
+
+DATED_BY_THE_BACKUP = known_bug(
+    "SITE-96: it dates its model by the backup for good",
+    symptom=r"^a model of generation \d+ is taken for one of generation 1, and for stale\n",
+)
+
+
+@pytest.mark.usefixtures("_agents_of_level_0")
+@pytest.mark.parametrize("is_first", [False, pytest.param(True, marks=DATED_BY_THE_BACKUP)])
+def test_an_agent_of_level_0_keeps_its_models_date_after_a_restore(
+    own: Cluster, tmp_path: Path, is_first: bool
+) -> None:
+    clinic = make_clinic(own, tmp_path, *QUICK, "--staleness-bound", 6)
+    mover = own.enrol(clinic.exchange, tmp_path / "mover.json", "site", "--kind", "hospital")
+    for name in ("second.json", "third.json"):  # so that the clinic's claim is not enough
+        own.enrol(clinic.exchange, tmp_path / name)
+    own.run("backup", tmp_path / "backup")
+    with logitx.Site(mover) as site:
+        reach(site, 9, shard=0)
+
+    def date_after_a_turn() -> int:
+        subprocess.run([agents.PROGRAM, "run", "--once"], cwd=clinic.folder, timeout=300, check=False)
+        return int(agents.record(clinic.credentials)["model_generation"])
+
+    before = date_after_a_turn()
+    assert before >= 9
+    own.restore(tmp_path / "backup")
+    if is_first:
+        date_after_a_turn()
+    with logitx.Site(mover) as site:
+        assert site.generation() >= 9
+    after = date_after_a_turn()
+    verdict = "stale" if agents.record(clinic.credentials)["age_problem"] else "fresh"
+    assert (after, verdict) == (before, "fresh"), (
+        f"a model of generation {before} is taken for one of generation {after}, and for {verdict}"
+    )
+    assert [receipt.generation for receipt in clinic.version(1).receipts] == [before]
