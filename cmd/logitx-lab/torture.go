@@ -38,7 +38,7 @@ A failure's schedule, record and logs are kept. The exit status is 1 if there is
 	first := flags.Uint64("seed", 0, "the first schedule's seed; the others count up from it (default: a new one)")
 	// This tries clusters with zones, and has no gain to measure. It is off because most clusters have none. Turn it on after a
 	// change to copies or membership. See journal/torture.md.
-	zoned := flags.Bool("zones", false, "begin at a new seed of 1000000000 or more, where the clusters have zones")
+	zoned := flags.Bool("zones", false, "begin at a new seed whose clusters have zones")
 	cmd.MarkFlagsMutuallyExclusive("seed", "zones")
 	// This brings back a failure that depends on timing, and has no gain to measure. It is off because new seeds try more schedules.
 	// Turn it on to trace one seed. See journal/torture.md.
@@ -49,7 +49,7 @@ A failure's schedule, record and logs are kept. The exit status is 1 if there is
 	asJSON := flags.Bool("json", false, "print a line of JSON for each schedule")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !flags.Changed("seed") {
-			*first = rand.Uint64N(torture.FirstZoned * 0.99)
+			*first = torture.FirstChanging + rand.Uint64N(torture.FirstZoned*0.99)
 		}
 		if *zoned {
 			*first += torture.FirstZoned

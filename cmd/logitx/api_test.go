@@ -50,6 +50,9 @@ func TestEveryRouteAgainstEveryRole(test *testing.T) {
 			}
 			resp, body := t.send(route, r)
 			got := resp.StatusCode
+			if route.Operation.OperationID == "deleteExchange" && got == http.StatusNoContent { // the next caller needs one too
+				t.run("exchange create xray --classes a,b,c --shards 51 --items-per-shard 4")
+			}
 			switch {
 			case route.Operation.OperationID == "recoverAdminToken": // neither a token nor a signature for something else opens it
 				want = http.StatusForbidden

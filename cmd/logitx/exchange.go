@@ -17,12 +17,13 @@ import (
 )
 
 func exchangeCommand() *cobra.Command {
-	return parent("exchange", "Create and inspect exchanges: a task's classes and reference set",
+	return parent("exchange", "Create, change and inspect exchanges: a task's classes and reference set",
 		exchangeCreateCommand(),
 		exchangeListCommand(),
 		exchangeShowCommand(),
 		exchangeQualityCommand(),
 		exchangeSetCommand(),
+		exchangeDeleteCommand(),
 		exchangeReplaceValidationCommand(),
 		exchangeAuditCommand(),
 		exchangeLostCommand(),
@@ -48,19 +49,10 @@ func exchangeCreateCommand() *cobra.Command {
 	f.BoolVar(&x.SingleLabel, "single-label", false, "each item is of exactly one class")
 	// The defaults are the cluster's to fill in, so only what was given is sent.
 	duration := func(d *wire.Duration, name, usage string) { f.DurationVar((*time.Duration)(d), name, 0, usage) }
-	optional := func(name, usage string) func() *uint32 {
-		value := f.Uint32(name, 0, usage)
-		return func() *uint32 {
-			if !f.Changed(name) {
-				return nil
-			}
-			return value
-		}
-	}
 	duration(&x.GenerationPeriod, "generation", "the least length of a generation (default 30m)")
-	bound := optional("staleness-bound", "how many generations behind a model may be (default 16)")
-	halfLife := optional("half-life", "the generations in which an upload's weight halves; 0 for no decay (default 4, or an eighth of the bound if more)")
-	participation := optional("participation", "the percentage of sites that must upload before a generation can end (default 5)")
+	bound := optionalNumber(cmd, "staleness-bound", "how many generations behind a model may be (default 16)")
+	halfLife := optionalNumber(cmd, "half-life", "the generations in which an upload's weight halves; 0 for no decay (default 4, or an eighth of the bound if more)")
+	participation := optionalNumber(cmd, "participation", "the percentage of sites that must upload before a generation can end (default 5)")
 	f.Uint32Var(&x.PositivesCap, "positives-cap", 0, "a limit on the cap of every site, which starts at 64 positive cases for a hospital and 8 for a clinic: a power of two up to 1024 (default 1024)")
 	duration(&x.Horizon, "horizon", "how long ended receipts and earlier versions' lists are kept (default 168h, or the window if longer)")
 	duration(&x.Window, "window", "how long earlier versions' labels can still be had; at most the horizon (default one generation)")
@@ -72,13 +64,11 @@ func exchangeCreateCommand() *cobra.Command {
 	}
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		x.Name, x.StalenessBound, x.HalfLife, x.ParticipationPercent = args[0], bound(), halfLife(), participation()
-		zero := map[string]bool{
+		zero := firstZero(cmd, map[string]bool{
 			"generation": x.GenerationPeriod == 0, "horizon": x.Horizon == 0, "window": x.Window == 0, "positives-cap": x.PositivesCap == 0,
-		}
-		for _, name := range slices.Sorted(maps.Keys(zero)) {
-			if zero[name] && f.Changed(name) { // the cluster would take it for the default, for good
-				return fmt.Errorf("--%s cannot be 0\nNext: give a small value, or leave it out for the default", name)
-			}
+		})
+		if zero != "" { // the cluster would take it for the default
+			return fmt.Errorf("--%s cannot be 0\nNext: give a small value, or leave it out for the default", zero)
 		}
 		for i, class := range x.Classes {
 			x.Classes[i] = strings.TrimSpace(class)
@@ -97,6 +87,27 @@ func exchangeCreateCommand() *cobra.Command {
 		warnOfRareClasses(cmd, x.Classes, x.ValidationLabels)
 		return printExchange(cmd.OutOrStdout(), created, *asJSON)
 	})
+}
+
+// optionalNumber adds a flag whose value is nil unless it is given.
+func optionalNumber(cmd *cobra.Command, name, usage string) func() *uint32 {
+	value := cmd.Flags().Uint32(name, 0, usage)
+	return func() *uint32 {
+		if !cmd.Flags().Changed(name) {
+			return nil
+		}
+		return value
+	}
+}
+
+// firstZero names a flag that was given as 0, which a request cannot tell from one that was left out. It is empty if there is none.
+func firstZero(cmd *cobra.Command, isZero map[string]bool) string {
+	for _, name := range slices.Sorted(maps.Keys(isZero)) {
+		if isZero[name] && cmd.Flags().Changed(name) {
+			return name
+		}
+	}
+	return ""
 }
 
 func exchangeListCommand() *cobra.Command {
@@ -123,43 +134,6 @@ func exchangeShowCommand() *cobra.Command {
 			return err
 		}
 		return printExchange(cmd.OutOrStdout(), x, *asJSON)
-	})
-}
-
-func exchangeSetCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "set NAME", Short: "Change an exchange's settings", Args: console.Arguments(1),
-		Long: "Change an exchange's settings.\n\n" + quotaHelp + `
-
-A fixed model, such as a vendor's, does not learn from the consensus. Its site dates it when it predicts, so it never
-becomes stale. "logitx site list" shows which sites have declared one. If they are forbidden, their new uploads are
-refused, and those that were accepted count until they are stale.`,
-		Example: `  logitx exchange set xray --site-quota 5GB
-  logitx exchange set xray --archives https://files.example.org/xray
-  logitx exchange set xray --forbid-fixed-models`,
-	}
-	var change wire.ExchangeChange
-	f := cmd.Flags()
-	f.Var((*sizeFlag)(&change.SiteQuotaBytes), "site-quota", "the quota of every site that has none of its own")
-	archives := f.String("archives", "", "the `URL` at which a web server has the folder that \"logitx manifest pack\" wrote; '' for none")
-	// Forbidding fixed models keeps out predictions that never become stale. That gain was not measured. It is off because a site
-	// that has only a vendor's model could then not contribute. Turn it on if the patients or the labels have changed, and those
-	// models have not. See journal/site-agent.md.
-	forbid := f.Bool("forbid-fixed-models", false, "refuse the uploads of fixed models; --forbid-fixed-models=false allows them again")
-	cmd.MarkFlagsOneRequired("site-quota", "archives", "forbid-fixed-models")
-	asJSON := jsonFlag(cmd)
-	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		if f.Changed("archives") {
-			change.Archives = archives
-		}
-		if f.Changed("forbid-fixed-models") {
-			change.ForbidFixedModels = forbid
-		}
-		changed, err := c.ChangeExchange(ctx, args[0], change)
-		if err != nil {
-			return err
-		}
-		return printExchange(cmd.OutOrStdout(), changed, *asJSON)
 	})
 }
 
@@ -213,7 +187,7 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 		rows = append(rows, []any{"validation set", x.ValidationSet})
 	}
 	if x.Manifest != (wire.Digest{}) {
-		rows = append(rows, []any{"manifest", x.Manifest})
+		rows = append(rows, []any{"manifest", x.WholeManifest()})
 	}
 	if x.ValidationManifest != (wire.Digest{}) {
 		rows = append(rows, []any{"validation manifest", x.ValidationManifest})

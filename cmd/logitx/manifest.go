@@ -19,6 +19,7 @@ import (
 func manifestCommand() *cobra.Command {
 	return parent("manifest", "Name a reference set's items by their hashes, and pin an exchange to them",
 		manifestBuildCommand(),
+		manifestAppendCommand(),
 		manifestValidationCommand(),
 		manifestPinCommand(),
 		manifestPackCommand(),
@@ -79,10 +80,8 @@ The items are in the order of their paths, or of the rows of --csv. No cluster i
 				return noItemsIn(args[0], *subfolder)
 			}
 		}
-		if wanted := uint64(*shards) * uint64(*itemsPerShard); wanted > uint64(len(items)) {
-			return fmt.Errorf("%d shards need %d items, and there are %d", *shards, wanted, len(items))
-		} else if wanted > 0 {
-			items = items[:wanted]
+		if items, err = firstShards(items, *shards, *itemsPerShard); err != nil {
+			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "hashing %d items\n", len(items)+len(validationItems))
 		var built manifestReport
@@ -183,6 +182,7 @@ func manifestPinCommand() *cobra.Command {
 		Short: "Pin an exchange to the manifest in a folder",
 		Long: `Pin an exchange to the manifest in FOLDER, for good. Repeating the same command is harmless.
 If the manifest lists the items of the exchange's present validation set, that list is pinned too.
+Shards that "logitx manifest append" has added to the pinned manifest are appended to the exchange.
 The cluster keeps only the manifest's digest, so back up the folder.`,
 	}
 	name, asJSON := exchangeFlag(cmd), jsonFlag(cmd)
@@ -195,7 +195,7 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 		if err != nil {
 			return err
 		}
-		if m.Shards != int(x.Shards) || m.ItemsPerShard != int(x.ItemsPerShard) {
+		if !isExtendedBy(x, m) && (m.Shards != int(x.Shards) || m.ItemsPerShard != int(x.ItemsPerShard)) {
 			return fmt.Errorf("the manifest has %d shards of %d items, and exchange %s has %d of %d",
 				m.Shards, m.ItemsPerShard, x.Name, x.Shards, x.ItemsPerShard)
 		}
@@ -203,7 +203,11 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 		if err != nil {
 			return err
 		}
-		if err := c.Pin(ctx, x.Name, m.Digest); err != nil {
+		small, err := manifest.DescribeSmall(args[0], validation)
+		if err != nil {
+			return err
+		}
+		if err := pinOrExtend(ctx, c, x, args[0], m, small); err != nil {
 			return err
 		}
 		if validation.Items > 0 {
@@ -212,20 +216,13 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 				return err
 			}
 		}
-		if err := pinSmallCopy(ctx, c, x.Name, args[0], validation); err != nil {
-			return err
+		if small != nil {
+			if _, err := c.ChangeExchange(ctx, x.Name, wire.ExchangeChange{SmallCopy: small}); err != nil {
+				return err
+			}
 		}
 		return manifestReport{m, validation}.print(cmd.OutOrStdout(), *asJSON)
 	})
-}
-
-// pinSmallCopy does nothing if root has none.
-func pinSmallCopy(ctx context.Context, c *client.Client, exchange, root string, validation manifest.Validation) error {
-	small, err := manifest.DescribeSmall(root, validation)
-	if small != nil {
-		_, err = c.ChangeExchange(ctx, exchange, wire.ExchangeChange{SmallCopy: small})
-	}
-	return err
 }
 
 // describeValidationItems is empty if the manifest does not list the items of the exchange's validation set.

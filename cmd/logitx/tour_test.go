@@ -57,7 +57,7 @@ func newTour(t *testing.T) tour {
 	return tour{d, must(openapi3.NewLoader().LoadFromFile(openAPIFile)), site, &http.Client{Transport: transport}}
 }
 
-// routes has those that change something first, so that the others have more to show. Replacing the administrator's token comes last.
+// routes has those that change something first, so that the others have more to show. Deleting the exchange and replacing the administrator's token come last.
 func (t tour) routes() (routes []*routers.Route) {
 	for path, item := range t.spec.Paths.Map() {
 		for method, operation := range item.Operations() {
@@ -65,7 +65,7 @@ func (t tour) routes() (routes []*routers.Route) {
 		}
 	}
 	rank := func(r *routers.Route) int {
-		return cmp.Or(map[string]int{"/v1/admin/token": 2}[r.Path], map[string]int{http.MethodGet: 1}[r.Method])
+		return cmp.Or(map[string]int{"/v1/admin/token": 3}[r.Path], map[string]int{"deleteExchange": 2}[r.Operation.OperationID], map[string]int{http.MethodGet: 1}[r.Method])
 	}
 	slices.SortFunc(routes, func(a, b *routers.Route) int {
 		return cmp.Or(rank(a)-rank(b), strings.Compare(a.Path, b.Path), strings.Compare(a.Method, b.Method))

@@ -53,6 +53,13 @@ func (e *Exchange) holdAudit(set *AuditSet) {
 	e.seals.audit = auditLayout.Of(0, set)
 }
 
+func (e *Exchange) saveAudit(set *AuditSet) {
+	e.holdAudit(set)
+	row := Keyed[AuditSet]{Exchange: e.ID, Value: *set}
+	e.state.replaceRow(&e.hashes.audit, row.hash())
+	e.state.changes.Audits = append(e.state.changes.Audits, row)
+}
+
 // Rule is the one that a shard follows from its next upload on.
 func (e *Exchange) Rule() wire.Rule {
 	switch {
@@ -93,10 +100,7 @@ func (e *Exchange) changeAudit(c *wire.AuditChange) (string, *wire.Refusal) {
 	if refusal := e.checkAuditSet(set); refusal != nil {
 		return "", refusal
 	}
-	e.holdAudit(set)
-	row := Keyed[AuditSet]{Exchange: e.ID, Value: *set}
-	e.state.replaceRow(&e.hashes.audit, row.hash())
-	e.state.changes.Audits = append(e.state.changes.Audits, row)
+	e.saveAudit(set)
 	e.reviewProtection()
 	e.voidQualityReports()
 	if c.Clear {

@@ -29,6 +29,8 @@ type Changes struct {
 	Archived  Rows[Archived]
 	Forgotten []Forgotten
 	Freed     []Keyed[FreedOfShard]
+	// Deleted has the exchanges that lose all their rows of Slots and Freed, including any in these changes.
+	Deleted []uint32
 	// Closed ends windows, and Windows then adds to them.
 	Windows, Closed []Window
 	Acts            []wire.Act
@@ -45,6 +47,8 @@ type Changes struct {
 	weights []byte
 	// freedRows has the last rows of the slots that have been freed, by exchange, shard and site. A save that is under way may need them.
 	freedRows map[[3]uint32][]Row
+	// deleted has the Deleted exchanges as they last were, for the same reason.
+	deleted []*Exchange
 	// siteRows has the index in Sites of each exchange and site.
 	siteRows map[[2]uint32]int
 	// The archived rows of all slots with one hash form a chain, from the last. Rows are numbered from 1.
@@ -123,6 +127,7 @@ func (s *State) TakeChanges() *Changes {
 		clear(spent.lastArchived)
 	}
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
+	c.deleted = nil
 	c.Meta.Hashes = s.Hashes.clone()
 	c.ReadExpired = s.readExpired
 	c.Checksum = s.Checksum()

@@ -54,10 +54,24 @@ type Exchange struct {
 	}
 }
 
-// Charter is what is fixed when an exchange is created. Its settings have every default filled in.
+// Charter is an exchange's configuration, with every default filled in. It is never modified: see changeCharter.
 type Charter struct {
 	ID uint32
 	wire.Settings
+
+	// The rest is empty at level 0.
+	wire.Earlier
+	// Appended is as in wire.Generation.
+	Appended uint32 `json:",omitempty"`
+	// StaleBelow was the oldest generation accepted when the staleness bound was last changed. What was stale then stays so.
+	StaleBelow uint32 `json:",omitempty"`
+	// These are empty until the horizon, or the window, is changed: see retention.go.
+	Eras           []EraRun      `json:",omitempty"`
+	FirstWindow    wire.Duration `json:",omitzero"`
+	ClosedBeforeMs uint64        `json:",omitempty"`
+	// VersionFloor is the highest version of any deleted exchange of this name.
+	VersionFloor uint64 `json:",omitempty"`
+	Deleted      bool   `json:",omitempty"`
 }
 
 // Progress is the part of an exchange that changes without an upload.
@@ -68,6 +82,8 @@ type Progress struct {
 	// FirstEra is the oldest era of the archive that is not forgotten.
 	FirstEra uint32
 	Manifest wire.Digest
+	// ExtendedManifest is as in wire.Exchange.
+	ExtendedManifest wire.Digest `json:",omitzero"`
 	// ValidationManifest lists the items of the present validation set. Replacing the set clears it.
 	ValidationManifest wire.Digest    `json:",omitzero"`
 	SmallCopy          wire.SmallCopy `json:",omitzero"`
@@ -97,9 +113,7 @@ type Progress struct {
 }
 
 // Shape is that of one upload.
-func (c *Charter) Shape() wire.Shape {
-	return wire.Shape{Classes: len(c.Classes), Items: int(c.ItemsPerShard)}
-}
+func (c *Charter) Shape() wire.Shape { return c.ShapeWith(len(c.Classes)) }
 
 // Describe gives what any participant may know. The validation labels are not part of it.
 func (e *Exchange) Describe() wire.Exchange {
@@ -107,7 +121,7 @@ func (e *Exchange) Describe() wire.Exchange {
 	settings := e.Settings
 	settings.SiteQuotaBytes = e.siteQuotaBytes()
 	return wire.Exchange{
-		Settings: settings, Generation: e.Clock(), Manifest: e.Manifest,
+		Settings: settings, Generation: e.Clock(), Earlier: e.Earlier, Manifest: e.Manifest, ExtendedManifest: e.ExtendedManifest,
 		ValidationItems: uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
 		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,
 		WithdrawalMarks: e.withdrawalMarks(), Identity: e.Identity, SmallCopy: e.SmallCopy,
@@ -123,19 +137,29 @@ func (e *Exchange) CheckShard(shard uint32) *wire.Refusal {
 	return nil
 }
 
-func (s *State) addExchange(c Charter) *Exchange {
+func (s *State) newExchange(c Charter) *Exchange {
+	if c.Deleted {
+		c.Shards = 0
+	}
 	e := &Exchange{
 		Charter: c, Progress: Progress{Generation: 1}, state: s,
 		Validation: new(ValidationSet), pools: newPools(),
 		siteIDs: newIndex[string, uint32](), readerIDs: newIndex[string, uint32](), shards: make([]shard, c.Shards),
 	}
 	e.seals.charter = charterLayout.Of(0, &e.Charter)
-	s.rowsSum.add(c.hash())
 	e.sealProgress()
 	e.sealValidation()
 	e.holdTrend(Trend{})
 	e.holdAudit(new(AuditSet))
-	s.exchangeIDs.set(c.Name, uint32(len(s.Exchanges)))
+	return e
+}
+
+func (s *State) addExchange(c Charter) *Exchange {
+	e := s.newExchange(c)
+	s.rowsSum.add(c.hash())
+	if !c.Deleted {
+		s.exchangeIDs.set(c.Name, uint32(len(s.Exchanges)))
+	}
 	s.Exchanges = append(s.Exchanges, e)
 	return e
 }
@@ -148,7 +172,7 @@ func WithDefaults(s wire.Settings) wire.Settings {
 		}
 	}
 	fill(&s.StalenessBound, 16)
-	fill(&s.HalfLife, max(4, (*s.StalenessBound+maxDoublings-1)/maxDoublings))
+	fill(&s.HalfLife, max(4, leastHalfLife(*s.StalenessBound)))
 	fill(&s.ParticipationPercent, 5)
 	if s.GenerationPeriod == 0 {
 		s.GenerationPeriod = wire.Duration(30 * time.Minute)
@@ -167,6 +191,8 @@ func WithDefaults(s wire.Settings) wire.Settings {
 	}
 	return s
 }
+
+func leastHalfLife(bound uint32) uint32 { return (bound + maxDoublings - 1) / maxDoublings }
 
 // checkCharter expects the defaults to have been filled in.
 func checkCharter(n wire.Settings) *wire.Refusal {

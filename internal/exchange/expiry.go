@@ -125,10 +125,10 @@ func (e *Exchange) endStaleOf(shard uint32, untilMs uint64, payloads []Payload, 
 // so since TakeChanges, it is among the archive's recent rows. If it did so before, the changes have its successor.
 // A slot that has been freed since TakeChanges has left its row in freedRows.
 func (s *State) readExpired(x Expiry, into []Row) ([]Row, error) {
-	if int(x.Exchange) >= len(s.Exchanges) || x.Shard >= s.Exchanges[x.Exchange].Shards {
-		return into, nil // the saved rows will not add up
+	e := s.asLastTaken(x.Exchange)
+	if e == nil || x.Shard >= e.Shards {
+		return into, nil // it was deleted before TakeChanges, or else the saved rows will not add up
 	}
-	e := s.Exchanges[x.Exchange]
 	own := Changes{weights: make([]byte, 0, 2*len(e.Classes)*len(x.Sites))}
 	into = slices.Grow(into, len(x.Sites))
 	passOver := func(r *Row) bool {

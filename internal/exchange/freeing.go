@@ -32,10 +32,11 @@ type FreedOfSite struct {
 
 // FreedOfShard sums up a shard's freed slots. No version from End on lists any of their receipts.
 type FreedOfShard struct {
-	// Version and Rule are those of the last that was issued, and End and EndedIn those of the last that ended.
+	// Version, Rule and Classes are those of the last that was issued, and End and EndedIn those of the last that ended.
 	Version, End uint64
 	EndedIn      uint32
 	Rule         wire.Rule
+	Classes      uint16
 }
 
 func (e *Exchange) freeSomeSlots() {
@@ -62,8 +63,8 @@ func (e *Exchange) freeSomeSlots() {
 // isNeeded is false once the receipt and all its forerunners are past the horizon, and its model is past the staleness bound.
 // A lost one stays, because its site has yet to make up for it.
 func (e *Exchange) isNeeded(r *Receipt) bool {
-	endedInEra := (uint64(r.EndedAtS) + 1) * 1000 / e.eraMs()
-	return r.Fate == Live || r.Fate == Lost || endedInEra >= uint64(e.FirstEra) || r.Generation >= e.oldestAccepted()
+	endedInEra := e.eraAt((uint64(r.EndedAtS) + 1) * 1000)
+	return r.Fate == Live || r.Fate == Lost || endedInEra >= e.FirstEra || r.Generation >= e.oldestAccepted()
 }
 
 func (e *Exchange) freeSlotsOf(id, fromShard, toShard uint32) {
@@ -76,8 +77,8 @@ func (e *Exchange) freeSlotsOf(id, fromShard, toShard uint32) {
 		}
 		row := e.row(shard, i)
 		freed.add(FreedOfSite{Activity: activityOf(&row.Receipt), Slots: 1, Version: row.Version})
-		for class := range taught {
-			taught[class] = taught[class] || row.Weights[class] != 0
+		for class, code := range row.positives() {
+			taught[class] = taught[class] || code != 0
 		}
 		e.freeSlot(&row, i)
 	}
@@ -120,7 +121,7 @@ func (e *Exchange) freeSlot(row *Row, i int) {
 
 	freed := e.freedOf(sh)
 	if row.Version > freed.Version {
-		freed.Version, freed.Rule = row.Version, row.Rule
+		freed.Version, freed.Rule, freed.Classes = row.Version, row.Rule, uint16(len(row.positives()))
 	}
 	freed.End, freed.EndedIn = max(freed.End, row.End), max(freed.EndedIn, row.EndedIn)
 	e.setFreed(row.Shard, freed)
@@ -141,7 +142,7 @@ func (e *Exchange) setFreed(shard uint32, freed FreedOfShard) {
 
 // checksum is 0 for a shard that has freed nothing.
 func (f *FreedOfShard) checksum() seal.Sum {
-	return seal.Sum(0).With(f.Version, f.End, uint64(f.EndedIn), uint64(f.Rule))
+	return seal.Sum(0).With(f.Version, f.End, uint64(f.EndedIn), uint64(f.Rule), uint64(f.Classes))
 }
 
 // removeSeat moves the shard's last slot into the place that it leaves.
@@ -151,11 +152,11 @@ func (e *Exchange) removeSeat(sh *shard, i int) {
 	if moving, found := e.findSlot(sh, p.receipts[at].Site); !found || int(sh.seats[moving].slot) != last {
 		e.testSlot(p, at) // which fails
 	} else if moving != i {
-		r, weights, mutings := *sh.receipt(moving), sh.weights(moving, weightBytes), sh.mutings(moving)
+		r, weights, mutings := *sh.receipt(moving), sh.weightsRoom(moving, weightBytes), sh.mutings(moving)
 		sh.setMutings(moving, nil)
 		sh.seats[moving].slot = sh.seats[i].slot
 		*sh.receipt(moving) = r
-		copy(sh.weights(moving, weightBytes), weights)
+		copy(sh.weightsRoom(moving, weightBytes), weights)
 		sh.setMutings(moving, mutings)
 		e.noteChange(sh, moving)
 	}

@@ -79,7 +79,11 @@ func (h *harness) saveAll() {
 
 func (h *harness) save(c *exchange.Changes) {
 	s := &h.saved
-	s.Meta, s.Charters, s.Acts = c.Meta, append(s.Charters, c.Charters...), append(s.Acts, c.Acts...)
+	s.Meta, s.Acts = c.Meta, append(s.Acts, c.Acts...)
+	for _, charter := range c.Charters {
+		s.Charters = wire.Padded(s.Charters, int(charter.ID)+1, charter)
+		s.Charters[charter.ID] = charter
+	}
 	s.Progress, s.Sites, s.Readers = upsert(s.Progress, c.Progress), upsert(s.Sites, c.Sites), upsert(s.Readers, c.Readers)
 	s.Validations = upsert(s.Validations, c.Validations)
 	s.Audits = upsert(s.Audits, c.Audits)

@@ -179,7 +179,7 @@ func TestEveryKindOfRowIsHashed(t *testing.T) {
 	hashed := []string{
 		"Meta", "Charters", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed", "Predictions", "Samples", "Trends",
 		"Validations", "Audits", "Calibrations", "DroppedCalibrations",
-		"Freed",
+		"Freed", "Deleted",
 		"Expired", "ReadExpired", // these give slots
 	}
 	// The audit log's wording may change with the release, so only Meta's count of its lines is hashed. Uses are not saved.

@@ -156,7 +156,7 @@ func (e *Exchange) beginMute(id uint32, m Mute) {
 	taught := false
 	for shard := range e.Shards {
 		seat, live := e.liveSeat(id, shard)
-		if live && e.row(shard, seat).Weights[m.Class] != 0 {
+		if live && e.allWeights(&e.shards[shard], seat)[m.Class] != 0 {
 			e.muteReceipt(shard, seat, m.Class)
 			taught = true
 		}

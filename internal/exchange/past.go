@@ -8,9 +8,9 @@ import (
 // PastWindow returns a test of whether the content of a receipt on a trail is lost, or may by now have been collected.
 // A backup leaves out the content of those that had ended, and an erasure releases that of its site.
 func (e *Exchange) PastWindow() func(*Trail, *Receipt) bool {
-	now, floor := e.state.ClockMs, e.state.contentFloor()
+	closedBeforeMs, floor := e.closedBeforeMs(), e.state.contentFloor()
 	return func(t *Trail, r *Receipt) bool {
-		return r.Fate == Lost || r.Fate != Live && (e.keptUntilMs(r) < now || r.End <= floor || r.AcceptedAtS < t.releasedBeforeS)
+		return r.Fate == Lost || r.Fate != Live && (e.keptUntilMs(r) < closedBeforeMs || r.End <= floor || r.AcceptedAtS < t.releasedBeforeS)
 	}
 }
 
@@ -72,6 +72,12 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 	rows, err := atVersion(a, p.trails, number)
 	if err != nil {
 		return nil, err
+	}
+	v.Classes = int(p.freed.Classes)
+	for _, r := range rows {
+		if r != nil {
+			v.Classes = max(v.Classes, len(r.positives()))
+		}
 	}
 	// Every version adds, ends or mutes a receipt. It has the rule of the last that was added, and the generation
 	// in which one was last added or ended.

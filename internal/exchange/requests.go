@@ -57,6 +57,8 @@ func (a *Act) subject() string {
 		return path("admin")
 	case a.Create != nil:
 		return path("exchanges", a.Create.Name)
+	case a.Delete != nil:
+		return path("exchanges", a.Exchange)
 	case a.Amend != nil:
 		return path("exchanges", a.Exchange, string(a.Amend.Role), a.Amend.Name)
 	case a.Enrol != nil && len(a.Enrol.List) == 1:

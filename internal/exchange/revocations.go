@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -14,6 +15,47 @@ import (
 type PendingAccess struct {
 	Exchange uint32
 	Access   wire.Access
+}
+
+// PendingChange is what was done to an exchange after that backup.
+type PendingChange struct {
+	Exchange uint32
+	// Settings is nil if it was deleted.
+	Settings *wire.ExchangeChange `json:",omitempty"`
+}
+
+// settingsAsChange is wire.ExchangeAccess.Settings.
+func (e *Exchange) settingsAsChange() *wire.ExchangeChange {
+	if e.state.Level < wire.Level1 {
+		return nil
+	}
+	c := &wire.ExchangeChange{
+		StalenessBound: e.StalenessBound, HalfLife: e.HalfLife, GenerationPeriod: e.GenerationPeriod,
+		Horizon: e.Horizon, Window: e.Window, AddClasses: e.Classes, Shards: e.Shards,
+	}
+	if e.ExtendedManifest != (wire.Digest{}) {
+		c.Manifest = &wire.ManifestExtension{Digest: e.ExtendedManifest, Extends: e.Manifest}
+	}
+	return c
+}
+
+// repeatChange returns words for the audit log. e must not be used again.
+func (e *Exchange) repeatChange(pending PendingChange) string {
+	if pending.Settings == nil {
+		return e.delete()
+	}
+	c := *pending.Settings
+	if c.Manifest != nil {
+		// The backup may be from before the pin, or from between two extensions.
+		if _, refusal := e.pin(c.Manifest.Extends); refusal == nil {
+			c.Manifest = &wire.ManifestExtension{Digest: c.Manifest.Digest, Extends: cmp.Or(e.ExtendedManifest, e.Manifest)}
+		}
+	}
+	what, refusal := e.change(&c)
+	if refusal != nil {
+		return "could not repeat the later changes of the settings: " + refusal.Detail
+	}
+	return what
 }
 
 // fingerprint is, unlike Identity, also had by an exchange that has been upgraded from level 0.
@@ -38,7 +80,7 @@ func (e *Exchange) accessOf(p Principal) wire.Access {
 // AddAccess adds the sites of a stretch to a list, and with the first stretch the readers.
 func (e *Exchange) AddAccess(list *wire.ExchangeAccess, s Stretch) {
 	if s.From == 0 {
-		*list = wire.ExchangeAccess{Name: e.Name, Fingerprint: e.fingerprint(), Members: []wire.Access{}}
+		*list = wire.ExchangeAccess{Name: e.Name, Fingerprint: e.fingerprint(), Members: []wire.Access{}, Settings: e.settingsAsChange()}
 		for id := range e.Readers {
 			list.Members = append(list.Members, e.accessOf(Principal{Role: wire.RoleReader, Exchange: e.ID, ID: uint32(id)}))
 		}
@@ -66,8 +108,21 @@ func (s *State) BeginRevocations(list *wire.Revocations) {
 	list.AuditPoint, list.Users = s.auditPoint(), s.userAccess()
 	list.Ancestors, list.EndedTokens = slices.Clone(s.Ancestors), slices.Clone(s.EndedTokens)
 	for _, e := range s.Exchanges {
-		list.Exchanges = append(list.Exchanges, wire.ExchangeAccess{Name: e.Name})
+		e.testSettings()
+		if e.Deleted {
+			list.Deleted = append(list.Deleted, e.fingerprint())
+		} else {
+			list.Exchanges = append(list.Exchanges, wire.ExchangeAccess{Name: e.Name})
+		}
 	}
+}
+
+// survivor finds an exchange by name, unless a later list says that it has been deleted. The name may be another's in that list.
+func (s *State) survivor(name string, list *wire.Revocations) *Exchange {
+	if e, unknown := s.Exchange(name); unknown == nil && !slices.Contains(list.Deleted, e.fingerprint()) {
+		return e
+	}
+	return nil
 }
 
 // CheckRevocations refuses a list that does not follow from this state, which is a backup's as it was saved.
@@ -82,7 +137,7 @@ func (s *State) CheckRevocations(list *wire.Revocations) error {
 	}
 	for _, listed := range list.Exchanges {
 		// A backup does not name its authority, and a restore may make a new one.
-		if e, unknown := s.Exchange(listed.Name); unknown == nil && s.Level >= wire.Level1 && listed.Fingerprint != e.fingerprint() {
+		if e := s.survivor(listed.Name, list); e != nil && s.Level >= wire.Level1 && listed.Fingerprint != e.fingerprint() {
 			return fmt.Errorf("the revocations are for another cluster's exchange %s than the backup has", e.Name)
 		}
 		for _, later := range listed.Members {
@@ -103,10 +158,18 @@ func (s *State) PlanRevocations(list *wire.Revocations) {
 		s.endToken(token)
 	}
 	s.restoreUsers(list.Users)
+	for _, e := range s.Existing() {
+		if slices.Contains(list.Deleted, e.fingerprint()) {
+			s.PendingChanges = append(s.PendingChanges, PendingChange{Exchange: e.ID})
+		}
+	}
 	for _, listed := range list.Exchanges {
-		e, unknown := s.Exchange(listed.Name)
+		e := s.survivor(listed.Name, list)
+		if e != nil && listed.Settings != nil {
+			s.PendingChanges = append(s.PendingChanges, PendingChange{e.ID, listed.Settings})
+		}
 		for _, later := range listed.Members {
-			if unknown != nil {
+			if e == nil {
 				if later.Revoked {
 					s.endToken(wire.MarkOf(later.TokenHash))
 				}
@@ -148,5 +211,12 @@ func (s *State) repeatRevocations(now time.Time) {
 			amend(wire.Amendment{Withdraw: &later.Withdrawn})
 		}
 	}
-	s.PendingAccess = nil
+	for _, pending := range s.PendingChanges {
+		e := s.Exchanges[pending.Exchange]
+		e.testSettings()
+		if what := e.repeatChange(pending); what != "" {
+			s.log(&Act{Time: now, By: Principal{Name: "the restore"}, Exchange: e.Name}, what)
+		}
+	}
+	s.PendingAccess, s.PendingChanges = nil, nil
 }

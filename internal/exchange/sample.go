@@ -210,9 +210,10 @@ func (e *Exchange) sampled(shard uint32, seat int) Sampled {
 	r := e.slotAt(&e.shards[shard], seat)
 	row, site := e.row(shard, seat), e.uploader(r.Site, r.Revision)
 	score := e.scoreOf(site, row.Revision)
+	weights := e.allWeights(&e.shards[shard], seat)
 	return Sampled{
 		Hospital: site.pool == wire.HospitalPool, Version: row.Version, Revision: row.Revision, Digest: row.Digest,
-		Positives: slices.Clone(row.Weights[:len(e.Classes)]), Quality: slices.Clone(row.Weights[len(e.Classes):]),
+		Positives: slices.Clone(weights[:len(e.Classes)]), Quality: slices.Clone(weights[len(e.Classes):]),
 		Predictions: e.testedPredictions(site),
 		Inherited:   score != nil && score.Revision != row.Revision,
 	}

@@ -61,7 +61,7 @@ func (s *State) testRequests() { s.expect(s.requestsSeal, requestsLayout.Of(0, &
 
 // versionChecksum is 0 for a shard that has had no upload.
 func (sh *shard) versionChecksum() seal.Sum {
-	return seal.Sum(0).With(sh.version, uint64(sh.generation)<<8|uint64(sh.rule), seal.Flag(sh.mayHoldStale))
+	return seal.Sum(0).With(sh.version, uint64(sh.classes)<<40|uint64(sh.generation)<<8|uint64(sh.rule), sh.widenedBy, seal.Flag(sh.mayHoldStale))
 }
 
 func (sh *shard) setVersion(number uint64, generation uint32) {
@@ -70,10 +70,13 @@ func (sh *shard) setVersion(number uint64, generation uint32) {
 	sh.seal = sh.versionChecksum()
 }
 
-// setRule is for a shard whose version has just been tested.
-func (sh *shard) setRule(rule wire.Rule) {
-	if rule != sh.rule {
-		sh.rule = rule
+// setForm takes the rule and the classes of the receipt that made a version. The shard's version has just been tested.
+func (e *Exchange) setForm(sh *shard, version uint64, rule wire.Rule, classes int) {
+	if classes != int(sh.classes) && len(e.ClassCounts) > 0 {
+		sh.widenedBy = version
+	}
+	if rule != sh.rule || classes != int(sh.classes) {
+		sh.rule, sh.classes = rule, uint16(classes)
 		sh.seal = sh.versionChecksum()
 	}
 }
@@ -102,8 +105,7 @@ func (e *Exchange) testLiveGenerations(sh *shard) {
 
 // slotChecksum covers the receipt at a place in a page, its weights and its mutings.
 func (e *Exchange) slotChecksum(p *page, at int) seal.Sum {
-	n := 2 * len(e.Classes)
-	sum := seal.Of(seal.Of(0, p.receipts[at:at+1]), p.weights[at*n:][:n])
+	sum := seal.Of(seal.Of(0, p.receipts[at:at+1]), p.weightsAt(at, 2*len(e.Classes)))
 	for _, m := range p.mutingsAt(at) {
 		sum = sum.With(m.Version, uint64(m.Class), uint64(m.Positives))
 	}

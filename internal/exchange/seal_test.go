@@ -240,7 +240,7 @@ func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 			return Command{RecordQuality: &RecordQuality{After: s.Exchanges[0].QualityRecords, Sites: findings}}
 		},
 		"the end of an era": func(s *State) Command {
-			s.ClockMs = s.Exchanges[0].eraMs() - 1
+			s.ClockMs = eraMs(s.Exchanges[0].Horizon) - 1
 			s.sealMeta()
 			return Command{Step: &Step{FromMs: s.ClockMs, StepMs: 1}}
 		},

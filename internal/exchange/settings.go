@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -10,6 +11,7 @@ import (
 const maxArchivesBytes = 2000
 
 // change carries out an administrator's change of settings, all or none. It returns words for the audit log.
+// e must not be used again.
 func (e *Exchange) change(c *wire.ExchangeChange) (string, *wire.Refusal) {
 	if refusal := e.checkChange(c); refusal != nil {
 		return "", refusal
@@ -42,12 +44,18 @@ func (e *Exchange) change(c *wire.ExchangeChange) (string, *wire.Refusal) {
 	if len(done) > 0 {
 		e.saveProgress()
 	}
+	if changesCharter(c) {
+		done = append(done, e.changeCharter(c)...)
+	}
 	return strings.Join(done, "; "), nil
 }
 
 func (e *Exchange) checkChange(c *wire.ExchangeChange) *wire.Refusal {
-	if *c == (wire.ExchangeChange{}) {
+	if reflect.ValueOf(*c).IsZero() {
 		return wire.Refuse(wire.Malformed, "the request changes no setting")
+	}
+	if refusal := e.checkCharterChange(c); refusal != nil {
+		return refusal
 	}
 	if c.Archives != nil && *c.Archives != "" && !isFolderURL(*c.Archives) {
 		return wire.Refuse(wire.Malformed, "the archives are at an http:// or https:// URL with no password, query or space, of at most %d bytes", maxArchivesBytes)

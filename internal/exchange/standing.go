@@ -89,7 +89,7 @@ func (e *Exchange) uploadedPositives(site uint32, revision uint64) []byte {
 	for number := range e.Shards {
 		if i, ok := e.findSlot(&e.shards[number], site); ok {
 			if row := e.row(number, i); row.Revision == revision {
-				return row.Weights[:len(e.Classes)]
+				return e.allWeights(&e.shards[number], i)[:len(e.Classes)]
 			}
 		}
 	}

@@ -63,13 +63,14 @@ func (s *State) recordTriage(c *RecordTriage) *wire.Refusal {
 	if c.After != last.Serial {
 		return nil
 	}
-	if len(c.AUROCs) != len(e.Classes) {
+	if len(c.AUROCs) != len(e.Classes) && !e.onceHadClasses(len(c.AUROCs)) {
 		return wire.Refuse(wire.WrongShape, "a triage score needs an AUROC for each of the %d classes", len(e.Classes))
 	}
 	score := TriageScore{
 		Serial: last.Serial + 1, ValidationSerial: c.ValidationSerial, Digest: c.Digest,
 		ScoredIn: e.Generation, Count: 1, AUROCs: c.AUROCs, Best: slices.Clone(c.AUROCs),
 	}
+	score.widen(len(e.Classes))
 	if last.ScoredIn == e.Generation {
 		score.Count += last.Count
 	}

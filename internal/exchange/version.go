@@ -13,6 +13,8 @@ type Version struct {
 	Number     uint64
 	Generation uint32
 	Rule       wire.Rule
+	// Classes is how many the exchange had at the shard's last upload, up to this version.
+	Classes int
 	// List is ordered by when the sites were enrolled; Sites and Digests are in the same order.
 	List    []wire.Listed
 	Sites   []uint32
@@ -30,8 +32,8 @@ type Version struct {
 }
 
 func (v *Version) add(site string, r *Receipt, weights []byte, mutings []Muting) {
-	v.weights = append(v.weights, weights...)
-	w, classes := v.weights[len(v.weights)-len(weights):], len(weights)/2
+	v.weights = appendWidened(v.weights, weights, v.Classes)
+	w, classes := v.weights[len(v.weights)-2*v.Classes:], v.Classes
 	v.List = append(v.List, wire.Listed{
 		Site: site, Version: r.Version, Revision: r.Revision, Generation: r.Generation,
 		Calibration: r.Calibration, Pool: r.Pool, Group: r.Group,
@@ -87,8 +89,8 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 	live, _ := sh.census(1)
 	*v = Version{
 		Shard: shard, Number: sh.version, Generation: sh.generation, Rule: e.NewestRule(shard), Calibrations: v.Calibrations[:0],
-		ChangedIn: slices.Grow(v.ChangedIn[:0], live),
-		List:      slices.Grow(v.List[:0], live), Sites: slices.Grow(v.Sites[:0], live),
+		Classes: int(sh.classes), ChangedIn: slices.Grow(v.ChangedIn[:0], live),
+		List: slices.Grow(v.List[:0], live), Sites: slices.Grow(v.Sites[:0], live),
 		Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
 	}
 	for i, r := range e.liveSlots(sh) {
@@ -100,9 +102,11 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 // CommonBase gives the version from which a reader that has version held can be sent a shard's changes: held itself if
 // the newest version descends from it, and otherwise 0, which is the empty list.
 // A number from an earlier history may name a version that a restore has undone, and a very old one may list slots that have been freed.
+// The lines of a version that has fewer classes are all different.
 func (e *Exchange) CommonBase(shard uint32, held uint64) uint64 {
-	newest := e.shards[shard].version
-	if held == newest || e.state.versionFloor() < held && held < newest && held >= e.freedOf(&e.shards[shard]).End {
+	sh := &e.shards[shard]
+	newest := sh.version
+	if held == newest || max(e.state.versionFloor(), e.VersionFloor) < held && held < newest && held >= max(e.freedOf(sh).End, sh.widenedBy) {
 		return held
 	}
 	return 0
@@ -113,14 +117,14 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 	sh := &e.shards[shard]
 	e.testVersion(sh)
 	*v = Version{
-		Shard: shard, Number: sh.version, Generation: sh.generation, Rule: e.NewestRule(shard), ChangedIn: v.ChangedIn[:0],
+		Shard: shard, Number: sh.version, Generation: sh.generation, Rule: e.NewestRule(shard), Classes: int(sh.classes), ChangedIn: v.ChangedIn[:0],
 		List: v.List[:0], Sites: v.Sites[:0], Digests: v.Digests[:0], Calibrations: v.Calibrations[:0], weights: v.weights[:0],
 	}
 	weightBytes := 2 * len(e.Classes)
 	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
 			if r := &p.receipts[i]; r.Fate == Live && changedIn(r, p.mutingsAt(i)) > base {
-				v.add(e.testedName(r.Site), r, p.weights[i*weightBytes:][:weightBytes], p.mutingsAt(i))
+				v.add(e.testedName(r.Site), r, p.weightsAt(i, weightBytes), p.mutingsAt(i))
 			}
 		}
 	}

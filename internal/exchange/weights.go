@@ -218,6 +218,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	for class, code := range u.Positives {
 		weights[class] = min(code, limit)
 	}
+	clear(weights[len(u.Positives):]) // it abstains from the classes that it lacks
 	e.testBar()
 	known := &site.weighed
 	if len(known.weights) == 0 || known.scoredRevision != scoredRevision || known.barSerial != e.bar.serial {
@@ -231,7 +232,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	e.state.expect(known.seal, known.checksum())
 	yield(weights, known.yielded)
 	e.abstainWhereMuted(weights, site)
-	copy(weights[len(u.Positives):], known.weights)
+	copy(weights[len(e.Classes):], known.weights)
 }
 
 // Weigh gives what a site's upload of a revision would be listed with now, if it declared no positives.

@@ -12,7 +12,7 @@ import (
 
 // noteDroppedClasses remembers the classes that a site taught in an upload, and does not in the one that replaces it.
 func (e *Exchange) noteDroppedClasses(site uint32, before, after []byte) {
-	for class := range uint16(len(e.Classes)) {
+	for class := range uint16(len(before) / 2) {
 		if before[class] != 0 && after[class] == 0 {
 			e.noteDroppedClass(site, class)
 		}
@@ -40,7 +40,7 @@ func (e *Exchange) markWithdrawalFrom(site uint32, concerns func(class int) bool
 	}
 	for number := range e.Shards {
 		if i, ok := e.findSlot(&e.shards[number], site); ok {
-			for class, positives := range e.row(number, i).Weights[:len(taught)] {
+			for class, positives := range e.allWeights(&e.shards[number], i)[:len(taught)] {
 				taught[class] = taught[class] || positives != 0
 			}
 		}

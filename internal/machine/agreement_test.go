@@ -155,6 +155,7 @@ func noteWhatWasMet(s *exchange.State, met map[string]bool) {
 type randomScript struct {
 	random *rand.Rand
 	made   uint64
+	level  wire.Level
 }
 
 const scriptExchanges, scriptSites, scriptShards = 2, 5, 4
@@ -166,11 +167,11 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 	rs.made++
 	switch {
 	case s.Admin.Name == "" || rs.random.IntN(500) == 0:
-		return exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: s.History + 1}}
-	case len(s.Exchanges) < scriptExchanges:
+		return exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: s.History + 1, Level: rs.level}}
+	case len(s.Existing()) < scriptExchanges:
 		return rs.act(s, exchange.Act{Create: rs.newExchange(len(s.Exchanges))})
 	}
-	e := s.Exchanges[rs.random.IntN(scriptExchanges)]
+	e := s.Existing()[rs.random.IntN(scriptExchanges)]
 	if len(e.Sites) < scriptSites {
 		name := fmt.Sprint(e.Name, "-", len(e.Sites))
 		enrolment := wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)}

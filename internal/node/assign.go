@@ -23,9 +23,12 @@ type board struct {
 }
 
 // exchangeKey has the history because an override can give up an exchange, whose ID is then used again.
-type exchangeKey struct{ history, exchange uint32 }
+// What is kept under it is for one number of shards and classes.
+type exchangeKey struct{ history, exchange, shards, classes uint32 }
 
-func keyOf(e *exchange.Exchange) exchangeKey { return exchangeKey{e.Clock().History, e.ID} }
+func keyOf(e *exchange.Exchange) exchangeKey {
+	return exchangeKey{e.Clock().History, e.ID, e.Shards, uint32(len(e.Classes))}
+}
 
 // position is all that one request reads of the state.
 type position struct {

@@ -13,7 +13,7 @@ const oldestBackup = 36 * time.Hour
 
 // attentionNotes says what needs a person although no node is at fault.
 func attentionNotes(s *exchange.State, now time.Time) (notes []string) {
-	for _, e := range s.Exchanges {
+	for _, e := range s.Existing() {
 		switch silence := e.Silence(); {
 		case silence.Whole:
 			notes = append(notes, fmt.Sprintf("Exchange %s is silent: no site has uploaded for %s. Have a site run `logitx doctor`.", e.Name, silence.Idle))

@@ -75,7 +75,7 @@ func (n *Node) Coverage(c Caller) (wire.Coverage, error) {
 func (n *Node) Shortages() map[string]wire.Shortage {
 	keys := map[string]exchangeKey{}
 	n.Machine.View(func(s *exchange.State) {
-		for _, e := range s.Exchanges {
+		for _, e := range s.Existing() {
 			keys[e.Name] = keyOf(e)
 		}
 	})

@@ -39,7 +39,7 @@ func (n *Node) keepTime(ctx context.Context) {
 func (n *Node) nextStep(usual time.Duration) time.Duration {
 	stepMs := uint64(usual.Milliseconds())
 	n.Machine.View(func(s *exchange.State) {
-		for _, e := range s.Exchanges {
+		for _, e := range s.Existing() {
 			if due := e.DueInMs(); due > 0 {
 				stepMs = min(stepMs, due)
 			} else {

@@ -115,7 +115,7 @@ func (n *readPath) isOutgrown() bool {
 	const samples = 16
 	var bytes int64
 	n.machine.View(func(state *exchange.State) {
-		for _, e := range state.Exchanges {
+		for _, e := range state.Existing() {
 			step := (e.Shards + samples - 1) / samples
 			for shard := uint32(0); shard < e.Shards && len(e.Sites) >= fewestSwept; shard += step {
 				if live := e.MostReceipts(shard, false); n.mayDivide(live) {

@@ -161,7 +161,7 @@ func (n *Node) recordTurnedAway(ctx context.Context) {
 func (n *Node) expiryCanMakeRoom(ctx context.Context, crowdedAt map[uint32]time.Time) bool {
 	var crowdedBytes, allBytes uint64
 	n.Machine.View(func(s *exchange.State) {
-		for _, e := range s.Exchanges {
+		for _, e := range s.Existing() {
 			bytes := e.PayloadBytes()
 			allBytes += bytes
 			if time.Since(crowdedAt[e.ID]) < crowdedLately {

@@ -31,7 +31,7 @@ func pushScoreOutDuringStall(t *testing.T, withdraw, stallsFirst bool) {
 	enrolment := wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)}
 	leader.administer(name, exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{enrolment}}})
 	site := node.Caller{Principal: stalled.principal(name), Of: name}
-	set, shape, err := leader.ValidationSet(site, "initial")
+	set, shape, _, err := leader.ValidationSet(site, "initial")
 	require(t, err)
 	score := func(n *testNode, revision uint64) (wire.Standing, error) {
 		return n.Score(site, set, shape, wire.Frame{Revision: revision, Content: wire.NewContent(1, []byte{1}, []byte{0, 8})})

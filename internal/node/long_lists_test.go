@@ -129,7 +129,7 @@ func TestTheLabelsOfALongListAreCalibrated(t *testing.T) {
 	c := newCrowd(startCluster(t, 1)[0], longList, 1, oneValue)
 	for _, site := range c.sites[:regions] {
 		caller := node.Caller{Principal: site, Of: crowdExchange}
-		set, shape, err := c.ValidationSet(caller, wire.InitialValidationSet)
+		set, shape, _, err := c.ValidationSet(caller, wire.InitialValidationSet)
 		require(t, err)
 		shifted := wire.NewContent(1, []byte{1}, slices.Repeat([]byte{30, 70}, validationItems/2))
 		_, err = c.Score(caller, set, shape, wire.Frame{Revision: 1, Content: shifted})

@@ -49,7 +49,7 @@ func (s inspected) Record(ctx context.Context, report *exchange.RecordQuality) e
 
 // qualityNotes are the lines of status about exchanges whose quality needs attention.
 func qualityNotes(s *exchange.State) (notes []string) {
-	for _, e := range s.Exchanges {
+	for _, e := range s.Existing() {
 		if names, _ := e.WarnedSites(); len(names) > 0 {
 			notes = append(notes, fmt.Sprintf("In exchange %s, the predictions of these sites need attention: %s. See `logitx exchange quality %s`.", e.Name, firstNames(names), e.Name))
 		}

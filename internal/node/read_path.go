@@ -74,7 +74,7 @@ func (n *readPath) viewOf(id uint32) view {
 	return func(f func(*exchange.Exchange) error) error {
 		err := machine.ErrReset
 		n.machine.View(func(s *exchange.State) {
-			if int(id) < len(s.Exchanges) {
+			if int(id) < len(s.Exchanges) && !s.Exchanges[id].Deleted {
 				err = f(s.Exchanges[id])
 			}
 			if refusal := s.CheckIntact(); refusal != nil {

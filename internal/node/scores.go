@@ -40,11 +40,12 @@ func takeTurn(ctx context.Context, turns chan struct{}) error {
 
 // ValidationSet gives the exchange's set and the shape of predictions for it, unless it has another name.
 // It passes no barrier unless it is to refuse. A name never changes its labels, and the rules check that the set is current.
-func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet, shape wire.Shape, err error) {
+// A model may have one of the earlier numbers of classes instead.
+func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet, shape wire.Shape, earlier []uint32, err error) {
 	read := func(s *exchange.State) error {
 		e, refusal := c.enter(s)
 		if refusal == nil {
-			set, shape = e.TestedValidation(), e.ValidationShape()
+			set, shape, earlier = e.TestedValidation(), e.ValidationShape(), e.ClassCounts
 			refusal = e.CheckValidationSet(name)
 		}
 		return asError(refusal)
@@ -52,7 +53,7 @@ func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet
 	if !n.passesLocally(read) {
 		err = n.current(read)
 	}
-	return set, shape, err
+	return set, shape, earlier, err
 }
 
 // passesLocally runs f on this node's own state, which may be out of date. So its error is no answer for a caller.
@@ -105,7 +106,7 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 		}
 		// Once the command has been applied here, so has all that was committed before the request.
 		barrier := Barrier{resets: n.Machine.Resets()}
-		err = n.fitAndRecord(c, request, set, shape, f.Content)
+		err = n.fitAndRecord(c, request, set, shape, f.Content.Widened(shape))
 		if err == nil {
 			err = n.after(barrier, readAgain)
 		} else if errors.Is(err, errNotWanted) {

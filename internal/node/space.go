@@ -13,7 +13,7 @@ const namedSites = 5
 
 // quotaNotes names the sites that are near their quotas. That is no fault of the cluster, so it stays healthy.
 func quotaNotes(s *exchange.State) (notes []string) {
-	for _, e := range s.Exchanges {
+	for _, e := range s.Existing() {
 		names := e.SitesNearQuota()
 		if len(names) == 0 {
 			continue

@@ -152,7 +152,7 @@ func (n *Node) keptByOverride() (needed []payload.Item, recorded uint64, err err
 	type slot struct{ exchange, shard, site uint32 }
 	recorded = uint64(len(logged))
 	n.Machine.View(func(s *exchange.State) {
-		for _, e := range s.Exchanges {
+		for _, e := range s.Existing() {
 			for _, site := range e.Sites {
 				recorded += site.Receipts
 			}

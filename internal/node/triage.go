@@ -9,7 +9,7 @@ import (
 )
 
 // ScoreTriage measures a site's triage model, or a reader's student, by its predictions for a validation set, and records that for the operator.
-func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, content wire.Content) (wire.TriageAnswer, error) {
+func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, shape wire.Shape, content wire.Content) (wire.TriageAnswer, error) {
 	ctx, cancel := n.inContact()
 	defer cancel()
 	// As for any other score, requests that arrive together must not all find that the site has one left.
@@ -22,13 +22,11 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, con
 	record := &exchange.RecordTriage{By: c.Principal, ValidationSerial: set.Serial, Digest: content.Digest()}
 	var answer wire.TriageAnswer
 	var wanted bool
-	var classes int
 	err := n.after(b, func(s *exchange.State) error {
 		var refusal *wire.Refusal
 		answer.Scored, wanted, refusal = s.CheckTriage(record)
 		if wanted {
 			e := s.Exchanges[c.Exchange]
-			classes = len(e.Classes)
 			record.After = e.TriageScore(c.Principal).Serial
 			if c.Role == wire.RoleSite { // a reader has no quota
 				refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
@@ -39,7 +37,7 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, con
 	if err != nil || !wanted {
 		return answer, err
 	}
-	if err := n.fit(ctx, c, func() { record.AUROCs = quality.ClassAUROCs(content, set.Labels, classes) }); err != nil {
+	if err := n.fit(ctx, c, func() { record.AUROCs = quality.ClassAUROCs(content.Widened(shape), set.Labels, shape.Classes) }); err != nil {
 		return answer, n.refusal(err)
 	}
 	if err := n.command(exchange.Command{RecordTriage: record}); err != nil {

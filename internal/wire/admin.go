@@ -33,6 +33,18 @@ type ExchangeChange struct {
 	ForbidFixedModels  *bool               `json:"forbid_fixed_models,omitempty"`
 	ValidationManifest *ValidationManifest `json:"validation_manifest,omitempty"`
 	SmallCopy          *SmallCopy          `json:"small_copy,omitempty"`
+
+	// The rest needs level 1. Without a HalfLife, the exchange's rises as far as the StalenessBound needs.
+	StalenessBound   *uint32  `json:"staleness_bound,omitempty"`
+	HalfLife         *uint32  `json:"half_life,omitempty"`
+	GenerationPeriod Duration `json:"generation_period,omitzero"`
+	Horizon          Duration `json:"horizon,omitzero"`
+	Window           Duration `json:"window,omitzero"`
+	// AddClasses are appended, except those that the exchange has.
+	AddClasses []string `json:"add_classes,omitempty"`
+	// Shards is the new total. For an exchange that is pinned, it comes with a Manifest.
+	Shards   uint32             `json:"shards,omitempty"`
+	Manifest *ManifestExtension `json:"manifest,omitempty"`
 }
 
 // SmallCopy pins a copy of the reference set whose images are smaller. It needs level 1.
@@ -60,6 +72,7 @@ type NewExchange struct {
 type Exchange struct {
 	Settings
 	Generation
+	Earlier
 	// Identity is for ForHeader. It is absent if the exchange was created at level 0.
 	Identity        Mark   `json:"identity,omitempty"`
 	ValidationItems uint32 `json:"validation_items"`
@@ -67,6 +80,8 @@ type Exchange struct {
 	ValidationSet string `json:"validation_set,omitempty"`
 	// Manifest is the digest of the reference set, if the exchange is pinned to one.
 	Manifest Digest `json:"manifest,omitzero"`
+	// ExtendedManifest also lists the shards that have been appended since. Uploads go on naming Manifest.
+	ExtendedManifest Digest `json:"extended_manifest,omitzero"`
 	// ValidationManifest is the digest of the list of the validation set's items, if the operator has pinned one.
 	ValidationManifest Digest    `json:"validation_manifest,omitzero"`
 	SmallCopy          SmallCopy `json:"small_copy,omitzero"`

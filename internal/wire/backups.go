@@ -26,6 +26,8 @@ type Revocations struct {
 	// EndedTokens may never be given to anyone again.
 	EndedTokens []Mark           `json:"ended_tokens,omitempty"`
 	Exchanges   []ExchangeAccess `json:"exchanges"`
+	// Deleted has the fingerprints of the exchanges that have been deleted.
+	Deleted []Mark `json:"deleted,omitempty"`
 }
 
 // AuditPoint is a length of the audit log in a history.
@@ -52,6 +54,8 @@ type ExchangeAccess struct {
 	// Fingerprint tells the exchange from one of the same name in another cluster. It is 0 at level 0.
 	Fingerprint Mark     `json:"fingerprint,omitempty"`
 	Members     []Access `json:"members"`
+	// Settings brings an earlier state of the exchange to its present settings, classes and shards. It is nil at level 0.
+	Settings *ExchangeChange `json:"settings,omitempty"`
 }
 
 // Access is what a site or reader may still do.

@@ -35,9 +35,9 @@ type Calibration struct {
 	Offset []int8
 }
 
-// Class gives the scale and offset of one class. A nil Calibration is the identity too.
+// Class gives the scale and offset of one class. A nil Calibration is the identity, and so is any in a class that came after its fit.
 func (c *Calibration) Class(class int) (scale uint8, offset int8) {
-	if c == nil || len(c.Scale) == 0 {
+	if c == nil || class >= len(c.Scale) {
 		return IdentityScale, 0
 	}
 	return c.Scale[class], c.Offset[class]
@@ -63,12 +63,13 @@ const (
 	calibrationIDBytes      = 8
 )
 
-// AppendCalibrations appends the binary form of calibrations that each have so many classes.
+// AppendCalibrations appends the binary form of calibrations that each have at most so many classes.
 func AppendCalibrations(dst []byte, classes int, calibrations []*Calibration) []byte {
 	dst = append(dst, Format, 0)
 	dst = le.AppendUint16(dst, uint16(classes))
 	dst = le.AppendUint32(dst, uint32(len(calibrations)))
 	for _, c := range calibrations {
+		c = c.Widened(classes)
 		dst = le.AppendUint64(dst, uint64(c.ID))
 		dst = append(dst, c.Scale...)
 		for _, offset := range c.Offset {

@@ -41,7 +41,7 @@ func NewReference(x wire.Exchange, folder string) (Reference, error) {
 		return r, err
 	case m.Shards != int(x.Shards) || m.ItemsPerShard != int(x.ItemsPerShard):
 		return r, fmt.Errorf("the manifest has %d shards of %d items, and exchange %s has %d of %d", m.Shards, m.ItemsPerShard, x.Name, x.Shards, x.ItemsPerShard)
-	case x.Manifest != wire.Digest{} && x.Manifest != m.Digest:
+	case x.Manifest != wire.Digest{} && x.WholeManifest() != m.Digest:
 		return r, fmt.Errorf("exchange %s is pinned to another manifest than that in %s", x.Name, folder)
 	}
 	r.Files, err = manifest.Items(folder)

@@ -24,6 +24,11 @@ func (c *Client) ChangeExchange(ctx context.Context, exchange string, change wir
 	return call[wire.Exchange](ctx, c, http.MethodPatch, ExchangePath(exchange), change)
 }
 
+// DeleteExchange deletes an exchange for good.
+func (c *Client) DeleteExchange(ctx context.Context, exchange string) error {
+	return c.Call(ctx, http.MethodDelete, ExchangePath(exchange), nil, nil)
+}
+
 // Exchanges lists the cluster's exchanges.
 func (c *Client) Exchanges(ctx context.Context) ([]wire.Exchange, error) {
 	list, err := call[wire.Exchanges](ctx, c, http.MethodGet, "/v1/exchanges", nil)

@@ -86,7 +86,7 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 			for range sh.List {
 				sh.uploads = append(sh.uploads, take(files[UploadsFile], shape.ContentBytes()))
 			}
-		} else if published, err := s.version(ctx, sh.Shard, number); wire.IsRefusal(err, wire.TooOld) {
+		} else if published, err := s.version(ctx, m.Exchange.Classes, sh.Shard, number); wire.IsRefusal(err, wire.TooOld) {
 			r.TooOld = append(r.TooOld, sh.Shard)
 			continue
 		} else if err != nil && !wire.IsRefusal(err, wire.NoVersion) {
@@ -151,8 +151,10 @@ func agrees(cut wire.Cut, sh shard, saved []byte) error {
 	return err
 }
 
-func (s Source) version(ctx context.Context, number uint32, version uint64) (found shard, err error) {
+// version fetches one with the classes that an export has. The exchange may have more by now.
+func (s Source) version(ctx context.Context, classes []string, number uint32, version uint64) (found shard, err error) {
 	err = s.fetch(ctx, Selection{Shard: &number, Version: version, Uploads: true}, func(in *stream) error {
+		in.Exchange.Classes = classes
 		return in.each(func(sh shard) error { found = sh; return nil })
 	})
 	if err == nil && found.Version == nil {

@@ -43,7 +43,7 @@ type shard struct {
 
 type calibrations map[wire.CalibrationID]*wire.Calibration
 
-// stream is one answer of the export route.
+// stream is one answer of the export route. It gives everything the classes of its Cut, so that an export's files are tables.
 type stream struct {
 	wire.Cut
 	parts    *wire.PartReader
@@ -103,6 +103,7 @@ func (s *stream) next() (sh shard, err error) {
 	if sh.Version, err = wire.ParseVersion(data); err != nil {
 		return sh, err
 	}
+	sh.Widen(len(s.Exchange.Classes))
 	if sh.Shape != shapeOf(s.Exchange) || sh.Form != wire.ExactLabels || !sh.HasList {
 		return sh, errGarbled
 	}
@@ -116,6 +117,7 @@ func (s *stream) next() (sh shard, err error) {
 			return sh, err
 		}
 		_, content, _ := wire.ParseUpload(data)
+		content = content.Widened(sh.Shape)
 		if len(content) != sh.Shape.ContentBytes() {
 			return sh, errGarbled
 		}
@@ -141,6 +143,8 @@ func (s *stream) versionPart() ([]byte, error) {
 			return nil, err
 		}
 		for _, calibration := range parsed {
+			classes := min(len(s.Exchange.Classes), len(calibration.Scale))
+			calibration.Scale, calibration.Offset = calibration.Scale[:classes], calibration.Offset[:classes]
 			s.calibrations[calibration.ID] = calibration
 		}
 	}

@@ -105,7 +105,7 @@ func recompute(cut wire.Cut, sh shard) (*blend.Labels, error) {
 		}
 		uploads[voices[i].Digest], sites[l.Site] = content, true
 	}
-	return blend.Blend(shapeOf(x), *x.HalfLife, sh.Rule, voices, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
+	return blend.Blend(shapeOf(x), x.HalfLifeIn(sh.Generation, *x.HalfLife), sh.Rule, voices, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 		for i, d := range digests {
 			use(i, uploads[d])
 		}

@@ -3,7 +3,7 @@
 // A manifest is a folder that travels with the items: a part for each shard, which lists its items in order, and an
 // index, which lists the parts. Both are in the format of sha256sum. An exchange pins only the index's digest.
 //
-// A validation set has a part too. It is not in the index, because the set can be replaced and the index cannot.
+// A validation set has a part too. It is not in the index, because the set can be replaced and the index can only grow.
 package manifest
 
 import (
@@ -57,6 +57,11 @@ func Build(ctx context.Context, root string, items []string, itemsPerShard int, 
 	if _, err := os.Stat(filepath.Join(root, indexName)); err == nil {
 		return Summary{}, fmt.Errorf("%s already has a manifest; if no exchange is pinned to it, remove %s", root, Folder)
 	}
+	return buildAfter(ctx, root, nil, items, itemsPerShard, with)
+}
+
+// buildAfter writes the shards that follow those of an index.
+func buildAfter(ctx context.Context, root string, earlier []line, items []string, itemsPerShard int, with []string) (Summary, error) {
 	if err := checkItems(items, itemsPerShard); err != nil {
 		return Summary{}, err
 	}
@@ -69,13 +74,14 @@ func Build(ctx context.Context, root string, items []string, itemsPerShard int, 
 		if err != nil {
 			return err
 		}
-		index[shard], err = write(root, partName(shard), part)
+		index[shard], err = write(root, partName(len(earlier)+shard), part)
 		return err
 	})
 	if err != nil {
 		return Summary{}, err
 	}
 	// The index comes last, so a build that was cut short leaves no manifest.
+	index = slices.Concat(earlier, index)
 	top, err := write(root, indexName, index)
 	return Summary{top.digest, len(index), itemsPerShard}, err
 }

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -43,6 +44,9 @@ func DescribeSmall(root string, original Validation) (*wire.SmallCopy, error) {
 	m, err := Describe(small)
 	if err != nil {
 		return nil, err
+	}
+	if whole, err := Describe(root); err != nil || whole.Shards != m.Shards {
+		return nil, cmp.Or(err, errors.New(`the small copy lacks some shards; run "logitx manifest pack --small" again, and then this`))
 	}
 	pin := &wire.SmallCopy{Manifest: m.Digest}
 	if original.Items == 0 {

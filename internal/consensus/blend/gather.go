@@ -195,6 +195,7 @@ func (p *part) seatOf(which int) seat { return [...]seat{p.seat, allClinics}[whi
 
 func (b *blending) mixContents(parts []part, contents []wire.Content) error {
 	for i, content := range contents {
+		content = content.Widened(b.shape)
 		if len(content) != b.shape.ContentBytes() {
 			return fmt.Errorf("blending the upload of version %d: it has %d bytes, not %d", parts[i].record.version(), len(content), b.shape.ContentBytes())
 		}

@@ -87,8 +87,9 @@ func (r record) fill(u *Upload) {
 		clear(offsets)
 		return
 	}
-	copy(scales, u.Calibration.Scale)
-	for c, offset := range u.Calibration.Offset {
+	calibration := u.Calibration.Widened(len(scales))
+	copy(scales, calibration.Scale)
+	for c, offset := range calibration.Offset {
 		offsets[c] = byte(offset)
 	}
 }
@@ -134,7 +135,7 @@ func checkForm(u *Upload, classes int) error {
 	if len(u.Positives) != classes || len(u.Quality) != classes {
 		return fmt.Errorf("its weights are not for %d classes", classes)
 	}
-	if c := u.Calibration; c != nil && len(c.Scale) != 0 && (len(c.Scale) != classes || len(c.Offset) != classes) {
+	if c := u.Calibration; c != nil && len(c.Scale) != 0 && (len(c.Scale) > classes || len(c.Offset) != len(c.Scale)) {
 		return fmt.Errorf("its calibration is not for %d classes", classes)
 	}
 	if u.Pool > wire.MaxPools || u.Group >= wire.HospitalGroups {

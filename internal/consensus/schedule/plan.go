@@ -28,6 +28,15 @@ func (p Plan) Present(modelGeneration, oldestAccepted uint32) bool {
 	return max(modelGeneration, p.First) >= max(oldestAccepted, 1)
 }
 
+// Lengthened gives the same plan for an exchange to which shards have been appended.
+func (p Plan) Lengthened(shards uint32) Plan {
+	p.Shards, p.Past = union(shards, p.Shards), union(shards, p.Past)
+	if p.Held != nil {
+		p.Held = union(shards, p.Held)
+	}
+	return p
+}
+
 const (
 	planFormat      = 1
 	planHeaderBytes = 13

@@ -162,6 +162,9 @@ func editSmallRows(b *edits, c *exchange.Changes, h head) error {
 	for _, r := range c.Freed {
 		setJSON(r)
 	}
+	for _, ex := range c.Deleted {
+		note(b.DeleteRange(key(nil, kindFreed, ex), key(nil, kindFreed, ex+1), nil))
+	}
 	for _, r := range c.Trends {
 		setJSON(r)
 	}

@@ -20,12 +20,16 @@ func saveSlots(to rowWriter, c *exchange.Changes) error {
 	slices.SortStableFunc(expired.unread, func(a, b exchange.Expiry) int {
 		return cmp.Compare(shardOf(a.Exchange, a.Shard), shardOf(b.Exchange, b.Shard))
 	})
+	var deleted []keyRange
+	for _, ex := range c.Deleted {
+		deleted = append(deleted, keyRange{key(nil, kindSlot, ex), key(nil, kindSlot, ex+1)})
+	}
+	err := deleteRanges(to, deleted)
 	var k, v []byte
-	var err error
 	set := func(r *exchange.Row) {
 		k = key(k, kindSlot, r.Exchange, r.Shard, r.Site)
 		switch {
-		case err != nil:
+		case err != nil, slices.Contains(c.Deleted, r.Exchange):
 		case r.IsFreed():
 			err = to.Delete(k, nil)
 		default:

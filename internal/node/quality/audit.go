@@ -230,7 +230,7 @@ func (a *audit) read(ctx context.Context, source Source, r *reading) error {
 	return source.Contents(ctx, r.shard, digests, func(i int, content wire.Content) {
 		u := &r.uploads[i]
 		u.entries = make([]int32, a.shape.Classes)
-		values := matrix{content.Values(a.shape.Classes), a.shape.Classes}
+		values := matrix{content.Widened(a.shape).Values(a.shape.Classes), a.shape.Classes}
 		for class, scale := range a.scales {
 			labels := a.set.Of(class)
 			if len(labels) == 0 || !scale.Usable || u.positives[class] == 0 {

@@ -56,7 +56,7 @@ type Source interface {
 	Record(ctx context.Context, report *exchange.RecordQuality) error
 }
 
-// view runs f unless the node has replaced its whole state since e was found in it.
+// view runs f unless e has been replaced since it was found: by a change of its settings, or with the whole state.
 func view(source Source, e *exchange.Exchange, f func(*exchange.Exchange)) {
 	source.View(func(s *exchange.State) {
 		if int(e.ID) < len(s.Exchanges) && s.Exchanges[e.ID] == e {
@@ -143,7 +143,7 @@ func (in *Inspector) Round(ctx context.Context, now time.Time) {
 	var tasks []*task
 	in.source.View(func(s *exchange.State) {
 		watches, audits := map[*exchange.Exchange]*watch{}, map[*exchange.Exchange]*audit{}
-		for _, e := range s.Exchanges {
+		for _, e := range s.Existing() {
 			w := cmp.Or(in.watches[e], new(watch))
 			watches[e] = w
 			tasks = w.begin(tasks, in.source, e, now)

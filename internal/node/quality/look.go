@@ -422,7 +422,7 @@ func (l *look) readUploads(ctx context.Context, shard uint32, digests []wire.Dig
 	l.read += len(digests)
 	classes := l.shape.Classes
 	return l.source.Contents(ctx, shard, digests, func(i int, content wire.Content) {
-		upload := matrix{content.Values(classes), classes}.thinned(mostItems(classes))
+		upload := matrix{content.Widened(l.shape).Values(classes), classes}.thinned(mostItems(classes))
 		upload.values = slices.Clone(upload.values) // the content is valid only during this call
 		l.uploads[digests[i]] = upload
 	})

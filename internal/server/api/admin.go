@@ -79,7 +79,7 @@ func (a *API) rotateAdmin(w http.ResponseWriter, r *http.Request, c node.Caller)
 func (a *API) exchanges(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
 	list := wire.Exchanges{Exchanges: []wire.Exchange{}}
 	err := a.node.ReadCluster(c, func(s *exchange.State) {
-		for _, e := range s.Exchanges {
+		for _, e := range s.Existing() {
 			list.Exchanges = append(list.Exchanges, e.Describe())
 		}
 	})
@@ -108,6 +108,10 @@ func (a *API) changeExchange(w http.ResponseWriter, r *http.Request, c node.Call
 		return err
 	}
 	return a.exchange(w, r, c)
+}
+
+func (a *API) deleteExchange(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	return noContent(w, a.node.Administer(c, exchange.Act{Delete: &struct{}{}}))
 }
 
 func (a *API) sites(w http.ResponseWriter, _ *http.Request, c node.Caller) error {

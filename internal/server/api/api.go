@@ -103,6 +103,7 @@ func (a *API) routes() []route {
 		{"GET /v1/exchanges", users, a.exchanges},
 		{"POST /v1/exchanges", admin, a.createExchange},
 		{"PATCH " + x, admin, a.changeExchange},
+		{"DELETE " + x, admin, a.deleteExchange},
 		{"PUT " + x + "/manifest", admin, a.pin},
 		{"PUT " + x + "/validation", admin, a.replaceValidationSet},
 		{"PATCH " + x + "/audit", admin, a.changeAudit},

@@ -16,7 +16,7 @@ func (a *API) reportAttention(r metrics.Report) {
 	var backupAge time.Duration
 	var intact bool
 	a.node.Machine.View(func(s *exchange.State) {
-		for _, e := range s.Exchanges {
+		for _, e := range s.Existing() {
 			silences[e.Name] = e.Silence()
 		}
 		backupAge = s.BackupAge(a.node.WallClock())

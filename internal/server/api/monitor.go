@@ -91,7 +91,7 @@ func (a *API) report(r metrics.Report) {
 	}
 	var exchanges []summary
 	a.node.Machine.View(func(s *exchange.State) {
-		for _, e := range s.Exchanges {
+		for _, e := range s.Existing() {
 			exchanges = append(exchanges, summary{e.Name, int(e.Generation), len(e.Sites), len(e.SitesNearQuota()), e.ArchivedReceipts(), e.KeptCalibrations()})
 		}
 		if s.CheckIntact() != nil {

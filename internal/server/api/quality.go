@@ -22,7 +22,7 @@ func (a *API) reportQuality(r metrics.Report) {
 	}
 	var exchanges []summary
 	a.node.Machine.View(func(s *exchange.State) {
-		for _, e := range s.Exchanges {
+		for _, e := range s.Existing() {
 			names, warnings := e.WarnedSites()
 			exchanges = append(exchanges, summary{e.Name, e.DescribeFigures(), len(names), warnings})
 		}

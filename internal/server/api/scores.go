@@ -24,6 +24,8 @@ func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) 
 		return wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0 and revision %d", revision)
 	}
 	standing, err := a.node.Score(c, p.set, p.shape, p.frame)
+	// Classes may have been appended that the model knows nothing of.
+	standing.Weights = standing.Weights[:min(len(standing.Weights), p.classes)]
 	return reply(w, standing, err)
 }
 
@@ -32,23 +34,31 @@ type predictions struct {
 	set   *exchange.ValidationSet
 	shape wire.Shape
 	frame wire.Frame
+	// classes is how many the frame has.
+	classes int
 }
 
 func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Caller) (p predictions, err error) {
-	p.set, p.shape, err = a.node.ValidationSet(c, cmp.Or(r.URL.Query().Get("set"), wire.InitialValidationSet))
+	var earlierClasses []uint32
+	p.set, p.shape, earlierClasses, err = a.node.ValidationSet(c, cmp.Or(r.URL.Query().Get("set"), wire.InitialValidationSet))
 	if err != nil {
 		return p, err
 	}
 	frames := wire.NewFrameReader(patiently(w, r), p.shape)
+	frames.Accept(p.shape, earlierClasses)
 	if !frames.Next() {
 		return p, wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
 	}
+	p.classes = frames.Classes()
 	_, frameBytes := frames.Announced()
 	if err := reserve(w, frameBytes); err != nil {
 		return p, err
 	}
 	var refusal *wire.Refusal
 	if p.frame, refusal = frames.Read(make([]byte, p.shape.ContentBytes())); refusal != nil {
+		if p.classes > p.shape.Classes {
+			refusal = a.unlessAppended(c, p.shape.Classes, refusal)
+		}
 		return p, refusal
 	}
 	if frames.Next() || p.frame.Shard != 0 {

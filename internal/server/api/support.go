@@ -42,6 +42,7 @@ func (a *API) support(w http.ResponseWriter, r *http.Request, c node.Caller) err
 		if found[i], err = a.node.Support(barrier, c, q); err != nil {
 			return err
 		}
+		classes = max(classes, len(found[i].Classes)) // some may have been appended since
 	}
 	return send(w, wire.MediaSupport, wire.EncodeSupport(classes, found))
 }

@@ -15,6 +15,6 @@ func (a *API) scoreTriage(w http.ResponseWriter, r *http.Request, c node.Caller)
 	if err != nil {
 		return err
 	}
-	answer, err := a.node.ScoreTriage(barrier, c, p.set, p.frame.Content)
+	answer, err := a.node.ScoreTriage(barrier, c, p.set, p.shape, p.frame.Content)
 	return reply(w, answer, err)
 }

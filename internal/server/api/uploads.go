@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/network/guard"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/admit"
@@ -29,6 +30,7 @@ type pending struct {
 	upload   node.Upload
 	stream   *uploadStream
 	content  *[]byte
+	buffers  *sync.Pool // that content came from
 	shard    uint32
 	revision uint64
 	arrived  time.Time
@@ -44,13 +46,17 @@ func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
 	p.settle(version, refusal)
 }
 
-func (p *pending) settle(version uint64, refusal *wire.Refusal) {
-	// A client that does not read its answers keeps hundreds of these alive, and must not keep their contents too.
+// A client that does not read its answers keeps hundreds of these alive, and must not keep their contents too.
+func (p *pending) dropContent() {
 	if p.content != nil {
-		p.stream.buffers.Put(p.content)
+		p.buffers.Put(p.content)
 		p.content = nil
 		p.upload.DropContent()
 	}
+}
+
+func (p *pending) settle(version uint64, refusal *wire.Refusal) {
+	p.dropContent()
 	p.version, p.refusal = version, refusal
 	p.answered.Store(true)
 	p.stream.wakeWriter()
@@ -110,13 +116,12 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	}
 
 	s := &uploadStream{
-		api: a, admitted: admitted, caller: c, shape: charter.Shape(), buffers: a.buffers(charter.Shape().ContentBytes()),
-		order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
+		api: a, admitted: admitted, caller: c, order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
 	}
 	var writing sync.WaitGroup
 	writing.Go(func() { s.writeAnswers(w) })
 	body := patiently(w, r)
-	last := s.readFrames(body, admitted)
+	last := s.readFrames(charter, body, admitted)
 	s.order <- nil
 	s.wakeWriter()
 	writing.Wait()
@@ -141,8 +146,9 @@ func (a *API) buffers(size int) *sync.Pool {
 }
 
 // readFrames returns the last frame's refusal, if it had one on arrival: there may be more behind it, unread.
-func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (refusal *wire.Refusal) {
-	frames := wire.NewFrameReader(body, s.shape)
+func (s *uploadStream) readFrames(charter *exchange.Charter, body *patientBody, admitted *admit.Stream) (refusal *wire.Refusal) {
+	frames := wire.NewFrameReader(body, charter.Shape())
+	s.follow(charter, frames)
 	frames.Pace = admitted.Pace
 	// arriving covers a frame until the gate has room for it. One of the usual size is too small to be charged.
 	arriving := s.api.memory.Reserve(s.caller.Account())
@@ -150,11 +156,16 @@ func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (re
 	recognisedAt := time.Now()
 	for frames.Next() {
 		body.restart()
-		announced, bytes := frames.Announced()
-		err := s.api.resize(&arriving, s.caller, bytes)
-		if err == nil && time.Since(recognisedAt) > recogniseEvery {
-			_, err = s.api.node.Charter(s.caller)
+		var err error
+		if frames.Classes() > s.shape.Classes || time.Since(recognisedAt) > recogniseEvery {
+			if charter, err = s.api.node.Charter(s.caller); err == nil {
+				s.follow(charter, frames)
+			}
 			recognisedAt = time.Now()
+		}
+		announced, bytes := frames.Announced()
+		if err == nil {
+			err = s.api.resize(&arriving, s.caller, bytes)
 		}
 		if err != nil {
 			refusal = wire.AsRefusal(err)
@@ -163,13 +174,17 @@ func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (re
 			p.settle(0, refusal)
 			break
 		}
-		p := &pending{stream: s, content: s.buffers.Get().(*[]byte)}
+		p := &pending{stream: s, buffers: s.buffers, content: s.buffers.Get().(*[]byte)}
 		var f wire.Frame
 		f, refusal = frames.Read(*p.content)
 		p.shard, p.revision, p.arrived = f.Shard, f.Revision, time.Now()
 		s.order <- p
 		if refusal != nil {
-			p.settle(0, refusal)
+			if refusal.Final && refusal.Reason != wire.UnknownFormat && frames.Classes() > s.shape.Classes {
+				s.refuseWider(p, refusal)
+			} else {
+				p.settle(0, refusal)
+			}
 			arriving.Release()
 			body.restart()
 			continue
@@ -181,7 +196,7 @@ func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (re
 			break
 		}
 		// Room always comes: every upload that holds some is answered within the node's patience.
-		p.admitted = admitted.Take(len(f.Content))
+		p.admitted = admitted.Take(len(*p.content))
 		waited := p.admitted.Sub(p.arrived) > longWaitForRoom
 		// What arrived whole counts even if the client has gone, unless others are waiting too. A client that has
 		// left a crowded node is sending the same uploads to another, and all nodes fill the same links and disks.
@@ -192,7 +207,7 @@ func (s *uploadStream) readFrames(body *patientBody, admitted *admit.Stream) (re
 		}
 		arriving.Release()
 		body.restart()
-		p.upload.Init(s.caller.Principal, s.shape.Classes, f, p)
+		p.upload.Init(s.caller.Principal, frames.Classes(), f, p)
 		p.upload.SetMadeFor(s.caller.For)
 		s.api.node.Submit(&p.upload)
 	}

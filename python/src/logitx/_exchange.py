@@ -43,6 +43,8 @@ class Exchange:
     validation_items: int = 0
     validation_set: str = INITIAL_VALIDATION_SET
     """This name and the number of items are as they were at enrolment. The operator may have replaced the set since."""
+    earlier_class_counts: tuple[int, ...] = ()
+    """How many classes it had before each time that the operator appended some."""
 
     def shard(self, number: SupportsIndex) -> Shard:
         """The shard of this number, if the exchange has one."""
@@ -71,7 +73,7 @@ class Credentials:
     manifest: str | None
     """The reference set's digest, if the exchange was pinned by then."""
     description: dict[str, Any]
-    """The whole of the exchange's description at enrolment."""
+    """The whole of the exchange's description at enrolment, or when it was last found to have grown."""
 
     @property
     def authority(self) -> str:
@@ -109,6 +111,7 @@ class Credentials:
                 x["single_label"],
                 x["validation_items"],
                 x.get("validation_set", INITIAL_VALIDATION_SET),
+                tuple(x.get("earlier_class_counts", ())),
             )
             clock = {key: x[key] for key in ("generation", "history")}
             clock |= {"generation_proof": x["generation_proof"]} if "generation_proof" in x else {}

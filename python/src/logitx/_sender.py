@@ -49,16 +49,14 @@ _NOT_IN_SPOOL = {
 
 
 class Sender:
-    def __init__(
-        self, spool: Spool, turn: Turn, link: Link, adviser: Adviser, classes: int, may_send: Callable[[], bool]
-    ) -> None:
+    def __init__(self, spool: Spool, turn: Turn, link: Link, adviser: Adviser, may_send: Callable[[], bool]) -> None:
         self.wake = Signal()
         self._saved = threading.Event()
         self._hurry = Signal()
         self._attended_until = 0.0
         self.fault: Exception | None = None
         """What stopped the last attempt, if it was neither the link nor the cluster's being down."""
-        self._spool, self._turn, self._link, self._classes = spool, turn, link, classes
+        self._spool, self._turn, self._link = spool, turn, link
         self._adviser = adviser
         self._may_send = may_send
         self._inherited_in: dict[int, int] = {}
@@ -69,7 +67,7 @@ class Sender:
         self._must_ask_about_losses = self._backlog.has_receipts()
         """True until the first attempt to learn the site's standing has ended, if there are receipts to lose."""
         self._blocked = BlockedShards()
-        self._lanes = Lanes(link, classes, self.wake, self._blocked)
+        self._lanes = Lanes(link, self.wake, self._blocked)
         self._standing: dict[str, Any] = {}
         self._standing_at = -math.inf
         self._trimmed_at = -math.inf
@@ -166,7 +164,7 @@ class Sender:
     def _leave_lanes(self, replaced: ReplacedError) -> None:
         """Goes on at once at the node that has just answered. Each further question would cost a round trip."""
         log.info("%s", replaced)
-        self._lanes = Lanes(self._link, self._classes, self.wake, self._blocked)
+        self._lanes = Lanes(self._link, self.wake, self._blocked)
         self._link.pace.cut(timed_out=False)
         self._settle(replaced.uploads, replaced.lines)
 
@@ -287,7 +285,7 @@ class Sender:
         sealed = self._backlog.validation(model["id"])
         if sealed is None:
             return
-        content = frame(self._classes, 0, revision, model["generation"], sealed)
+        content = frame(len(model["positives"]), 0, revision, model["generation"], sealed)
         path, origin = (
             f"/revisions/{revision}/validation",
             made_for(model["identity"], model["reference"], model["is_fixed"]),
@@ -317,7 +315,7 @@ class Sender:
         """Lets the open lanes end, then pauses. The next step asks for the standing and looks up what is in doubt."""
         errors = [error]
         if isinstance(error, SilenceError):  # the other lanes lead to the same node
-            self._lanes = Lanes(self._link, self._classes, self.wake, self._blocked)
+            self._lanes = Lanes(self._link, self.wake, self._blocked)
         try:
             while self._lanes.open and not self._closed.is_set():
                 self.wake.wait(_POLL_S)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from ._exchange import Exchange, Shard
 from ._frames import pack, unpack
 from ._values import Values
-from ._version import COMPACT, SKETCHED, labels_in, with_compact_labels
+from ._version import COMPACT, SKETCHED, classes_in, labels_in, with_compact_labels
 
 _TABLES = 3
 _DIGEST_BYTES = 8
@@ -46,7 +46,8 @@ def fetch(
     items, classes = exchange.items_per_shard, len(exchange.classes)
     expected, start, size, failures = math.inf, 0, 1, 0
     while failures < _TRIES and (some := shards[start : start + size]):
-        before = {shard: labels for shard, form, labels in map(labels_in, held(some).values()) if form == COMPACT}
+        kept = held(some)
+        before = {shard: labels for shard, form, labels in map(labels_in, kept.values()) if form == COMPACT}
         whole_bytes = min(items * classes, max(map(len, before.values()), default=0))
         cells = int(min(_SPARE_CELLS + _CELLS_PER_CHANGE * expected, _WORTHWHILE * whole_bytes / _BYTES_PER_CELL))
         if cells < _SPARE_CELLS:
@@ -57,7 +58,9 @@ def fetch(
             if form != SKETCHED:
                 found.append(version)
                 continue
-            old = unpack(before[shard], classes, items)
+            if classes_in(version) != classes_in(kept[shard]):
+                continue
+            old = unpack(before[shard], classes_in(version), items)
             if (new := decode(sketch, old)) is not None:
                 found.append(with_compact_labels(version, pack(new, stride)))
             changes.append(_TABLES * cells if new is None else int(np.count_nonzero(new != old)))

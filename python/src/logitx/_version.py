@@ -117,6 +117,11 @@ def is_exact(data: bytes) -> bool:
     return bool(_HEADER.unpack_from(data)[1] == _EXACT)
 
 
+def classes_in(data: bytes) -> int:
+    """A version has the classes that its exchange had at the shard's last upload. This is 0 if it has no header."""
+    return int(_HEADER.unpack_from(data)[-3]) if len(data) >= _HEADER.size else 0
+
+
 def labels_in(data: bytes) -> tuple[int, int, bytes]:
     """The shard of a version that has no list, the form of its labels, and their bytes."""
     _, form, _, _, shard, *_, size = _HEADER.unpack_from(data)
@@ -145,7 +150,8 @@ def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, He
         raise ValueError(f"format {format_} with labels {form} is unknown to this release")
     if has_list not in (_NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW):
         raise ValueError(f"a list of format {has_list} is unknown to this release")
-    if (items, classes) != (exchange.items_per_shard, len(exchange.classes)):
+    known = len(exchange.classes)
+    if items != exchange.items_per_shard or (classes < known and classes not in exchange.earlier_class_counts):
         raise ValueError(f"it has {items} items and {classes} classes, unlike the credentials file")
     at = _HEADER.size + classes
     present, labels = np.frombuffer(data[_HEADER.size : at], np.uint8), data[at : at + size]
@@ -158,6 +164,8 @@ def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, He
     else:
         p = _SIGMOID.astype(precision).take(unpack(labels, classes, items).T.view(np.uint8))
     p[:, present == 0] = np.nan
+    if classes != known:
+        p = np.pad(p[:, :known], ((0, 0), (0, max(known - classes, 0))), constant_values=np.nan)
     if exchange.single_label:
         p = np.maximum(p, 1e-12)  # all of an item's labels may have been rounded to 0
         p /= np.maximum(np.nansum(p, axis=1, keepdims=True), 1e-12)
@@ -166,34 +174,34 @@ def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, He
     receipts = []
     rebuilt = None
     if has_list == _CHANGES_FOLLOW:
-        rebuilt, at = _apply_changes(data, at, exchange, shard, number, held)
+        rebuilt, at = _apply_changes(data, at, exchange, classes, shard, number, held)
         receipts = list(rebuilt.receipts.values())
     elif has_list == _LIST_FOLLOWS:
         for _ in range(count):
-            receipt, at = _parse_receipt(data, at, exchange, shard)
+            receipt, at = _parse_receipt(data, at, exchange, classes, shard)
             receipts.append(receipt)
     if at != len(data) or (has_list and len(receipts) != count):
         raise ValueError("its length does not match its header")
     return Version(shard, number, generation, np.ascontiguousarray(p, dtype=np.float32), receipts, rule), rebuilt
 
 
-def _parse_receipt(data: bytes, at: int, exchange: Exchange, shard: int) -> tuple[Listed, int]:
-    """The receipt that begins at `at`, and where it ends."""
-    classes = len(exchange.classes)
+def _parse_receipt(data: bytes, at: int, exchange: Exchange, classes: int, shard: int) -> tuple[Listed, int]:
+    """The receipt that begins at `at` in a version of so many classes, and where it ends."""
     version, revision, trained, calibration, pool, group, length = _LISTED.unpack_from(data, at)
     at += _LISTED.size + length
     site = data[at - length : at].decode()
     receipt_id = f"{exchange.name}:{shard}:{version}:{site}"
     if pool == _WITHHELD_POOL:
         return Listed(receipt_id, site, version, revision, trained, (), (), calibration, None, None), at + 2 * classes
-    positives = tuple(1 << code >> 1 for code in data[at : at + classes])
-    quality_weight = tuple(data[at + classes : at + 2 * classes])
+    known = len(exchange.classes)
+    positives = tuple(1 << code >> 1 for code in data[at : at + classes][:known].ljust(known, b"\0"))
+    quality_weight = tuple(data[at + classes : at + 2 * classes][:known].ljust(known, b"\0"))
     receipt = Listed(receipt_id, site, version, revision, trained, positives, quality_weight, calibration, pool, group)
     return receipt, at + 2 * classes
 
 
 def _apply_changes(
-    data: bytes, at: int, exchange: Exchange, shard: int, number: int, held: HeldList
+    data: bytes, at: int, exchange: Exchange, classes: int, shard: int, number: int, held: HeldList
 ) -> tuple[HeldList, int]:
     """The list that the changes which begin at `at` lead to, and where they end."""
     base, expected, count = _CHANGES.unpack_from(data, at)
@@ -210,7 +218,7 @@ def _apply_changes(
         if not is_filled:
             receipts.pop(place, None)
             continue
-        receipts[place], end = _parse_receipt(data, at, exchange, shard)
+        receipts[place], end = _parse_receipt(data, at, exchange, classes, shard)
         hashes[place] = int.from_bytes(hashlib.sha256(place.to_bytes(4, "little") + data[at:end]).digest(), "big")
         digest ^= hashes[place]
         at = end

@@ -49,7 +49,7 @@ func (s *shard) checkRefusal(u *upload, a *history.Attempt) bool {
 		s.checkOverQuota(u, a)
 		return false
 	case wire.Stale:
-		justified, lacking = s.pastBound(u.Generation, s.clock.atMost(a.Done)), "it was within the bound"
+		justified, lacking = s.mayBePastBound(u.Generation, s.clock.atMost(a.Done)), "it was within the bound"
 	case wire.Superseded:
 		justified = u.anyPeer(func(p *upload) bool { return p.Revision > u.Revision && sent(p) })
 		lacking = "no later revision can have counted"
@@ -62,7 +62,7 @@ func (s *shard) checkRefusal(u *upload, a *history.Attempt) bool {
 		// An upload that never counted is past the horizon if it would have been forgotten had it counted.
 		justified = s.mayBeForgotten(u, a.Done) || u.version == 0 && u.anyPeer(func(p *upload) bool {
 			return p.Revision == u.Revision && s.mayBeForgotten(p, a.Done) ||
-				p.Revision > u.Revision && p.mayCount() && p.first.Sent <= a.Done-s.horizon+clockStep+s.Slack
+				p.Revision > u.Revision && p.mayCount() && p.first.Sent <= a.Done-s.horizon.shortest+clockStep+s.Slack
 		})
 		broken, lacking = ruleTooOld, "it cannot have ended, or been overtaken, a horizon earlier"
 	}
@@ -74,11 +74,11 @@ func (s *shard) checkRefusal(u *upload, a *history.Attempt) bool {
 
 // mayBeForgotten says whether u can have counted, and then ended, a horizon before t.
 func (s *shard) mayBeForgotten(u *upload, t time.Duration) bool {
-	t += clockStep - s.horizon
+	t += clockStep - s.horizon.shortest
 	sent := func(p *upload) bool { return p.mayCount() && p.first.Sent <= t+s.Slack }
 	if !sent(u) || u.version != 0 && !s.mayBeSucceeded(u.lastListed, t) {
 		return false
 	}
-	return s.pastBound(u.Generation, s.clock.atMost(t)) || s.mayBeWithdrawn(u.Site, t) ||
+	return s.mayBePastBound(u.Generation, s.clock.atMost(t)) || s.mayBeWithdrawn(u.Site, t) ||
 		u.anyPeer(func(p *upload) bool { return p.Revision > u.Revision && sent(p) })
 }

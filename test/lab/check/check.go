@@ -58,6 +58,7 @@ func Until(ctx context.Context, r *history.Record) (Result, error) {
 	for _, g := range r.Garbled {
 		total.violate(ruleGarbled, "node %d at %.3fs: %s", g.Node, g.At.Seconds(), g.What)
 	}
+	run.gatherChanges(&total)
 	run.checkGenerations(&total)
 	run.gatherScores(&total)
 
@@ -91,14 +92,14 @@ func Until(ctx context.Context, r *history.Record) (Result, error) {
 // run is what holds for all shards of a record. It does not change once the shards are being checked.
 type run struct {
 	*history.Record
-	shape           wire.Shape
-	bound, halfLife uint64
-	positivesCap    byte // as a code
-	horizon, window time.Duration
-	clock           *generations
-	outages         *outages
-	roster          *roster
-	scores          *scores
+	shape                   wire.Shape
+	changes                 []change
+	positivesCap            byte // as a code
+	period, horizon, window duration
+	clock                   *generations
+	outages                 *outages
+	roster                  *roster
+	scores                  *scores
 	// withdrawals holds each site's withdrawals.
 	withdrawals map[uint32][]history.Call
 	// mutes holds each site's mutes.
@@ -119,11 +120,13 @@ func newRun(r *history.Record) (*run, error) {
 		return nil, errors.New("the record's exchange lacks its staleness bound, half-life, period or horizon")
 	}
 	c := &run{
-		Record: r, shape: r.Shape(), bound: uint64(*x.StalenessBound), halfLife: uint64(*x.HalfLife),
-		horizon: time.Duration(x.Horizon), window: time.Duration(min(x.Window, x.Horizon)),
-		positivesCap: wire.MaxPositivesCode, clock: newGenerations(r), outages: newOutages(r), roster: newRoster(r),
+		Record: r, shape: r.Shape(), positivesCap: wire.MaxPositivesCode, outages: newOutages(r), roster: newRoster(r),
 		withdrawals: map[uint32][]history.Call{}, metQuota: hasQuotaRefusals(r), majorityLosses: majorityLosses(r),
 	}
+	c.period = c.durationOf(x.GenerationPeriod, func(ch *history.Change) wire.Duration { return ch.GenerationPeriod })
+	c.horizon = c.durationOf(x.Horizon, func(ch *history.Change) wire.Duration { return ch.Horizon })
+	c.window = c.durationOf(min(x.Window, x.Horizon), func(ch *history.Change) wire.Duration { return ch.Window })
+	c.clock = newGenerations(r, c.period.shortest)
 	for x.PositivesCap != 0 && wire.Positives(c.positivesCap) > x.PositivesCap {
 		c.positivesCap--
 	}
@@ -143,9 +146,6 @@ func newRun(r *history.Record) (*run, error) {
 	}
 	return c, nil
 }
-
-// pastBound says whether a model is too old for the exchange at generation now.
-func (c *run) pastBound(model uint32, now uint64) bool { return uint64(model)+c.bound < now }
 
 // mayBeWithdrawn says whether anyone had asked to withdraw the site by t.
 func (c *run) mayBeWithdrawn(site uint32, t time.Duration) bool {
@@ -176,6 +176,9 @@ type shard struct {
 	unresolved int
 	// lostIn has, for each receipt that was rightly declared lost, the first version without it.
 	lostIn map[*upload]uint64
+
+	// halfLife is that of the version whose labels are being checked.
+	halfLife uint64
 
 	// Scratch space.
 	content []byte

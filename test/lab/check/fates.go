@@ -73,7 +73,7 @@ func (s *shard) checkEnd(u *upload, f *history.Fate) {
 		if i, _ := slices.BinarySearchFunc(s.versions, f.EndVersion, func(v version, n uint64) int { return cmp.Compare(v.number, n) }); i < len(s.versions) {
 			atMost = min(atMost, s.versions[i].generation)
 		}
-		possible = s.pastBound(u.Generation, atMost) && (maker == nil || maker.Site != u.Site)
+		possible = s.mayBePastBound(u.Generation, atMost) && (maker == nil || maker.Site != u.Site)
 	case history.Withdrawn:
 		possible = maker == nil && s.mayBeWithdrawn(u.Site, f.Done)
 	case history.Lost: // gatherLosses has judged whether it may have been

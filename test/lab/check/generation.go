@@ -22,8 +22,8 @@ type generations struct {
 	slack  time.Duration
 }
 
-func newGenerations(r *history.Record) *generations {
-	g := &generations{reached: newTimeline(r), period: float64(r.Exchange.GenerationPeriod) * (1 - clockDrift), slack: r.Slack}
+func newGenerations(r *history.Record, period time.Duration) *generations {
+	g := &generations{reached: newTimeline(r), period: float64(period) * (1 - clockDrift), slack: r.Slack}
 	for i := range r.Generations {
 		if read := &r.Generations[i]; read.Outcome == history.OK {
 			g.reached.saw(&read.Call, uint64(read.Generation))
@@ -77,15 +77,15 @@ func (c *run) checkGenerations(f *findings) {
 		if seen, by := c.clock.reached.before(&read.Call); uint64(read.Generation) < seen {
 			f.violate(ruleGenerationFell, "generation %d was read %v after %d had been seen %v", read.Generation, when(read.Call), seen, by)
 		}
-		if oldest := max(int64(read.Generation)-int64(c.bound), 1); int64(max(read.OldestAccepted, 1)) != oldest {
-			f.violate(ruleGarbled, "at generation %d the oldest accepted is %d, not %d %v", read.Generation, oldest, read.OldestAccepted, when(read.Call))
+		if said, oldest := uint64(max(read.OldestAccepted, 1)), c.oldestAccepted(uint64(read.Generation)); said < oldest.least || said > oldest.most {
+			f.violate(ruleGarbled, "at generation %d the oldest accepted is %d to %d, not %d %v", read.Generation, oldest.least, oldest.most, read.OldestAccepted, when(read.Call))
 		}
 	}
 	for _, seen := range c.clock.reached.machines {
 		for _, st := range seen.steps {
 			if limit, from := c.clock.byPace(st.key); st.value > limit {
 				f.violate(ruleGenerationPace, "generation %d was seen %v, when a period of %v allows at most %d after the read %v",
-					st.value, when(*st.by), time.Duration(c.Exchange.GenerationPeriod), limit, when(*from))
+					st.value, when(*st.by), c.period.shortest, limit, when(*from))
 			}
 		}
 	}

@@ -97,7 +97,11 @@ func (s *shard) checkLabels(v *version, b *blender, listed []*upload, known bool
 	if want[wire.ExactLabels] == nil && want[wire.CompactLabels] == nil {
 		return
 	}
-	if !known || slices.ContainsFunc(listed, s.lacksInputs) || !s.moveTo(b, v, listed) {
+	halfLife, knowsHalfLife := s.halfLifeIn(v.generation)
+	if halfLife != s.halfLife {
+		s.halfLife, b.outdated = halfLife, true
+	}
+	if !known || !knowsHalfLife || slices.ContainsFunc(listed, s.lacksInputs) || !s.moveTo(b, v, listed) {
 		s.VersionsUnchecked++
 		return
 	}
@@ -119,11 +123,11 @@ func (s *shard) lacksInputs(u *upload) bool {
 }
 
 // decayOf splits a model's decay into a factor from the table and a power of two.
-func (c *run) decayOf(generation uint32) (factor, doublings uint64) {
-	if c.halfLife == 0 {
+func (s *shard) decayOf(generation uint32) (factor, doublings uint64) {
+	if s.halfLife == 0 {
 		return 1, 0
 	}
-	step := 16 * uint64(generation) / c.halfLife
+	step := 16 * uint64(generation) / s.halfLife
 	return decay[step%16], step / 16
 }
 
@@ -226,7 +230,7 @@ func newVoice(shape wire.Shape) *voice {
 
 // accumulate adds an upload to its voices if sign is +1, and takes it away if sign is -1.
 func (s *shard) accumulate(b *blender, u *upload, sign int) {
-	s.content = s.Content(s.content, u.Upload)
+	s.content = s.contentOf(s.content, u.Upload)
 	line := s.lineOf(u)
 	switch {
 	case line.Pool != hospitalPool:

@@ -81,7 +81,7 @@ func (s *shard) checkLines() {
 		if !bytes.Equal(positives, want) && !s.mayHaveYielded(u, line, want, positives, quality) {
 			s.violate(ruleWeights, "%v is listed with the positives codes %v, not %v", u, positives, want)
 		}
-		if slices.ContainsFunc(quality, s.impossibleQuality) {
+		if slices.ContainsFunc(quality[:s.ShapeOf(u.Site).Classes], s.impossibleQuality) {
 			s.violate(ruleWeights, "%v is listed with the quality weights %v", u, quality)
 		}
 		if site := s.Sites[u.Site]; !s.roster.allows(line, site.Hospital) {
@@ -126,7 +126,7 @@ func (s *shard) checkCalibrationsKept() {
 				continue
 			}
 			for _, call := range s.scores.leftOut[id] {
-				if read.Done+s.Slack < call.Sent && call.Done+s.Slack < read.Sent+s.horizon-clockStep {
+				if read.Done+s.Slack < call.Sent && call.Done+s.Slack < read.Sent+s.horizon.shortest-clockStep {
 					s.violate(ruleCalibrationKept, "calibration %d was left out %v, though version %d named it %v", id, when(call), read.Number, when(read.Call))
 				}
 			}

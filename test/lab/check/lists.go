@@ -113,6 +113,9 @@ func (s *shard) sameEntries(a, b history.List) bool {
 
 // listFollows says whether the receipts alone determine a version's list.
 func (s *shard) listFollows(v *version) bool {
+	if oldest := s.oldestAccepted(v.generation); oldest.least != oldest.most {
+		return false
+	}
 	if s.unresolved == 0 {
 		return len(s.withdrawals) == 0
 	}
@@ -165,10 +168,10 @@ func (s *shard) checkUnlisted(v *version, read *history.Read, live, listed []*up
 		// An upload that nobody saw may have replaced it, and expired in its turn.
 		replacedUnseen := func(p *upload) bool {
 			return p.unresolved() && p.Revision > u.Revision && (u.next == nil || p.Revision < u.next.Revision) &&
-				p.first.Sent <= read.Done+s.Slack && s.pastBound(p.Generation, v.generation)
+				p.first.Sent <= read.Done+s.Slack && s.mayBePastBound(p.Generation, v.generation)
 		}
 		if u.version == v.number ||
-			!s.pastBound(u.Generation, v.generation) && !s.mayBeWithdrawn(u.Site, read.Done) && !s.lostBy(u, v.number) && !u.anyPeer(replacedUnseen) {
+			!s.mayBePastBound(u.Generation, v.generation) && !s.mayBeWithdrawn(u.Site, read.Done) && !s.lostBy(u, v.number) && !u.anyPeer(replacedUnseen) {
 			s.violate(ruleNeverDropped, "version %d of generation %d, with %d receipts, lacks %v %v", v.number, v.generation, len(listed), u, when(read.Call))
 		}
 		return true
@@ -191,7 +194,7 @@ func (s *shard) checkCurrent(v *version, listed []*upload) {
 	for _, u := range listed {
 		if s.pastBound(u.Generation, now) {
 			old = u
-		} else {
+		} else if !s.mayBePastBound(u.Generation, now) {
 			fresh = u
 		}
 		if len(s.withdrawals) > 0 && s.wasWithdrawn(u.Site, last.Sent) {
@@ -203,10 +206,10 @@ func (s *shard) checkCurrent(v *version, listed []*upload) {
 	}
 }
 
-// checkNumbering checks that every version has a cause: an upload, a tick, a withdrawal, a mute or a loss.
+// checkNumbering checks that every version has a cause: an upload, a tick, a withdrawal, a mute, a lower bound or a loss.
 // An upload that counted twice shows here even if no reader saw it.
 func (s *shard) checkNumbering() {
-	spare := uint64(s.unresolved + len(s.withdrawals) + len(s.Mutes) + s.versionsOfLosses())
+	spare := uint64(s.unresolved + len(s.withdrawals) + len(s.Mutes) + len(s.changes) + s.versionsOfLosses())
 	previous, coming := version{number: uint64(s.History) << 22, generation: 1}, s.receipts
 	for _, v := range s.versions {
 		var receipts uint64

@@ -59,9 +59,9 @@ func (s *shard) checkRead(r *history.Read) {
 			s.violate(ruleMonotonic, "there was no version %d %v after version %d had been seen %v", max(r.Asked, 1), when(r.Call), seen, by)
 		}
 	case reason == wire.TooOld && r.Asked != 0:
-		kept := s.window
+		kept := s.window.shortest
 		if r.HasList {
-			kept = s.horizon
+			kept = s.horizon.shortest
 		}
 		released := !r.HasList && s.mayBeSucceeded(r.Asked, r.Done) && (s.mayListWithdrawn(r.Asked, r.Done) || s.listsLost(r.Asked))
 		if !released && !s.mayBeSucceeded(r.Asked, r.Done-kept+clockStep) {
@@ -100,7 +100,7 @@ func (s *shard) checkAcceptance() {
 			atLeast = max(atLeast, s.versions[i-1].generation)
 		}
 		if s.pastBound(u.Generation, atLeast) {
-			s.violate(ruleStaleAccepted, "%v, first sent %v, was accepted in generation %d or later; the bound is %d", u, when(*u.first), atLeast, s.bound)
+			s.violate(ruleStaleAccepted, "%v, first sent %v, was accepted in generation %d or later; the oldest accepted was %d", u, when(*u.first), atLeast, s.oldestAccepted(atLeast).least)
 		}
 		if uint64(u.Generation) > atMost {
 			s.violate(ruleFutureAccepted, "%v, first sent %v, was accepted in generation %d or earlier", u, when(*u.first), atMost)

@@ -136,15 +136,15 @@ func (c *run) mostNeeded(site *siteCosts, r quotaRefusal) uint64 {
 	// The ledger's clock may stand still for any time. Only the generations that have passed show that it has moved.
 	generation, _ := c.clock.reached.before(call)
 	replacedBefore := func(span time.Duration) int {
-		generations := uint64((span+retentionSlack)/time.Duration(c.Exchange.GenerationPeriod)) + 2
+		generations := uint64((span+retentionSlack)/c.period.shortest) + 2
 		return sort.Search(len(site.replacedBy), func(i int) bool { return site.replacedBy[i] > generation-min(generation, generations) })
 	}
 	uploads := sentBy(site.sent)
 	if !r.isCost {
 		uploads++
 	}
-	payloads := uploads - replacedBefore(time.Duration(c.Exchange.Window))
-	rows := uploads - sentBy(site.firstsSent) - replacedBefore(c.horizon+max(c.horizon/4, time.Second))
+	payloads := uploads - replacedBefore(c.window.longest)
+	rows := uploads - sentBy(site.firstsSent) - replacedBefore(c.horizon.longest+max(c.horizon.longest/4, time.Second))
 	return uint64(max(payloads, 0)*payloadBytes + max(rows, 0)*rowBytes)
 }
 

@@ -108,7 +108,9 @@ func (c *run) gatherModels() {
 		if m.confirmed != never {
 			m.latest = c.clock.atMost(m.confirmed)
 		}
-		m.fit = sync.OnceValue(func() fitted { return fit(c.Predictions(nil, m.Model), truth(), c.ValidationShape()) })
+		m.fit = sync.OnceValue(func() fitted {
+			return fit(c.Predictions(nil, m.Model), truth(), c.ValidationShape()).withClasses(c.shape.Classes)
+		})
 		c.scores.models[m.Site] = append(c.scores.models[m.Site], m)
 		all = append(all, m)
 	}
@@ -121,7 +123,7 @@ func (c *run) gatherModels() {
 // that the model's own score can have come and gone.
 func (c *run) mayLapseBeforeAnswer(s *history.Score) bool {
 	sentIn, _ := c.clock.reached.before(&s.Call)
-	return s.Outcome.Reason() == wire.Stale && max(sentIn, uint64(s.Generation))+c.bound < c.clock.atMost(s.Done)
+	return s.Outcome.Reason() == wire.Stale && c.mayBePastBound(max(uint32(sentIn), s.Generation), c.clock.atMost(s.Done))
 }
 
 // split gives a site's models up to a revision, and those above it.
@@ -145,7 +147,7 @@ func (c *run) crowdedOut(models []*scoredModel, t time.Duration) bool {
 // checkScoreAnswer requires a reason for each refusal, and for each model that had to inherit.
 func (c *run) checkScoreAnswer(f *findings, s *history.Score) {
 	if s.Outcome.Decided() {
-		stale := s.Outcome.Reason() == wire.Stale && c.pastBound(s.Generation, c.clock.atMost(s.Done))
+		stale := s.Outcome.Reason() == wire.Stale && c.mayBePastBound(s.Generation, c.clock.atMost(s.Done))
 		withdrawn := s.Outcome.Reason() == wire.Withdrawn && c.mayBeWithdrawn(s.Site, s.Done)
 		if !stale && !withdrawn {
 			f.violate(ruleJustified, "the predictions of %+v were refused as %v %v", s.Model, s.Outcome, when(s.Call))
@@ -203,11 +205,11 @@ func (s *shard) possibleScores(u *upload) (models []*scoredModel, orNone bool) {
 		if m.first.Sent > counted {
 			continue
 		}
-		if m.latest+s.bound < sentIn { // it has certainly lapsed
+		if m.latest < s.oldestAccepted(sentIn).least { // it has certainly lapsed
 			break
 		}
 		models = append(models, m)
-		orNone = orNone || m.earliest+s.bound < generation
+		orNone = orNone || m.earliest < s.oldestAccepted(generation).most
 		if m.confirmed < u.first.Sent {
 			return models, orNone || len(above) > 0 && s.crowdedOut(s.scores.models[u.Site][i+1:], counted)
 		}

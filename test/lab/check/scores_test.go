@@ -259,7 +259,7 @@ func TestPlantedBugsInScoresAndVoicesAreFound(t *testing.T) {
 func TestALapsedScoreDoesNotBringBackALowerRevisions(t *testing.T) {
 	const bound, generation = 4, 6
 	record := &history.Record{}
-	record.Exchange.GenerationPeriod = wire.Duration(time.Hour)
+	record.Exchange.StalenessBound = new(uint32(bound))
 	for _, at := range []time.Duration{10, 40} {
 		read := history.GenerationRead{Call: history.Call{Sent: at, Done: at + 1, Outcome: history.OK}, Generation: generation}
 		record.Generations = append(record.Generations, read)
@@ -278,7 +278,7 @@ func TestALapsedScoreDoesNotBringBackALowerRevisions(t *testing.T) {
 		"it has lapsed":      {recordedIn(2, 1, 1), 0, true},
 	} {
 		x := &scores{models: [][]*scoredModel{{recordedIn(1, 3, 3), c.higher}}}
-		s := &shard{run: &run{clock: newGenerations(record), bound: bound, scores: x}}
+		s := &shard{run: &run{Record: record, clock: newGenerations(record, time.Hour), scores: x}}
 		models, orNone := s.possibleScores(u)
 		if len(models) != c.models || len(models) > 0 && models[0] != c.higher || orNone != c.orNone {
 			t.Errorf("%s: %d scores are possible, and whether none is possible is judged %v", name, len(models), orNone)

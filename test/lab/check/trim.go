@@ -86,7 +86,7 @@ func (s *shard) gatherClinics(b *blender) {
 		}
 		n := len(t.clinics)
 		t.clinics = slices.Grow(t.clinics, 1)[:n+1]
-		t.clinics[n] = clinic{u, s.Content(t.clinics[n].content, u.Upload)}
+		t.clinics[n] = clinic{u, s.contentOf(t.clinics[n].content, u.Upload)}
 	}
 }
 

@@ -52,7 +52,7 @@ func (s *shard) medianMayBeBelow(limit int64, class int, u *upload) bool {
 		}
 		mayBeLive := func(m *scoredModel) bool {
 			sentInTime := u.receipt == nil || m.first.Sent-s.Slack <= u.receipt.Done
-			return sentInTime && m.latest+s.bound >= sentIn
+			return sentInTime && m.latest >= s.oldestAccepted(sentIn).least
 		}
 		if slices.ContainsFunc(models, mayBeLive) {
 			scored++

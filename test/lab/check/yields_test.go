@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/wire"
 	plain "github.com/lanternway/logitx/test/crosscheck/rule"
 	"github.com/lanternway/logitx/test/lab/history"
 )
@@ -49,7 +48,7 @@ func TestWhenAHospitalCanHaveYielded(t *testing.T) {
 	} {
 		record := &history.Record{}
 		record.Sites = []history.Site{{Hospital: true}, {}, {}, {}, {}, {}}
-		record.Exchange.GenerationPeriod = wire.Duration(time.Hour)
+		record.Exchange.StalenessBound = new(uint32(bound))
 		for _, at := range []time.Duration{10, 40} {
 			read := history.GenerationRead{Call: history.Call{Sent: at, Done: at + 1, Outcome: history.OK}, Generation: generation}
 			record.Generations = append(record.Generations, read)
@@ -57,7 +56,7 @@ func TestWhenAHospitalCanHaveYielded(t *testing.T) {
 		x := &scores{identity: identityMap(1), models: [][]*scoredModel{
 			{c.hospital}, {scored(900)}, {scored(900)}, {scored(990)}, {scored(990)}, {c.fifthClinic},
 		}}
-		s := &shard{run: &run{Record: record, clock: newGenerations(record), bound: bound, scores: x}}
+		s := &shard{run: &run{Record: record, clock: newGenerations(record, time.Hour), scores: x}}
 		u := &upload{first: &history.Call{Sent: 20}, receipt: &history.Attempt{Call: history.Call{Done: 30}}}
 		if got := s.mayHaveYielded(u, &history.Listed{}, []byte{hospitalCap}, []byte{oneCase}, []byte{0}); got != c.want {
 			t.Errorf("%s: whether it can have yielded is judged %v", name, got)

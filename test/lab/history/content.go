@@ -33,11 +33,11 @@ func newStream(keys ...uint64) stream {
 // Content derives an upload's content into buf, which it grows if need be. The values differ for every seed,
 // identity and flaw, so a record need not hold them.
 func (h *Header) Content(buf []byte, u Upload) wire.Content {
-	shape := h.Shape()
+	shape := h.ShapeOf(u.Site)
 	c := h.newContent(buf, shape, u)
 	values := c.Values(shape.Classes)
 	if h.Realistic {
-		h.predict(values, u)
+		h.predict(values, shape, u)
 		return c
 	}
 	s := h.streamOf(u)
@@ -72,6 +72,9 @@ func (h *Header) Positives(codes []byte, site uint32, revision uint64) {
 		if codes[c] == 0 && answersAll {
 			codes[c] = wire.UndeclaredPositives
 		}
+	}
+	if h.LaterClasses > 0 {
+		clear(codes[h.ShapeOf(site).Classes:])
 	}
 }
 

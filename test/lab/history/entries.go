@@ -49,8 +49,8 @@ func (r *Recorder) entryOf(c Call, v *wire.Version, line *wire.Listed) (index ui
 		return 0, false
 	}
 	e := Entry{Site: site, Generation: line.Generation, Version: line.Version, Revision: line.Revision}
-	known := len(s.Entries)
-	index = l.index.intern(s, Listed{e, line.Calibration, line.Pool, line.Group}, line.Positives, line.Quality)
+	known, classes := len(s.Entries), len(r.record.Exchange.Classes)
+	index = l.index.intern(s, Listed{e, line.Calibration, line.Pool, line.Group}, withZeros(line.Positives, classes), withZeros(line.Quality, classes))
 	if len(s.Entries) > known && line.Calibration != wire.Identity {
 		r.noteNamed(line.Calibration)
 	}

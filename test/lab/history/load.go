@@ -137,6 +137,10 @@ func (p *parser) line(kind string) {
 		r.Withdrawals = append(r.Withdrawals, Withdrawal{p.call(), p.index(len(r.Sites))})
 	case "mute":
 		r.Mutes = append(r.Mutes, Mute{p.call(), p.index(len(r.Sites)), p.index(len(r.Exchange.Classes))})
+	case "change":
+		c := Change{Call: p.call(), Generation: p.u32()}
+		p.object(&c.ExchangeChange)
+		r.Changes = append(r.Changes, c)
 	case "score":
 		s := Score{Call: p.call()}
 		s.Model = Model{Site: p.index(len(r.Sites)), Revision: p.u64(), Generation: p.u32()}

@@ -69,15 +69,15 @@ func nextCentre(s *stream) int { return highestCentre - int(s.next()%centres) }
 func nextRun(s *stream, table []byte) []byte { return table[s.next()%runPlaces:][:runItems] }
 
 // predict fills class-major values with what a model says of a shard.
-func (h *Header) predict(values []byte, u Upload) {
+func (h *Header) predict(values []byte, shape wire.Shape, u Upload) {
 	tables := normals()
 	noise := tables.noise[int(u.Site)%len(tables.noise)]
 	centreOf := h.centreStream()
 	shiftOf := newStream(h.Seed, shiftKey, uint64(u.Site))
 	signalOf := h.signalStream(u.Shard)
 	noiseOf := h.streamOf(u)
-	items := len(values) / len(h.Exchange.Classes)
-	for c := range h.Exchange.Classes {
+	items := shape.Items
+	for c := range shape.Classes {
 		shift := int(shiftOf.next()%(2*maxShift+1)) - maxShift
 		lowest := nextCentre(&centreOf) + shift - signalBias - 2*noiseBias
 		for row := values[c*items:][:items]; len(row) > 0; row = row[min(len(row), runItems):] {
@@ -102,7 +102,7 @@ func addRuns(values []byte, lowest int, a, b, c []byte) {
 
 // ValidationShape is that of a model's predictions for the validation set.
 func (h *Header) ValidationShape() wire.Shape {
-	return wire.Shape{Classes: len(h.Exchange.Classes), Items: h.ValidationItems}
+	return wire.Shape{Classes: h.FirstClasses(), Items: h.ValidationItems}
 }
 
 // Predictions derives what a model says of the validation set. They are realistic even if its uploads are not,
@@ -111,7 +111,7 @@ func (h *Header) Predictions(buf []byte, m Model) wire.Content {
 	shape := h.ValidationShape()
 	u := Upload{Site: m.Site, Shard: validationShard, Revision: m.Revision, Generation: m.Generation}
 	c := h.newContent(buf, shape, u)
-	h.predict(c.Values(shape.Classes), u)
+	h.predict(c.Values(shape.Classes), shape, u)
 	return c
 }
 
@@ -122,7 +122,7 @@ func (h *Header) ValidationLabels() []byte {
 	signalOf := h.signalStream(validationShard)
 	luck := newStream(h.Seed, truthKey)
 	var labels, signal []byte
-	for range h.Exchange.Classes {
+	for range h.FirstClasses() {
 		centre := nextCentre(&centreOf)
 		for i := range h.ValidationItems {
 			if i%runItems == 0 {

@@ -12,8 +12,9 @@ import (
 type Header struct {
 	// Seed is the one that the content of every upload derives from.
 	Seed uint64 `json:"seed"`
-	// Exchange is as the cluster described it, with every default filled in.
-	Exchange wire.Settings `json:"exchange"`
+	// Exchange is as the cluster described it, with every default filled in. It also has the shards, and the LaterClasses, that the run appends.
+	Exchange     wire.Settings `json:"exchange"`
+	LaterClasses int           `json:"later_classes,omitempty"`
 	// History is the cluster's when the exchange was created. Its versions are numbered from above History * 2^22.
 	History uint32 `json:"history,omitempty"`
 	// Realistic is set if the values are like real predictions. Otherwise they are incompressible.
@@ -39,9 +40,11 @@ type Site struct {
 	Name     string `json:"name"`
 	Hospital bool   `json:"hospital,omitempty"`
 	Region   string `json:"region,omitempty"`
+	// HasLaterClasses is true if its models have the classes that the run appends. None of them may be scored.
+	HasLaterClasses bool `json:"has_later_classes,omitempty"`
 }
 
-// Shape is that of one upload.
+// Shape is that of an upload with all the classes.
 func (h *Header) Shape() wire.Shape {
 	return wire.Shape{Classes: len(h.Exchange.Classes), Items: int(h.Exchange.ItemsPerShard)}
 }
@@ -57,6 +60,7 @@ type Record struct {
 	Generations  []GenerationRead
 	Withdrawals  []Withdrawal
 	Mutes        []Mute
+	Changes      []Change
 	Scores       []Score
 	Calibrations []CalibrationRead
 	Faults       []Fault

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -31,9 +32,10 @@ type shardLock struct {
 	// hundreds of readers may be queueing for the shard, so their wait would be counted against the cluster.
 	attempts sync.Mutex
 
-	index entryIndex
-	lists listChain
-	seen  seenList
+	index  entryIndex
+	lists  listChain
+	seen   seenList
+	widths widths
 }
 
 // NewRecorder starts a record. Its time 0 is h.Start, which must come from time.Now, or now if that is zero.
@@ -109,21 +111,24 @@ func (r *Recorder) read(read Read, shard uint32, v *wire.Version, err error) {
 	switch shape := r.record.Shape(); {
 	case err != nil || v == nil:
 		read.Outcome = r.failure(c, err)
-	case v.Shard != shard || v.Shape != shape || v.Number == 0:
+	case v.Shard != shard || !r.fitsShape(v) || v.Number == 0:
 		r.Garbled(c, "asked for shard %d and got version %d of shard %d, shaped %+v", shard, v.Number, v.Shard, v.Shape)
 	default:
 		read.Outcome, read.Number, read.Generation, read.Receipts = OK, v.Number, v.Generation, uint32(v.Receipts)
 		read.Form, read.HasList = v.Form, v.HasList
 		read.Rule = v.Rule
 		labels := v.Labels
+		if v.Form == wire.ExactLabels {
+			labels = withZeros(labels, 2*shape.Values())
+		}
 		if v.Form == wire.CompactLabels {
-			labels = make([]byte, shape.Values())
-			if refusal := wire.Unpack(labels, v.Labels, shape.Classes); refusal != nil {
+			labels = bytes.Repeat([]byte{compactOfZero}, shape.Values())
+			if refusal := wire.Unpack(labels[:v.Shape.Values()], v.Labels, v.Shape.Classes); refusal != nil {
 				r.Garbled(c, "version %d of shard %d: %v", v.Number, shard, refusal)
 			}
 		}
 		if v.Form != wire.NoLabels {
-			read.Labels = HashLabels(v.Present, labels)
+			read.Labels = HashLabels(withZeros(v.Present, shape.Classes), labels)
 		}
 	}
 	l, s := &r.locks[shard], &r.record.Shards[shard]
@@ -164,12 +169,13 @@ func (r *Recorder) Calibrations(c Call, asked []wire.CalibrationID, given []*wir
 		return
 	}
 	c.Outcome = OK
-	reads := make([]CalibrationRead, len(asked))
+	reads, classes := make([]CalibrationRead, len(asked)), len(r.record.Exchange.Classes)
 	for i, id := range asked {
 		reads[i] = CalibrationRead{Call: c, ID: id}
-		if len(given) > 0 && given[0].ID == id && len(given[0].Scale) == len(r.record.Exchange.Classes) {
-			reads[i].Map = slices.Clone(given[0].Scale)
-			for _, offset := range given[0].Offset {
+		if len(given) > 0 && given[0].ID == id && (len(given[0].Scale) == classes || len(given[0].Scale) == r.record.FirstClasses()) {
+			whole := given[0].Widened(classes)
+			reads[i].Map = slices.Clone(whole.Scale)
+			for _, offset := range whole.Offset {
 				reads[i].Map = append(reads[i].Map, byte(offset))
 			}
 			given = given[1:]

@@ -60,6 +60,9 @@ func Write(to io.Writer, r *Record) error {
 	for _, m := range r.Mutes {
 		w.call("mute", m.Call).number(uint64(m.Site), uint64(m.Class)).end()
 	}
+	for _, c := range r.Changes {
+		w.call("change", c.Call).number(uint64(c.Generation)).object(c.ExchangeChange)
+	}
 	for _, s := range r.Scores {
 		w.call("score", s.Call).number(uint64(s.Site), s.Revision, uint64(s.Generation), s.ScoredRevision).end()
 	}

@@ -32,6 +32,8 @@ type Options struct {
 	WithdrawAt time.Duration
 	// MuteAt, unless 0, is when an administrator begins to mute some of this machine's sites, one after another.
 	MuteAt time.Duration
+	// Changes are in order of time. They are for a run with one load machine.
+	Changes []Change
 	// WholeLists makes readers fetch every list whole, instead of what has changed since the one that they have.
 	WholeLists bool
 }
@@ -125,6 +127,9 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 	}
 	if l.MuteAt != 0 {
 		launch(l.mute)
+	}
+	if len(l.Changes) > 0 {
+		launch(l.change)
 	}
 	if l.WithdrawAt != 0 {
 		launch(l.withdraw)

@@ -23,7 +23,7 @@ func (l *Load) Prefill(ctx context.Context) error {
 	}
 	x := l.w.Exchange
 	// Enough sites to keep the nodes busy, but not a handshake for each of thousands.
-	pool := min(len(l.recorder.Record().Sites), max(x.Prefill, 32))
+	pool := min(len(l.recorder.Record().Sites)-len(l.newcomers()), max(x.Prefill, 32))
 	filling, fillingCtx := errgroup.WithContext(ctx)
 	// A site with few uploads spends its time on round trips, so more of those go at once.
 	const fewestAtOnce, mostAtOnce, uploadsAtOnce = 32, 256, 4096

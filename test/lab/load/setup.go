@@ -53,6 +53,7 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 		return nil, fmt.Errorf("enrolling the sites: %w", err)
 	}
 	l.header.Exchange = l.exchange.Settings // with the defaults filled in
+	l.planChanges()
 	l.header.History = l.exchange.History
 	l.header.Zones = len(l.layout.Zones)
 	l.recorder = history.NewRecorder(l.header)
@@ -129,6 +130,12 @@ func (l *Load) enrolSites(ctx context.Context) error {
 		if err := add(extras, wire.Clinic); err != nil {
 			return err
 		}
+	}
+	for i := 0; len(l.Changes) > 0 && i < len(newcomerKinds); i++ {
+		if err := add(l.newGroup(workload.Sites{}), newcomerKinds[i]); err != nil {
+			return err
+		}
+		l.header.Sites[len(l.header.Sites)-1].HasLaterClasses = true
 	}
 	for batch := range slices.Chunk(enrol, 1000) {
 		if _, err := l.admin.EnrolSites(ctx, l.Exchange, batch); err != nil {

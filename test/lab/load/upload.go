@@ -59,7 +59,7 @@ func (u *upload) withContent(use func(wire.Content)) {
 
 // AppendFrame implements client.Body. Only realistic values are packed, since the others would not shrink.
 func (u *upload) AppendFrame(dst []byte) []byte {
-	classes := u.site.l.shape.Classes
+	classes := u.site.l.header.ShapeOf(u.Site).Classes
 	encoding := wire.Plain
 	if u.site.l.header.Realistic && u.damage != extraValue { // packing takes whole rows
 		encoding = wire.Packed

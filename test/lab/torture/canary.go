@@ -120,7 +120,7 @@ func uploadOnce(ctx context.Context, via *client.Client, node int, site wire.Cre
 		return nil, err
 	}
 	if answer.Receipt == nil {
-		return nil, fmt.Errorf("refused: %v", answer.Refusal)
+		return nil, fmt.Errorf("refused: %w", answer.Refusal)
 	}
 	return answer.Receipt, nil
 }

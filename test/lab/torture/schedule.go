@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/cluster"
+	"github.com/lanternway/logitx/test/lab/load"
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
@@ -52,6 +53,8 @@ type Schedule struct {
 	WithdrawAt time.Duration
 	// MuteAt is as in load.Options. No seed draws it, so that each seed keeps its workload.
 	MuteAt time.Duration
+	// Changes is as in load.Options. A schedule that has any also deletes exchanges.
+	Changes []load.Change
 	// MarkerOnDevice gives every node a second device for its rollback marker.
 	MarkerOnDevice bool
 	// Lists is mostly so low that a schedule's few sites make long lists.
@@ -68,6 +71,9 @@ type Schedule struct {
 
 // NewSchedule returns the schedule of a seed. Consecutive seeds go through all the scenarios, with random schedules between.
 func NewSchedule(seed uint64) Schedule {
+	if seed >= FirstChanging {
+		return changingSchedule(seed)
+	}
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	s := Schedule{Seed: seed, Name: Random, KeepLogBytes: oneOf(d, shortLogBytes, 128<<10, 0), SegmentBytes: oneOf[int64](d, 1<<20, 4<<20, 0)}
 	s.SyncDelay = oneOf(d, 0, 2*time.Millisecond, 10*time.Millisecond)
@@ -123,7 +129,7 @@ func NewSchedule(seed uint64) Schedule {
 }
 
 func scenariosOf(seed uint64) []scenario {
-	if seed >= FirstZoned {
+	if seed%FirstChanging >= FirstZoned {
 		return append(zoneScenarios(), zoneClaimScenarios()...)
 	}
 	return scenarios()
@@ -131,10 +137,12 @@ func scenariosOf(seed uint64) []scenario {
 
 // Schedules returns those of the first n seeds from first on whose names match; nil if no name can.
 func Schedules(first uint64, n int, name *regexp.Regexp) (found []Schedule) {
-	if !name.MatchString(NewSchedule(first|1).Name) && !slices.ContainsFunc(scenariosOf(first), func(s scenario) bool { return name.MatchString(s.name) }) {
+	random := NewSchedule(first%FirstChanging | 1).Name
+	isRandom := name.MatchString(random) || first >= FirstChanging && name.MatchString(random+withChanges)
+	if !isRandom && !slices.ContainsFunc(scenariosOf(first), func(s scenario) bool { return name.MatchString(s.name) }) {
 		return nil
 	}
-	for seed := first; len(found) < n && (seed != FirstZoned || seed == first); seed++ {
+	for seed := first; len(found) < n && (seed%FirstChanging != FirstZoned || seed == first); seed++ {
 		if s := NewSchedule(seed); name.MatchString(s.Name) {
 			found = append(found, s)
 		}

@@ -101,7 +101,8 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 	heldUp := watchOwnDelays(ctx)
 	var keepErr error
 	_, err := bench.Run(ctx, schedule.Workload, bench.Options{
-		Load: load.Options{Exchange: loadExchange, WithdrawAt: schedule.WithdrawAt, MuteAt: schedule.MuteAt}, Configure: p.configure, Faults: p.faults,
+		Load:      load.Options{Exchange: loadExchange, WithdrawAt: schedule.WithdrawAt, MuteAt: schedule.MuteAt, Changes: schedule.Changes},
+		Configure: p.configure, Faults: p.faults,
 		Finally: func(c *cluster.Cluster, result *bench.Result) {
 			if result != nil {
 				p.judge(ctx, c, result)
@@ -179,6 +180,14 @@ func (p *play) faults(ctx context.Context, c *cluster.Cluster, start time.Time) 
 		return nil, err
 	}
 	quicken := s.begin(cluster.Fault{Do: cluster.Slow, Target: cluster.All, By: p.SyncDelay})
+	if len(p.Changes) > 0 {
+		stopDeleting := keepDeleting(ctx, c.Admin())
+		defer func() {
+			if err := stopDeleting(); err != nil {
+				p.outcome.violate("P2", "deletion", "%v", err)
+			}
+		}()
+	}
 	if p.script != nil {
 		p.script(s)
 	} else {

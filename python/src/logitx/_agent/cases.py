@@ -52,12 +52,17 @@ def read(file: Path, exchange: Exchange) -> list[Case]:
     table = {line: dict(zip(headings, [*cells, *[""] * len(headings)], strict=False)) for line, cells in rows}
     paths = {line: Path(row[_FILE].replace("\\", "/")) for line, row in table.items()}
     namesakes = Counter(path.name for path in set(paths.values()))
+    # A table that never names a class which was appended may be from before anybody looked for it.
+    named = {name.strip() for row in table.values() for name in row.get(_LABEL, "").split("|")}
+    appended = range(min(exchange.earlier_class_counts, default=len(exchange.classes)), len(exchange.classes))
+    unsought = [] if names else [column for column in appended if exchange.classes[column] not in named]
     cases = []
     for line, row in table.items():
         where = f"Row {line} of {file}"
         if not row[_FILE]:
             raise ProblemError(f"{where} names no file. Fill it in, or delete the row.")
         labels = _from_columns(where, row, exchange) if names else _from_label(where, row[_LABEL], exchange)
+        labels[unsought] = np.nan
         if exchange.single_label:
             if np.nansum(labels) != 1:
                 raise ProblemError(f"{where} must have exactly one class, since each item of {exchange.name} has.")

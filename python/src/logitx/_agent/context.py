@@ -8,6 +8,8 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from .._errors import RefusedError, UnavailableShardsError, UnreachableError
+from .._exchange import Exchange
+from .._growth import grown
 from .._reader import OFFLINE_S, Reader
 from .._support import Counts
 from .._values import COARSE, FINE
@@ -44,7 +46,6 @@ class Context:
         self.top = top
         self.settings = settings
         self.client = client
-        self.exchange = client.exchange
         self.room = room
         self.on_wait = on_wait
         """Long work calls it often. It takes in the answers to uploads, and saves the record now and then."""
@@ -57,6 +58,15 @@ class Context:
         """How many the settings and the coordinator allow. Items that have gone missing do not lower it."""
         self._outputs: Outputs | None = None
         self._asked_at = time.monotonic()
+
+    @property
+    def exchange(self) -> Exchange:
+        return self.client.exchange
+
+    @property
+    def is_outgrown(self) -> bool:
+        """Whether classes or shards have been appended since the client was opened."""
+        return grown(self.client._credentials, self.described) is not self.client._credentials
 
     def close(self) -> None:
         if self._outputs:
@@ -124,7 +134,9 @@ class Context:
 
     @property
     def bound(self) -> int:
-        return int(self.described["staleness_bound"])
+        """A bound that has just been raised leaves stale what was stale."""
+        bound, oldest = int(self.described["staleness_bound"]), int(self.described.get("oldest_accepted", 1))
+        return bound if oldest <= 1 else min(bound, self.generation - oldest)
 
     @property
     def period_s(self) -> float:

@@ -33,6 +33,17 @@ class Head:
     def logits(self, features: Floats) -> Doubles:
         return np.asarray(features @ self.weights[:-1] + self.weights[-1])
 
+    def widened(self, classes: int, *, single_label: bool) -> Head:
+        """The same head for an exchange to which classes have been appended."""
+        weights = np.pad(self.weights, ((0, 0), (0, classes - self.weights.shape[1])))
+        weights[-1, self.weights.shape[1] :] = unknown_logit(single_label=single_label)
+        return Head(weights)
+
+
+def unknown_logit(*, single_label: bool) -> float:
+    """What a model says of a class that came after it. A softmax needs a number."""
+    return -2 * _STRONGEST_LOGIT if single_label else float("nan")
+
 
 class Consensus:
     """The sums over reference items that least squares needs. Classes labelled in the same shards share them."""

@@ -22,6 +22,7 @@ import logging
 import os
 import time
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from itertools import compress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -98,12 +99,12 @@ def examine(
     x, threads = context.exchange, context.top.threads
     heads = {name: heads[name] for name in ("kept", "triage") if name in heads}
     old_logits: Doubles | None = None
-    key, notes = heads_key(context, backbone), {}
+    notes = {}
     has_failed = False
     try:
         old = export.present(settings.export, backbone, x, threads)
         notes = old.notes if old else {}
-        own_heads = unpacked(notes.get("heads", ""), key)
+        own_heads = noted_heads(context, backbone, notes)
         heads = own_heads or heads
         if not old or (heads and not old.gives(heads["triage"], paths, features)):
             heads, has_failed = own_heads, bool(own_heads)  # one that does not give its own heads is damaged
@@ -284,6 +285,23 @@ def unpacked(text: str, key: str) -> dict[str, Head]:
 
 def heads_key(context: Context, backbone: Network) -> str:
     return fingerprint(backbone.identity, context.exchange.classes)
+
+
+def heads_in(context: Context, backbone: Network, load: Callable[[str], dict[str, Head]]) -> dict[str, Head]:
+    """Gives what `load` finds under the present key, or under one from before classes were appended."""
+    x = context.exchange
+    for classes in (len(x.classes), *x.earlier_class_counts):
+        if heads := load(fingerprint(backbone.identity, x.classes[:classes])):
+            return {name: head.widened(len(x.classes), single_label=x.single_label) for name, head in heads.items()}
+    return {}
+
+
+def saved_heads(context: Context, backbone: Network) -> dict[str, Head]:
+    return heads_in(context, backbone, partial(load_heads, context.settings.state / "heads.npz"))
+
+
+def noted_heads(context: Context, backbone: Network, notes: Mapping[str, Any]) -> dict[str, Head]:
+    return heads_in(context, backbone, partial(unpacked, notes.get("heads", "")))
 
 
 def export_stamp(file: Path) -> list[int]:

@@ -136,7 +136,7 @@ def learn(
         key, saved = keeper.heads_key(context, backbone), context.settings.state / "heads.npz"
 
         def choose() -> tuple[dict[str, Head], dict[str, Any]]:
-            old = keeper.examine(context, settings, backbone, learner.load_heads(saved, key), paths, features)
+            old = keeper.examine(context, settings, backbone, keeper.saved_heads(context, backbone), paths, features)
             before = {} if old.logits is None else {**context.record.lesson, **old.notes}
             renewal = _Renewal(context, teaching, before, by_class=bool(old.heads) and not x.single_label)
             heads = learnt if renewal.taken.all() else keeper.with_classes(old.heads, learnt, renewal.taken)

@@ -82,7 +82,7 @@ class Supply:
 
     def open(self) -> None:
         context = self._context
-        pinned = context.described.get("manifest")
+        pinned = context.described.get("extended_manifest") or context.described.get("manifest")
         if pinned is None and not context.online:
             raise UnreachableError(context.record.offline)
         if pinned is None:

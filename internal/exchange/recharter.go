@@ -1,0 +1,159 @@
+package exchange
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternway/logitx/internal/consensus/schedule"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// changesCharter is true of the changes that need level 1.
+func changesCharter(c *wire.ExchangeChange) bool {
+	return c.StalenessBound != nil || c.HalfLife != nil || c.GenerationPeriod != 0 || c.Horizon != 0 || c.Window != 0 ||
+		c.Shards != 0 || len(c.AddClasses) > 0 || c.Manifest != nil
+}
+
+// settingsAfter gives the settings that a change leads to, which may be invalid.
+func (e *Exchange) settingsAfter(c *wire.ExchangeChange) wire.Settings {
+	s := e.Settings
+	s.StalenessBound = cmp.Or(c.StalenessBound, s.StalenessBound)
+	if least := leastHalfLife(*s.StalenessBound); *s.HalfLife != 0 && *s.HalfLife < least {
+		s.HalfLife = &least
+	}
+	s.HalfLife = cmp.Or(c.HalfLife, s.HalfLife)
+	s.GenerationPeriod = cmp.Or(c.GenerationPeriod, s.GenerationPeriod)
+	s.Horizon = cmp.Or(c.Horizon, s.Horizon)
+	s.Window = cmp.Or(c.Window, s.Window)
+	s.Shards = cmp.Or(c.Shards, s.Shards)
+	isKnown := func(class string) bool { return slices.Contains(e.Classes, class) }
+	s.Classes = slices.Concat(e.Classes, slices.DeleteFunc(slices.Clone(c.AddClasses), isKnown))
+	if s.SiteQuotaBytes == defaultQuotaBytes(e.Settings) {
+		s.SiteQuotaBytes = defaultQuotaBytes(s)
+	}
+	return s
+}
+
+func (e *Exchange) checkCharterChange(c *wire.ExchangeChange) *wire.Refusal {
+	if !changesCharter(c) {
+		return nil
+	}
+	next := e.settingsAfter(c)
+	if refusal := cmp.Or(e.state.CheckLevel(&Act{Change: c}), checkCharter(next)); refusal != nil {
+		return refusal
+	}
+	pinned := cmp.Or(e.ExtendedManifest, e.Manifest)
+	isPinned := pinned != wire.Digest{}
+	switch {
+	case next.Shards < e.Shards:
+		return wire.Refuse(wire.Malformed, "exchange %s has %d shards, and shards can only be appended", e.Name, e.Shards)
+	case c.Manifest == nil && isPinned && next.Shards > e.Shards:
+		refusal := wire.Refuse(wire.Malformed, "exchange %s is pinned to a manifest, which must list the items of the new shards", e.Name)
+		refusal.Next = `list them with "logitx manifest append"; "logitx manifest pin" then appends the shards`
+		return refusal
+	case c.Manifest == nil, c.Manifest.Digest == pinned && next.Shards == e.Shards:
+		return nil
+	case !isPinned || c.Manifest.Extends != pinned || c.Manifest.Digest == wire.Digest{} || next.Shards == e.Shards:
+		return wire.Refuse(wire.Malformed, "a manifest must come with more shards, and extend the one that exchange %s is pinned to", e.Name)
+	}
+	return nil
+}
+
+// changeCharter carries out a change that has been checked, and returns words for the audit log.
+//
+// A copy takes the exchange's place in the state, and e must not be used again. So a Charter never changes for those who
+// read it outside the state's lock, and whatever a node has cached or begun for the old object is not taken for the new one's.
+func (e *Exchange) changeCharter(c *wire.ExchangeChange) (done []string) {
+	next, s := new(*e), e.settingsAfter(c)
+	note := func(changed bool, format string, args ...any) bool {
+		if changed {
+			done = append(done, fmt.Sprintf(format, args...))
+		}
+		return changed
+	}
+	next.Settings = s
+	if note(*s.StalenessBound != *e.StalenessBound, "set the staleness bound to %d", *s.StalenessBound) {
+		next.StaleBelow = e.oldestAccepted()
+	}
+	if note(*s.HalfLife != *e.HalfLife, "set the half-life to %d from generation %d on", *s.HalfLife, e.Generation+1) {
+		if n := len(e.HalfLives); n == 0 || e.HalfLives[n-1].Through < e.Generation {
+			next.HalfLives = append(slices.Clip(e.HalfLives), wire.EarlierHalfLife{Through: e.Generation, HalfLife: *e.HalfLife})
+		}
+	}
+	note(s.GenerationPeriod != e.GenerationPeriod, "set the generation's period to %v", time.Duration(s.GenerationPeriod))
+	if note(s.Horizon != e.Horizon, "set the horizon to %v", time.Duration(s.Horizon)) {
+		next.Eras = e.erasWith(s.Horizon)
+	}
+	if note(s.Window != e.Window, "set the window to %v", time.Duration(s.Window)) {
+		next.FirstWindow = e.firstWindow()
+		next.ClosedBeforeMs = e.closedBeforeMs()
+	}
+	newClasses := s.Classes[len(e.Classes):]
+	widens := note(len(newClasses) > 0, "appended the classes %s", strings.Join(newClasses, ", "))
+	if widens {
+		next.ClassCounts = append(slices.Clip(e.ClassCounts), uint32(len(e.Classes)))
+	}
+	lengthens := note(s.Shards > e.Shards, "appended shards %d to %d", e.Shards, s.Shards-1)
+	if len(done) == 0 {
+		return nil
+	}
+	next.Appended += uint32(len(newClasses)) + s.Shards - e.Shards
+	next.succeed(e)
+
+	if widens {
+		next.widen(len(e.Classes))
+	}
+	if lengthens {
+		next.lengthen(e.Shards)
+		if c.Manifest != nil {
+			next.ExtendedManifest = c.Manifest.Digest
+			done = append(done, fmt.Sprintf("extended the manifest to %s", c.Manifest.Digest))
+		}
+	}
+	next.reviewProtection()
+	next.voidQualityReports()
+	next.setBar()
+	if next.oldestAccepted() > e.oldestAccepted() {
+		next.expireAtTick()
+	}
+	return done
+}
+
+// succeed puts an exchange in the place of the one that it was made from.
+func (e *Exchange) succeed(old *Exchange) {
+	s := e.state
+	s.Exchanges[e.ID] = e
+	e.seals.charter = charterLayout.Of(0, &e.Charter)
+	s.rowsSum.add(e.Charter.hash() - old.Charter.hash())
+	s.changes.Charters = append(s.changes.Charters, e.Charter)
+}
+
+// lengthen follows the appending of shards. The sites keep their plans, since they have fetched those shards' items.
+func (e *Exchange) lengthen(before uint32) {
+	e.shards = slices.Concat(e.shards, make([]shard, e.Shards-before))
+	for id, site := range e.Sites {
+		if len(site.Plan) > 0 {
+			e.changeSite(uint32(id), func(s *Site) {
+				s.Plan = schedule.DecodePlan(before, s.Plan).Lengthened(e.Shards).Encode()
+				s.Plans++ // a plan that is on its way is for the old number of shards
+			})
+		}
+	}
+}
+
+// HalfLifeOf gives the half-life with which a version's labels are made.
+func (c *Charter) HalfLifeOf(v *Version) uint32 { return c.HalfLifeIn(v.Generation, *c.HalfLife) }
+
+// ShapeWith is the shape of a version, or of an upload, that has the first so many classes.
+func (c *Charter) ShapeWith(classes int) wire.Shape {
+	return wire.Shape{Classes: classes, Items: int(c.ItemsPerShard)}
+}
+
+// NewestIsLike says whether a shard's newest version is blended in the same way as an earlier one.
+func (e *Exchange) NewestIsLike(shard, generation uint32, rule wire.Rule, classes int) bool {
+	return rule == e.NewestRule(shard) && classes == e.NewestClasses(shard) &&
+		e.HalfLifeIn(generation, *e.HalfLife) == e.HalfLifeIn(e.shards[shard].generation, *e.HalfLife)
+}

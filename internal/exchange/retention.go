@@ -1,0 +1,59 @@
+package exchange
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// The horizon and the window can change without any saved row getting another key.
+
+// EraRun says that from FromMs on the ledger's clock, the eras count up from First and each last EachMs.
+type EraRun struct {
+	FromMs, EachMs, First uint64
+}
+
+// The archive is filed by era, a quarter of the horizon, so that forgetting drops whole ranges of keys.
+func eraMs(horizon wire.Duration) uint64 { return max(ms(horizon)/4, 1000) }
+
+// eraAt gives the era of a time. For a time whose era is forgotten, it may give an earlier one.
+func (c *Charter) eraAt(atMs uint64) uint32 {
+	if len(c.Eras) == 0 {
+		return uint32(atMs / eraMs(c.Horizon))
+	}
+	for _, run := range slices.Backward(c.Eras) {
+		if atMs >= run.FromMs {
+			return uint32(run.First + (atMs-run.FromMs)/run.EachMs)
+		}
+	}
+	return 0
+}
+
+func (e *Exchange) era() uint32 { return e.eraAt(e.state.ClockMs) }
+
+// erasWith gives the runs that go with a new horizon. The present era ends at the clock's next step.
+func (e *Exchange) erasWith(horizon wire.Duration) []EraRun {
+	runs := slices.Clip(e.Eras)
+	if len(runs) == 0 {
+		runs = []EraRun{{EachMs: eraMs(e.Horizon)}}
+	}
+	for len(runs) > 1 && runs[1].First <= uint64(e.FirstEra) {
+		runs = runs[1:]
+	}
+	return append(runs, EraRun{FromMs: e.state.ClockMs + 1, EachMs: eraMs(horizon), First: uint64(e.era()) + 1})
+}
+
+// firstWindow is the one that the exchange was created with. A Window's UntilMs is always reckoned with it.
+func (c *Charter) firstWindow() wire.Duration { return cmp.Or(c.FirstWindow, c.Window) }
+
+// closesAtMs gives the time on the ledger's clock at which the Window with this UntilMs closes.
+func (c *Charter) closesAtMs(untilMs uint64) uint64 {
+	return untilMs - ms(c.firstWindow()) + ms(c.Window)
+}
+
+// closedBeforeMs is the UntilMs below which every Window has closed. A longer window opens none again.
+func (e *Exchange) closedBeforeMs() uint64 {
+	now := e.state.ClockMs + ms(e.firstWindow())
+	return max(now-min(now, ms(e.Window)), e.ClosedBeforeMs)
+}

@@ -1,0 +1,127 @@
+"""Following an exchange to which the operator appends classes and shards. The credentials file stays as it is."""
+
+from __future__ import annotations
+
+import dataclasses
+import functools
+import json
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar
+
+import numpy as np
+
+from . import _disk as disk
+from ._errors import BadInputError, ManifestError
+from ._exchange import Credentials, Exchange
+from ._frames import checksum
+from ._values import Layout, names_of
+
+if TYPE_CHECKING:
+    from ._reader import Reader
+
+P = ParamSpec("P")
+T = TypeVar("T")
+Client = TypeVar("Client", bound="Reader")
+
+_FILE = "exchange.json"
+
+
+def appended(clock: Mapping[str, Any]) -> int:
+    """How many classes and shards have been appended, by any answer that has the generation."""
+    return int(clock.get("appended", 0))
+
+
+def grown(credentials: Credentials, described: dict[str, Any]) -> Credentials:
+    """The credentials with the classes and shards of another description: the same object if nothing differs."""
+    x = dataclasses.replace(
+        credentials.exchange,
+        classes=tuple(described["classes"]),
+        shards=described["shards"],
+        earlier_class_counts=tuple(described.get("earlier_class_counts", ())),
+    )
+    if x == credentials.exchange or not (appended(described) or appended(credentials.description)):
+        return credentials
+    return dataclasses.replace(credentials, exchange=x, description=described)
+
+
+def remember(directory: Path, credentials: Credentials) -> None:
+    text = json.dumps(credentials.description)
+    disk.replace(directory / _FILE, json.dumps([text, checksum(credentials.origin, text)]).encode())
+
+
+def as_last_known(directory: Path, credentials: Credentials) -> Credentials:
+    """What is damaged, another exchange's or older than the credentials is passed over. It can be fetched again."""
+    try:
+        text, saved_checksum = json.loads((directory / _FILE).read_bytes())
+    except (OSError, ValueError, TypeError):
+        return credentials
+    if saved_checksum != checksum(credentials.origin, text):
+        return credentials
+    saved = json.loads(text)
+    if saved["name"] != credentials.exchange.name:
+        return credentials
+    return grown(credentials, max(credentials.description, saved, key=lambda x: (x["history"], appended(x))))
+
+
+def again_if_unfit(method: Callable[Concatenate[Client, P], T]) -> Callable[Concatenate[Client, P], T]:
+    """An argument that does not fit the exchange as it is known may fit it as it is now."""
+    return _following(method, is_read=False)
+
+
+def again_if_grown(method: Callable[Concatenate[Client, P], T]) -> Callable[Concatenate[Client, P], T]:
+    """A read that finds the exchange to have grown is made again, so that all of its result has one shape."""
+    return _following(method, is_read=True)
+
+
+def _following(method: Callable[..., T], *, is_read: bool) -> Callable[..., T]:
+    @functools.wraps(method)
+    def call(client: Reader, /, *args: Any, **kwargs: Any) -> T:
+        args, kwargs = tuple(map(_repeatable, args)), {name: _repeatable(value) for name, value in kwargs.items()}
+        known = client.exchange
+        try:
+            result = method(client, *args, **kwargs)
+            if not is_read or client.exchange is known:
+                return result
+        except (BadInputError, ManifestError):
+            client._catch_up()
+            if client.exchange is known:
+                raise
+        return method(client, *args, **kwargs)
+
+    return call
+
+
+def _repeatable(argument: Any) -> Any:
+    return list(argument) if isinstance(argument, Iterator) else argument
+
+
+def earlier_columns(exchange: Exchange, *arrays: Any) -> tuple[str, ...] | None:
+    """The classes that the exchange once had, if the first array that is given has just those."""
+    array = next((given for given in arrays if given is not None), None)
+    if array is None or not exchange.earlier_class_counts:
+        return None
+    names = names_of(array.keys() if hasattr(array, "keys") else None)
+    try:
+        width = len(names) if names else np.shape(array)[-1]
+    except (IndexError, TypeError, ValueError):
+        return None  # whoever reads it says what is wrong
+    columns = exchange.classes[:width]
+    return columns if width in exchange.earlier_class_counts and set(names or columns) == set(columns) else None
+
+
+def layout_of(exchange: Exchange, columns: tuple[str, ...] | None, positives: bytes, *arrays: Any) -> Layout:
+    """A model has the classes known when it was declared, and abstains from those that its arrays lack."""
+    if len(positives) > len(exchange.classes):
+        raise BadInputError(f"the model has more classes than {exchange.name} now has; declare it again with new_model")
+    if len(positives) < len(exchange.classes):
+        if columns is None and earlier_columns(exchange, *arrays) is None:
+            lacking = ", ".join(exchange.classes[len(positives) :])
+            raise BadInputError(
+                f"the model was declared before {lacking} was known here, so its arrays have {len(positives)} "
+                "classes; to answer more, declare it again with new_model"
+            )
+        exchange = dataclasses.replace(exchange, classes=exchange.classes[: len(positives)])
+    if columns is None and (columns := earlier_columns(exchange, *arrays)):
+        positives = positives[: len(columns)].ljust(len(positives), b"\0")
+    return Layout(exchange, columns, positives)
