@@ -30,3 +30,16 @@ func TestOnlyAFewFreshUploadsForABusyClusterWaitForMore(t *testing.T) {
 		}
 	}
 }
+
+func TestAScoreDoesNotWaitForUploadsThatAreOnlyGathering(t *testing.T) {
+	u := &Uploader{queue: []*Upload{{}}, window: 16}
+	s := &stream{Uploader: u, queueing: time.Second, boardedAt: time.Now().Add(time.Hour)}
+	site := Stripes{uploaders: []*Uploader{u}}
+	if !site.backlogged() {
+		t.Fatal("an upload that no stream has looked at is no backlog")
+	}
+	s.board(nil, 8)
+	if site.backlogged() {
+		t.Error("an upload that is gathering is a backlog")
+	}
+}

@@ -79,7 +79,7 @@ func (s Stripes) backlogged() bool {
 	return !slices.ContainsFunc(s.uploaders, func(u *Uploader) bool {
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		return len(u.queue) == 0
+		return len(u.queue) == 0 || time.Now().Before(u.gathersUntil)
 	})
 }
 

@@ -156,7 +156,9 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 	if pause := s.resume.Sub(now); pause > 0 {
 		return ups, pause
 	}
-	if pause := s.gathering(now, limit); pause > 0 {
+	pause := s.gathering(now, limit)
+	s.gathersUntil = now.Add(max(pause, 0))
+	if pause > 0 {
 		return ups, pause
 	}
 	for len(ups) < limit && len(s.flight) < s.window && !s.leaving && !s.awaitsSlowAnswer(now) {

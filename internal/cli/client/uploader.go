@@ -56,6 +56,8 @@ type Uploader struct {
 	// answeredBy is the node that gave the latest answer, at answeredAt.
 	answeredBy int
 	answeredAt time.Time
+	// gathersUntil is in the future while the queue waits only for more uploads to go with.
+	gathersUntil time.Time
 	// scoredBy is the node that last answered a score in time, at scoredAt.
 	scoredBy int
 	scoredAt time.Time
