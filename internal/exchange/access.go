@@ -43,7 +43,7 @@ func (e *Exchange) slots(sh *shard) iter.Seq2[int, *Receipt] {
 func (e *Exchange) liveSlots(sh *shard) iter.Seq2[int, *Receipt] {
 	return func(yield func(int, *Receipt) bool) {
 		seats := e.seats(sh)
-		var room [warmTogether]uint32
+		var room [WarmTogether]uint32
 		for next := 0; next < len(seats); {
 			live := room[:0]
 			for ; next < len(seats) && len(live) < len(room); next++ {

@@ -109,8 +109,8 @@ func (e *Exchange) endStaleOf(shard uint32, untilMs uint64, payloads []Payload, 
 		}
 	}
 	for k, i := range stale {
-		if k%warmTogether == 0 {
-			sh.warm(stale[k:min(k+warmTogether, len(stale))], 2*len(e.Classes))
+		if k%WarmTogether == 0 {
+			sh.warm(stale[k:min(k+WarmTogether, len(stale))], 2*len(e.Classes))
 		}
 		before, after := e.endInSlot(shard, int(i), Expired)
 		r := sh.receipt(int(i))

@@ -8,15 +8,15 @@ import "unsafe"
 // No checksum has been tested yet, so every index is.
 
 const (
-	// warmTogether is about how many reads from memory a core can have under way.
-	warmTogether   = 32
+	// WarmTogether is about how many reads from memory a core can have under way.
+	WarmTogether   = 32
 	cacheLineBytes = 64
 )
 
-// warm is for at most warmTogether uploads.
+// Warm is for at most WarmTogether uploads.
 //
 //go:noinline
-func (s *State) warm(uploads []Upload) (sum byte) {
+func (s *State) Warm(uploads []Upload) (sum byte) {
 	type search struct {
 		e    *Exchange
 		sh   *shard
@@ -24,7 +24,7 @@ func (s *State) warm(uploads []Upload) (sum byte) {
 		// The site's seat is among n from this one on.
 		from, n int
 	}
-	searches, longest := make([]search, 0, warmTogether), 0
+	searches, longest := make([]search, 0, WarmTogether), 0
 	for i := range uploads {
 		u := &uploads[i]
 		if int(u.Exchange) >= len(s.Exchanges) {

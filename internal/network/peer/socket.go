@@ -10,7 +10,8 @@ const (
 	burstBytes  = 256 << 10
 )
 
-var bursts = sync.Pool{New: func() any { return new([]byte) }}
+// bursts have room for the records' own bytes too.
+var bursts = sync.Pool{New: func() any { return new(make([]byte, 0, burstBytes+burstBytes/32)) }}
 
 // socket lies under TLS, which by itself makes a system call for each record that it writes.
 type socket struct {
