@@ -60,7 +60,6 @@ type Conn struct {
 	pacing atomic.Pointer[turns]
 	// heldBack, while it is set, takes what is written.
 	heldBack atomic.Pointer[[]byte]
-	burst    burst
 	// requests counts those that have begun. Only the connection's own goroutine uses it.
 	requests int
 	// doubtfulBytes belongs to that goroutine too: see hasUsedUpTrust.
@@ -173,13 +172,6 @@ func (c *Conn) Write(b []byte) (int, error) {
 		*held = append(*held, b...)
 		return len(b), nil
 	}
-	if c.burst.take(b) {
-		return len(b), nil
-	}
-	return c.send(b)
-}
-
-func (c *Conn) send(b []byte) (int, error) {
 	c.endTurn()
 	if c.pacing.Load() != nil && !leavesWorkToDo(b) {
 		c.pacing.Store(nil)

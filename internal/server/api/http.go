@@ -96,7 +96,7 @@ func write(w http.ResponseWriter, status int, media string, body []byte) {
 	w.Header()["Content-Type"] = []string{media}
 	w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
 	w.WriteHeader(status)
-	writeBody(w, body)
+	_, _ = writeInPieces(w, w, body) // a client that has gone will ask again
 }
 
 // send answers with 200. It keeps the body's memory reserved until the caller has taken it, and refuses if it cannot.
