@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,9 +13,17 @@ const (
 	dialsAtOnce      = 2
 	turnPerHandshake = 10
 	longestTurn      = time.Second
+	// One dial in requestsPerDial needs no turn. A node that is answering many is busy and not starved.
+	requestsPerDial = 12
 )
 
 type dialFunc = func(ctx context.Context, network, addr string) (net.Conn, error)
+
+// dialPace is what the dials of one node share.
+type dialPace struct {
+	turns, earned chan struct{}
+	requests      atomic.Uint64
+}
 
 // pacedDial opens connections to a node the more slowly, the longer its handshakes take. Calls meanwhile share those
 // that are open. dial may be nil.
@@ -27,21 +36,24 @@ func pacedDial(dial dialFunc) dialFunc {
 	}
 	var byAddress sync.Map
 	return func(ctx context.Context, network, addr string) (net.Conn, error) {
-		kept, _ := byAddress.LoadOrStore(addr, make(chan struct{}, dialsAtOnce))
-		turns := kept.(chan struct{})
+		kept, _ := byAddress.LoadOrStore(addr, &dialPace{turns: make(chan struct{}, dialsAtOnce), earned: make(chan struct{})})
+		pace := kept.(*dialPace)
+		endTurn := func() {}
 		select {
-		case turns <- struct{}{}:
+		case pace.turns <- struct{}{}:
+			endTurn = sync.OnceFunc(func() { <-pace.turns })
+		case <-pace.earned:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 		began := time.Now()
-		turnEnds := time.AfterFunc(longestTurn, sync.OnceFunc(func() { <-turns }))
+		turnEnds := time.AfterFunc(longestTurn, endTurn)
 		c, err := dial(ctx, network, addr)
 		if err != nil {
 			turnEnds.Reset(0)
 			return nil, err
 		}
-		return &greetedConn{Conn: c, greeted: sync.OnceFunc(func() {
+		return &greetedConn{Conn: c, pace: pace, greeted: sync.OnceFunc(func() {
 			took := time.Since(began)
 			turnEnds.Reset(min(turnPerHandshake*took, longestTurn) - took)
 		})}, nil
@@ -51,7 +63,19 @@ func pacedDial(dial dialFunc) dialFunc {
 // greetedConn calls greeted after each read. The first brings the node's half of the handshake.
 type greetedConn struct {
 	net.Conn
+	pace    *dialPace
 	greeted func()
+}
+
+// Write stands for a request, which a connection takes only once the last has been answered.
+func (c *greetedConn) Write(b []byte) (int, error) {
+	if c.pace.requests.Add(1)%requestsPerDial == 0 {
+		select {
+		case c.pace.earned <- struct{}{}:
+		default:
+		}
+	}
+	return c.Conn.Write(b)
 }
 
 func (c *greetedConn) Read(b []byte) (int, error) {

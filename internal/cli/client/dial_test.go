@@ -55,3 +55,23 @@ func TestAReaderSparesASlowNodeAStormOfHandshakes(t *testing.T) {
 		t.Errorf("a site's handshakes took %v", took)
 	}
 }
+
+func TestANodeThatAnswersManyReadsGetsMoreConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := pacedDial(func(context.Context, string, string) (net.Conn, error) { return slowToGreet{}, nil })
+		var open net.Conn
+		for range dialsAtOnce {
+			open, _ = dial(t.Context(), "tcp", "node1")
+		}
+		go func() {
+			for range requestsPerDial {
+				time.Sleep(time.Millisecond)
+				_, _ = open.Write(nil)
+			}
+		}()
+		began := time.Now()
+		if _, err := dial(t.Context(), "tcp", "node1"); err != nil || time.Since(began) != requestsPerDial*time.Millisecond {
+			t.Errorf("the dial gave %v after %v", err, time.Since(began))
+		}
+	})
+}

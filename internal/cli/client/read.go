@@ -89,7 +89,8 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 		r.Header.Set(wire.AdminTokenHeader, q.AdminToken)
 	}
 	began := time.Now()
-	resp, err := c.Send(r)
+	resp, done, err := c.sendRead(r)
+	defer done()
 	if err != nil {
 		return nil, err
 	}

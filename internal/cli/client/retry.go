@@ -53,8 +53,8 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 	}
 	var tries sync.WaitGroup
 	defer tries.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(errOvertaken)
 	var (
 		none      T
 		outcomes  = make(chan outcome, c.Nodes())
