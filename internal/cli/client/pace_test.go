@@ -49,7 +49,7 @@ func TestTheWindowWidensCautiouslyOnceAQueueForms(t *testing.T) {
 	for range before {
 		u.pace(slowAnswer*3/4, u.window)
 	}
-	if u.window != before*4/3 { // which would make the answers take slowAnswer
+	if u.window != before+1 {
 		t.Errorf("one window of answers took it from %d to %d", before, u.window)
 	}
 }

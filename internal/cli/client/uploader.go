@@ -68,6 +68,8 @@ type Uploader struct {
 	submittedAt time.Time
 	// quickest is the least time that a final answer has taken; 0 before the first.
 	quickest time.Duration
+	// usualTook is a moving mean of the answers' times, over about two windows.
+	usualTook time.Duration
 	// windowFraction is by how much the window has moved without a whole step, from -1 to 1.
 	windowFraction float64
 }
@@ -229,7 +231,8 @@ func (u *Uploader) pace(took time.Duration, flying int) {
 	}
 	// A window of answers scales the window to what would take slowAfter, and at most doubles it. Narrowing it any
 	// further after one slow spell would leave the site with a backlog for seconds, while the cluster has room.
-	step := min(u.slowAfter().Seconds()/took.Seconds()-1, 1)
+	step := stepTowards(u.slowAfter(), took)
+	u.usualTook += (min(took, 2*u.slowAfter()) - u.usualTook) / time.Duration(2*u.window)
 	least := u.leastWindow()
 	switch {
 	case u.window < least:
@@ -246,14 +249,20 @@ func (u *Uploader) pace(took time.Duration, flying int) {
 	case u.Path.BytesPerS > 0:
 		u.moveWindow(1)
 	default:
-		u.moveWindow(step)
+		// Near its aim, or after one quick spell among slow ones, it grows by only one. A site's share of a full node
+		// varies, and whatever is in flight when that node fails must go again through a smaller share.
+		aim := u.slowAfter() - (u.slowAfter()-u.quickest)/4
+		u.moveWindow(max(stepTowards(aim, max(took, u.usualTook)), 1/float64(u.window)))
 	}
 }
+
+// stepTowards is how far one answer moves a window whose answers should take aim.
+func stepTowards(aim, took time.Duration) float64 { return min(aim.Seconds()/took.Seconds()-1, 1) }
 
 // slowAfter is how long an answer may take without showing a queue. A cluster whose nodes are far apart is slow however
 // little is in flight. The caller holds u.mu.
 func (u *Uploader) slowAfter() time.Duration {
-	return max(slowAnswer+max(2*u.Path.RTT, u.quickest), u.quickest*3/2)
+	return max(slowAnswer+2*u.Path.RTT, u.quickest*3/2)
 }
 
 // usualWindow is what the site sends in a little more than the time of a prompt answer. The caller holds u.mu.
