@@ -92,7 +92,7 @@ func newScheduler(p processors, cores int, receiptsLate func() bool) *Scheduler 
 	s := &Scheduler{processors: p, cores: cores, receiptsLate: receiptsLate, longestRead: window}
 	for i := range classes {
 		s.classes[i] = class{
-			background: i >= Repair, queue: NewQueue[*Permit](int64(tick), 0),
+			background: i >= Repair, queue: NewQueue[*Permit](int64(tick), int64(tick)),
 			meanCost: tick, lastCost: map[Caller]time.Duration{},
 		}
 	}

@@ -326,6 +326,17 @@ func (s Sample) nearlyFull() bool {
 	return s.probesQueue() || delay != unknown && delay > leastSlowDelay/5+s.processorDelay()
 }
 
+// longestDelay is the Averages.Delay of this node, or of a peer that is serving clients if that is longer.
+func (s Sample) longestDelay(own row) time.Duration {
+	longest := own.Delay
+	for _, l := range s.Links {
+		if l.Answers && !l.theirs.Slow && !l.theirs.OutOfSync {
+			longest = max(longest, l.Theirs.Delay)
+		}
+	}
+	return longest
+}
+
 // slowestReceipts is how long receipts take where they take longest, at this node or a peer that is not slow.
 func (s Sample) slowestReceipts(own row) time.Duration {
 	slowest := own.Receipts

@@ -89,6 +89,7 @@ type verdict struct {
 	receiptsLate bool
 	slowLinks    []string
 	roundTrip    time.Duration
+	delay        time.Duration
 }
 
 // New answers the peers' probes from now on.
@@ -124,6 +125,10 @@ func (t *Table) Congested() bool { return t.verdict.Load().congested }
 
 // RoundTrip is how long it takes to hear back from a majority when nothing queues. It is 0 while no majority answers.
 func (t *Table) RoundTrip() time.Duration { return t.verdict.Load().roundTrip }
+
+// Delay is how long a small message and its answer queue, at the busiest of the nodes that are serving clients.
+// Receipts need only a majority, so nothing else would tell the others that they are drowning one of them.
+func (t *Table) Delay() time.Duration { return t.verdict.Load().delay }
 
 // Troubles is for the operator, and has only what has lasted. It says why this node is slow, if it is, and names the
 // peers that answer small probes but with which large ones get through late or not at all.
@@ -203,6 +208,7 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	if trip := sample.ofMajority(0, func(l Link) time.Duration { return l.roundTrip }); trip != unknown {
 		v.roundTrip = trip
 	}
+	v.delay = sample.longestDelay(v.own)
 	v.awaitsRepair = sample.awaitsRepair(v.own)
 	congested, atThisEnd := sample.congestion(v.own)
 	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.

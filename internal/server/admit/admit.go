@@ -23,6 +23,8 @@ type Limits struct {
 	// Congested, if set, says whether receipts are late because of the node's link, or of the brake on a nearly full disk.
 	// The room may then fall below MinBytes.
 	Congested func() bool
+	// Delay, if set, is how long messages between nodes queue, apart from the distance.
+	Delay func() time.Duration
 	// Streams and SiteStreams bound open requests, each of which can hold one frame outside that room.
 	Streams, SiteStreams int
 	// Waiting is how many uploads may wait for room before new requests are turned away.

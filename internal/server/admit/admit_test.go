@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -147,13 +148,7 @@ func TestManyLightSitesCannotOverfillTheRoom(t *testing.T) {
 		var held atomic.Int64
 		for site := range uint32(200) {
 			stream, _ := g.Open(Holder{ID: site})
-			go func() {
-				for began := time.Now(); time.Since(began) == 0; {
-					taken := stream.Take(bytes)
-					held.Add(bytes)
-					go func() { <-release; stream.Free(bytes, taken) }()
-				}
-			}()
+			go fillRoom(stream, bytes, &held, release)
 			synctest.Wait()
 		}
 		if held.Load() > 2*sizeBytes {
@@ -162,4 +157,40 @@ func TestManyLightSitesCannotOverfillTheRoom(t *testing.T) {
 		time.Sleep(time.Second)
 		close(release)
 	})
+}
+
+func TestSitesDivideTheRoomThatOneCommitFrees(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		const sites, each, bytes = 10, 20, 8 << 10
+		const sizeBytes = sites * each * bytes
+		g := New(Limits{MinBytes: sizeBytes, MaxBytes: sizeBytes, Streams: 1000, SiteStreams: 1, Waiting: 1000})
+		first, _ := g.Open(Holder{ID: sites})
+		filled := first.Take(2 * sizeBytes)
+		release := make(chan struct{})
+		var got [sites]atomic.Int64
+		for site := range uint32(sites) {
+			stream, _ := g.Open(Holder{ID: site})
+			go fillRoom(stream, bytes, &got[site], release)
+		}
+		synctest.Wait()
+		first.Free(2*sizeBytes, filled)
+		synctest.Wait()
+		for site := range got {
+			if uploads := got[site].Load() / bytes; uploads > sites*each/2 {
+				t.Errorf("site %d got room for %d uploads, and its share is %d", site, uploads, each)
+			}
+		}
+		time.Sleep(time.Second)
+		close(release)
+	})
+}
+
+// fillRoom takes room until time has passed, and holds it until release.
+func fillRoom(stream *Stream, bytes int, held *atomic.Int64, release <-chan struct{}) {
+	for began := time.Now(); time.Since(began) == 0; {
+		taken := stream.Take(bytes)
+		held.Add(int64(bytes))
+		go func() { <-release; stream.Free(bytes, taken) }()
+	}
 }

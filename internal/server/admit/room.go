@@ -16,6 +16,8 @@ const (
 	tripsPerUpload = 4
 	// maxDrainTime bounds the work for a cluster that is slow even when idle. Clients look elsewhere after a second.
 	maxDrainTime = 750 * time.Millisecond
+	// promptDelay is how long a message between nodes may queue before the room holds less. From twice that, it holds half.
+	promptDelay = 10 * time.Millisecond
 	// resizeEvery is the usual least length of a measurement.
 	resizeEvery = 250 * time.Millisecond
 	// congestedShare is how many times smaller than its usual least size the room may get on a congested link.
@@ -39,6 +41,7 @@ type room struct {
 	minBytes, maxBytes int64
 	congested          func() bool
 	roundTrip          func() time.Duration
+	delay              func() time.Duration
 
 	mu        sync.Mutex
 	sizeBytes int64
@@ -46,8 +49,9 @@ type room struct {
 	usedBytes int64
 	// users counts the sites that hold room or wait for it.
 	users int64
-	// line is empty unless the room is full.
+	// line is empty unless the room is full, or some who have been called from it have yet to run.
 	line         *sched.Queue[waiter]
+	called       int64
 	waitingBytes int64
 	// idleLatency is how long an upload holds room when there is no queue to wait in.
 	idleLatency time.Duration
@@ -59,6 +63,8 @@ type user struct {
 	caller sched.Caller
 	// bytes is what it holds or waits for. It is guarded by room.mu.
 	bytes int64
+	// turnBytes is how much more it may take while others who were called with it have yet to run.
+	turnBytes int64
 }
 
 type waiter struct {
@@ -78,20 +84,24 @@ type measurement struct {
 
 func newRoom(limits Limits) *room {
 	return &room{
-		minBytes: limits.MinBytes, maxBytes: limits.MaxBytes, congested: limits.Congested, roundTrip: limits.RoundTrip,
+		minBytes: limits.MinBytes, maxBytes: limits.MaxBytes,
+		congested: limits.Congested, roundTrip: limits.RoundTrip, delay: limits.Delay,
 		sizeBytes: limits.MinBytes, measurement: measurement{began: time.Now()},
 		line: sched.NewQueue[waiter](exchangeBurstBytes, siteBurstBytes),
 	}
 }
 
 // take waits until it is the site's turn and there is room.
+//
+// A commit frees room for many uploads of each site, but a site asks for only one at a time. So those who are called
+// divide what is free. Otherwise the first to get a processor would take it all.
 func (r *room) take(site *user, bytes int64) {
 	r.mu.Lock()
 	if site.bytes == 0 {
 		r.users++
 	}
 	site.bytes += bytes
-	if r.fit(bytes) || r.overdraw(site, bytes) {
+	if r.takeFree(site, bytes) || r.overdraw(site, bytes) {
 		r.mu.Unlock()
 		return
 	}
@@ -100,6 +110,26 @@ func (r *room) take(site *user, bytes int64) {
 	r.waitingBytes += bytes
 	r.mu.Unlock()
 	<-w.admitted
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.called == 1 {
+		r.call()
+	}
+	site.turnBytes = (r.sizeBytes - r.usedBytes) / r.called
+	r.called--
+}
+
+// takeFree takes room that is free, and not meant for others. The caller holds r.mu.
+func (r *room) takeFree(site *user, bytes int64) bool {
+	if bytes > site.turnBytes {
+		return r.called == 0 && r.fit(bytes)
+	}
+	if !r.fit(bytes) {
+		return false
+	}
+	site.turnBytes -= bytes
+	r.line.Charge(site.caller, bytes+recordBytes)
+	return true
 }
 
 // overdraw takes room that is full for a site that has less than its share. The caller holds r.mu.
@@ -145,6 +175,7 @@ func (r *room) free(site *user, bytes int64, taken time.Time) {
 	site.bytes -= bytes
 	if site.bytes == 0 {
 		r.users--
+		site.turnBytes = 0
 	}
 	m := &r.measurement
 	m.freed++
@@ -153,11 +184,17 @@ func (r *room) free(site *user, bytes int64, taken time.Time) {
 	if r.hasMeasured(now) {
 		r.resize(now)
 	}
+	r.call()
+}
+
+// call admits one upload of each site that waits, for as long as there is room. The caller holds r.mu.
+func (r *room) call() {
 	for r.line.Len() > 0 && r.usedBytes < r.sizeBytes {
 		w := r.line.Pop()
 		r.line.Charge(w.site, w.bytes+recordBytes)
 		r.fit(w.bytes)
 		r.waitingBytes -= w.bytes
+		r.called++
 		close(w.admitted)
 	}
 }
@@ -188,6 +225,10 @@ func (r *room) resize(now time.Time) {
 		turnForEach := min(r.waitingBytes+min(r.waitingBytes, r.minBytes/16), r.minBytes/4)
 		r.sizeBytes = max(min(r.sizeBytes, wanted/3), turnForEach, r.minBytes/congestedShare, 1)
 		return
+	}
+	// A queue for processors costs more than one for disks, since every step of a commit and of a read waits in it again.
+	if r.delay != nil {
+		wanted = int64(float64(wanted) * promptDelay.Seconds() / min(max(r.delay(), promptDelay), 2*promptDelay).Seconds())
 	}
 	// All nodes fill the same disks, so the rate alone would let each keep whatever share it happened to have.
 	// This term moves the shares towards the nodes where more sites are waiting.

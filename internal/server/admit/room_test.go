@@ -145,3 +145,14 @@ func TestOnlyACongestedLinkShrinksTheRoomBelowItsLeast(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRoomHoldsHalfWhileMessagesQueueForProcessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		delay := func() time.Duration { return time.Second }
+		g := New(Limits{MinBytes: 4 << 20, MaxBytes: 64 << 20, Delay: delay, Streams: 1000, SiteStreams: 1, Waiting: 1000})
+		m := &model{bytesPerS: 100e6, latency: 100 * time.Millisecond}
+		if o := m.flood(g, 20, 10*time.Second); o.bytesPerS < 0.95*m.bytesPerS || o.longestHeld > drainTime*3/4 {
+			t.Errorf("%.0f bytes a second were answered, and an upload took %v", o.bytesPerS, o.longestHeld)
+		}
+	})
+}
