@@ -10,7 +10,9 @@ import (
 type Health struct {
 	// Waiting is for how long the oldest unfinished write or sync has been outstanding.
 	Waiting time.Duration
-	// Hung is true if that is HungAfter or more, or if the node may not create the files that it needs.
+	// Unfinished is the same, with reads included.
+	Unfinished time.Duration
+	// Hung is true if Waiting is HungAfter or more, or if the node may not create the files that it needs.
 	Hung bool
 	// Trouble is empty if the disks can be relied on. Otherwise it names the disk, by a path on it, and says what is wrong.
 	Trouble string
@@ -29,6 +31,7 @@ func (w *Watcher) Health() Health {
 	if read, _ := w.reads.worst(); read.took > oldest.took {
 		oldest = read
 	}
+	health.Unfinished = oldest.took
 	switch failure := w.probeFailure.Load(); {
 	case oldest.took >= SlowAfter:
 		health.Trouble = fmt.Sprintf("the disk of %s has not finished a %s of %s after %.0f s",
