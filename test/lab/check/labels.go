@@ -172,6 +172,9 @@ func (s *shard) moveTo(b *blender, v *version, listed []*upload) bool {
 			voice.rescale(b.doublings, least)
 		}
 	}
+	if afresh {
+		b.trimmer.tallies = nil
+	}
 	b.grouped = grouped
 	b.outdated = false
 	b.rule = v.rule
@@ -231,6 +234,9 @@ func newVoice(shape wire.Shape) *voice {
 // accumulate adds an upload to its voices if sign is +1, and takes it away if sign is -1.
 func (s *shard) accumulate(b *blender, u *upload, sign int) {
 	s.content = s.contentOf(s.content, u.Upload)
+	for class, tallies := range b.trimmer.tallies {
+		s.addToTallies(tallies, class, u, sign)
+	}
 	line := s.lineOf(u)
 	switch {
 	case line.Pool != hospitalPool:
@@ -308,12 +314,16 @@ func (s *shard) makeLabels(b *blender) {
 	b.trimmer.clinics = b.trimmer.clinics[:0]
 	b.present = b.present[:0]
 	b.labels = slices.Grow(b.labels[:0], shape.Values())[:shape.Values()]
+	trim := s.trim
+	if len(b.members) >= crowdMembers {
+		trim = s.trimCrowd
+	}
 	var voters []*voice
 	for c := range shape.Classes {
 		var skilled int
 		voters, skilled = b.votersOf(c, voters[:0])
 		if b.rule < 2 && skilled < fewestVoters && b.skilledClinics(c) >= fewestToTrim {
-			s.trim(b, c, voters)
+			trim(b, c, voters)
 		}
 		b.present = append(b.present, byte(min(len(voters), 1)))
 		labels := b.labels[c*shape.Items:][:shape.Items]

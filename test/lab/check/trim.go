@@ -18,6 +18,8 @@ type trimmer struct {
 	// standIns has, for each voice of clinics, one that holds only the class that was last trimmed.
 	standIns map[*voice]*voice
 	extremes []extremes
+	// tallies has, by class, those of each item. Only a crowd has any.
+	tallies [][]tally
 }
 
 type clinic struct {

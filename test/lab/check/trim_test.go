@@ -2,6 +2,8 @@ package check
 
 import (
 	"bytes"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -110,5 +112,45 @@ func TestAClusterThatDoesNotTrimIsFound(t *testing.T) {
 	const seed = 1 // it has six clinics in three regions, and no validation set
 	if result := Check(newClients(seed, "does not trim").run(3000, false)); result.Broken[ruleLabels.name] == 0 {
 		t.Errorf("the broken rules are %v", result.Broken)
+	}
+}
+
+func TestACrowdIsTrimmedAsASmallListIs(t *testing.T) {
+	const sites, classes = 12, 3
+	random := rand.New(rand.NewPCG(1, 2))
+	record := &history.Record{}
+	record.Exchange = wire.Settings{Classes: make([]string, classes), ItemsPerShard: 21}
+	x := &scores{maps: map[wire.CalibrationID][]byte{1: {16, 3, 40, 0, 5, 250}, 2: {16, 2, 16, 0, 0, 0}}}
+	s := &shard{run: &run{Record: record, shape: record.Shape(), scores: x}, halfLife: 2, Shard: &history.Shard{}}
+	var b blender
+	var listed []*upload
+	for revision := range uint32(300) {
+		u := &upload{Upload: history.Upload{Site: random.Uint32N(sites), Revision: uint64(revision), Generation: revision / 30}, entry: revision + 1}
+		line := history.Listed{Pool: uint8(u.Site % 4), Calibration: wire.CalibrationID(1 + u.Site%2)}
+		line.Site = u.Site
+		s.Entries, s.entries = append(s.Entries, line), append(s.entries, u)
+		for range 2 * classes {
+			s.Weights = append(s.Weights, byte(random.IntN(4)))
+		}
+		listed = append(slices.DeleteFunc(listed, func(old *upload) bool { return old.Site == u.Site || revision%100 == 0 }), u)
+		s.moveTo(&b, new(version), listed)
+		b.trimmer.clinics = nil
+		for class := range classes {
+			if b.skilledClinics(class) < fewestToTrim {
+				continue
+			}
+			sumsBy := func(trim func(*blender, int, []*voice)) map[*voice][]uint64 {
+				voices, _ := b.votersOf(class, nil)
+				voters, sums := slices.Clone(voices), map[*voice][]uint64{}
+				trim(&b, class, voters)
+				for i, v := range voters {
+					sums[voices[i]] = append([]uint64{v.weights[class]}, v.sums[class*s.shape.Items:][:s.shape.Items]...)
+				}
+				return sums
+			}
+			if !maps.EqualFunc(sumsBy(s.trim), sumsBy(s.trimCrowd), slices.Equal) {
+				t.Fatalf("the two ways differ in class %d after revision %d", class, revision)
+			}
+		}
 	}
 }

@@ -34,7 +34,7 @@ func (w *Workload) Check() error {
 	p.need(x.Generation >= 0 && x.Horizon >= 0 && x.StalenessBound >= 0 && x.Prefill >= 0,
 		"exchange: generation, horizon, staleness_bound and prefill must not be negative")
 	p.need(x.Values == "" || x.Values == Realistic, "exchange: values must be %q, or left out", Realistic)
-	p.need(x.ValidationItems >= 0, "exchange: validation_items must not be negative")
+	p.need(x.ValidationItems >= 0 && x.Regions >= 0, "exchange: validation_items and regions must not be negative")
 	for i, g := range w.Sites {
 		where := fmt.Sprintf("sites %q", g.Name)
 		p.need(w.Group(g.Name) == i, "%s: two groups have this name", where)

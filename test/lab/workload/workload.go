@@ -66,6 +66,8 @@ type Exchange struct {
 	SiteQuotaBytes int64 `toml:"site_quota_bytes"`
 	// Prefill is how many live uploads each shard has before the clock starts.
 	Prefill int `toml:"prefill"`
+	// Regions is how many the sites are dealt into, in turn. It is 0 for eight.
+	Regions int `toml:"regions"`
 	// Values is Realistic, or empty for values that cannot be compressed.
 	Values string `toml:"values"`
 	// ValidationItems, unless 0, is the size of a validation set on which the sites have their models scored.
