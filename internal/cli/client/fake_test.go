@@ -27,6 +27,8 @@ type fakeCluster struct {
 	afterFrame func(node int, f wire.Frame, r *http.Request)
 	// saysSlow gives a node's advice.
 	saysSlow func(node int) bool
+	// pulsesInVain may have a node send pulses in place of any answer.
+	pulsesInVain func(node int) bool
 	// hangsUp may close the connection in place of a counted frame's answer.
 	hangsUp func(f wire.Frame) bool
 
@@ -99,6 +101,12 @@ func (c *fakeCluster) serve(node int, w http.ResponseWriter, r *http.Request) {
 		c.mu.Lock()
 		c.frames = append(c.frames, seenFrame{node, f.Revision, time.Now()})
 		c.mu.Unlock()
+		if c.pulsesInVain != nil && c.pulsesInVain(node) {
+			w.Header().Set(wire.PulseHeader, "1")
+			_, _ = w.Write([]byte(wire.Pulse + wire.Pulse))
+			_ = control.Flush()
+			continue
+		}
 		if refusal == nil && c.onFrame != nil {
 			refusal = c.onFrame(node, f)
 		}

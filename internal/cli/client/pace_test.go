@@ -107,7 +107,7 @@ func TestNoMoreIsSentThanANodeHasLatelyAnswered(t *testing.T) {
 		for range u.window {
 			u.Submit(new(Upload))
 		}
-		s := &stream{Uploader: u, conn: new(conn), answers: answers, answersAt: time.Now().Add(-ago)}
+		s := &stream{Uploader: u, conn: new(conn), look: time.NewTimer(0), answers: answers, answersAt: time.Now().Add(-ago)}
 		ups, _ := s.board(nil, u.window)
 		return len(ups)
 	}

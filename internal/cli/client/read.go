@@ -20,6 +20,11 @@ func (e *Garbled) Error() string { return "a garbled answer: " + e.What }
 
 func garbled(format string, args ...any) error { return &Garbled{fmt.Sprintf(format, args...)} }
 
+func isGarbled(err error) bool {
+	_, is := errors.AsType[*Garbled](err)
+	return is
+}
+
 // Query names a version and the parts of it that are wanted.
 type Query struct {
 	Shard uint32
@@ -61,7 +66,7 @@ func (c *Client) VersionAt(ctx context.Context, node int, exchange string, q Que
 	read.held = q.Lists.latest(q.Shard)
 	v, err := c.fetchVersion(ctx, node, exchange, q, read, buf)
 	if err != nil {
-		if _, isGarbled := errors.AsType[*Garbled](err); isGarbled {
+		if isGarbled(err) {
 			q.Lists.forget(q.Shard) // it may be the cause, and the next try can do without it
 		}
 		return nil, err

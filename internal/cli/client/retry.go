@@ -97,14 +97,16 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 			if route.hedges != nil && slices.Contains(running, true) {
 				route.hedges.spend()
 			}
+			waiting := 1
 			for n, silent := range running {
 				if silent {
+					waiting++
 					c.shunned[n].Store(c.shunEnd())
 				}
 			}
 			running[node] = true
 			next = turn + 1
-			moveOn = time.Now().Add(route.waitAfterTry(tried))
+			moveOn = time.Now().Add(route.waitAfterTry(tried, waiting))
 			tried++
 			tries.Go(func() {
 				value, err := try(ctx, node)

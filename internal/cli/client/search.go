@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -33,6 +34,8 @@ type conn struct {
 	late time.Duration
 	// lookups holds the answers that showed the node to be well, until they are reported.
 	lookups []lookup
+	// shownToken is set once a request has been sent.
+	shownToken bool
 }
 
 type lookup struct {
@@ -82,12 +85,19 @@ func (n *conn) abort() {
 	_ = n.raw.Close()
 }
 
-// discard closes a connection that will carry no stream.
+// discard closes a connection that will carry no stream. It may be nil.
 func (n *conn) discard() {
-	_ = n.raw.Close() // nothing more is wanted of it
+	if n != nil {
+		_ = n.raw.Close() // nothing more is wanted of it
+		n.reportLookups()
+	}
+}
+
+func (n *conn) reportLookups() {
 	for _, l := range n.lookups {
 		l.up.Body.Tried(l.Attempt)
 	}
+	n.lookups = nil
 }
 
 // call makes one JSON call, whose out may be nil. After any error but a refusal the connection is useless.
@@ -98,6 +108,8 @@ func (n *conn) call(ctx context.Context, c *Client, method, path string, body []
 		return err
 	}
 	r.Header.Set("Content-Type", "application/json")
+	r.Header.Set(wire.StandbyHeader, "1")
+	n.shownToken = true
 	if err := r.Write(n.tls); err != nil {
 		return err
 	}
@@ -118,14 +130,15 @@ func (n *conn) call(ctx context.Context, c *Client, method, path string, body []
 }
 
 // route is from first to the other nodes in random order, so that the sites of a failed node spread over all the rest.
-// Those that hold the same shards come before those that would have to pass every upload on, and slow ones come last.
+// Those that hold the same shards come before those that would have to pass every upload on.
+// Next are those to which a connection is open, and slow ones come last.
 func (u *Uploader) route(first, lookups int) Route {
 	r := Route{nodes: []int{first}, notBefore: u.notBefore}
 	var spares, slow []int
 	for _, i := range rand.Perm(len(u.spares)) {
 		spares = append(spares, u.spares[i])
 	}
-	for _, node := range append(spares, rand.Perm(u.c.Nodes())...) {
+	for _, node := range slices.Concat(spares, u.idle.nodes(), rand.Perm(u.c.Nodes())) {
 		switch {
 		case slices.Contains(r.nodes, node) || slices.Contains(slow, node):
 		case u.c.saidSlow(node):
@@ -144,6 +157,14 @@ func (u *Uploader) route(first, lookups int) Route {
 		r.firstWaits = u.overlappingTries(lookups)
 	}
 	return r
+}
+
+// restrain is for a route that leads away from a silent node. Once more nodes are silent than can fail, the cluster is
+// late as a whole, and handshakes would only keep it so. The site's own connections may have died, so it does go on in the end.
+func (u *Uploader) restrain(r *Route) {
+	replicas := cmp.Or(len(u.spares), u.c.Nodes())
+	r.enoughSilent = (replicas - 1) / 2
+	r.restraint = silence + rand.N(timing.Refuse)
 }
 
 // overlappingTries is for a path on which each try takes seconds, so that waiting out even one would use up the 3 s.
@@ -176,11 +197,11 @@ var errSlow = errors.New("the node says that it is slow")
 // search connects to the first node on a route that can say what became of the doubtful uploads.
 // So nothing is sent twice while the whole cluster is stalled, nor to a node that would only refuse it.
 func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) (*conn, error) {
-	var question wire.Lookups
+	var asked wire.Lookups
 	for _, up := range doubtful {
-		question.Uploads = append(question.Uploads, wire.Lookup{Shard: up.Shard, Revision: up.Revision, Generation: up.Generation, Digest: up.Body.Digest()})
+		asked.Uploads = append(asked.Uploads, wire.Lookup{Shard: up.Shard, Revision: up.Revision, Generation: up.Generation, Digest: up.Body.Digest()})
 	}
-	body, err := json.Marshal(question)
+	body, err := json.Marshal(asked)
 	if err != nil {
 		return nil, err
 	}
@@ -192,20 +213,12 @@ func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) 
 			pace.Sleep(ctx, time.Until(at))
 			return conns[node], ctx.Err()
 		}
-		if conns[node] == nil {
-			began := time.Now()
-			if conns[node], err = u.c.connect(ctx, node); err != nil {
-				return nil, err
-			}
-			conns[node].late = max(time.Since(began)-2*u.Path.RTT-u.Path.Time(handshakeBytes), 0)
+		if len(doubtful) > 0 {
+			n, err = u.lookUp(ctx, node, doubtful, body)
+		} else {
+			n, err = u.reach(ctx, node, nil)
 		}
-		if n = conns[node]; len(doubtful) > 0 {
-			err = u.lookUp(ctx, n, doubtful, body)
-		}
-		if err != nil && wire.AsRefusal(err) == nil {
-			n.discard()
-			conns[node] = nil
-		}
+		conns[node] = n
 		if err == nil && u.c.saidSlow(node) && len(route.nodes) > 1 {
 			lastResortAt[node] = time.Now().Add(route.patience)
 			// A slow leader still answers while the others, who are about to replace it, cannot.
@@ -218,8 +231,11 @@ func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) 
 	})
 	for _, n := range conns {
 		if n != nil && (n != found || err != nil) {
-			n.discard()
+			u.keep(n)
 		}
+	}
+	if u.NoStandby {
+		u.idle.closeAll()
 	}
 	if err != nil {
 		return nil, err
@@ -227,37 +243,44 @@ func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) 
 	return found, nil
 }
 
-func (u *Uploader) lookUp(ctx context.Context, n *conn, ups []*Upload, question []byte) error {
+// lookUp returns a connection to a node, with the node's answers about some uploads.
+func (u *Uploader) lookUp(ctx context.Context, node int, ups []*Upload, body []byte) (*conn, error) {
 	var reply wire.Answers
-	attempt := Attempt{Node: n.node, Sent: time.Now(), Lookup: true}
-	err := n.call(ctx, u.c, http.MethodPost, ExchangePath(u.Exchange)+"/lookups", question, &reply)
-	if err == nil && len(reply.Answers) != len(ups) {
-		err = garbled("%d answers to %d lookups", len(reply.Answers), len(ups))
-	}
-	for i := 0; i < len(ups) && err == nil; i++ {
-		err = checkAnswer(&reply.Answers[i], i, ups[i])
-	}
-	if attempt.Done, attempt.Err = time.Now(), err; err != nil {
-		ups[0].Body.Tried(attempt) // a lookup changes nothing, so one report of its failure is enough
+	var sent atomic.Pointer[time.Time]
+	n, err := u.reach(ctx, node, func(ctx context.Context, n *conn) error {
+		sent.Store(new(time.Now()))
+		err := n.call(ctx, u.c, http.MethodPost, ExchangePath(u.Exchange)+"/lookups", body, &reply)
+		if err == nil && len(reply.Answers) != len(ups) {
+			err = garbled("%d answers to %d lookups", len(reply.Answers), len(ups))
+		}
+		for i := 0; i < len(ups) && err == nil; i++ {
+			err = checkAnswer(&reply.Answers[i], i, ups[i])
+		}
 		return err
+	})
+	at := sent.Load()
+	if at == nil {
+		return nil, err
+	}
+	attempt := Attempt{Node: node, Sent: *at, Done: time.Now(), Lookup: true, Err: err}
+	if err != nil {
+		ups[0].Body.Tried(attempt) // a lookup changes nothing, so one report of its failure is enough
+		return nil, err
 	}
 	for i, up := range ups {
 		attempt.Answer = &reply.Answers[i]
 		n.lookups = append(n.lookups, lookup{up, attempt})
 	}
-	return nil
+	return n, nil
 }
 
 // tryHome returns a connection to the home node if that answers promptly and is not slow, and otherwise nil.
 func (u *Uploader) tryHome(ctx context.Context) *conn {
 	ctx, cancel := context.WithTimeout(ctx, u.askingTime(0))
 	defer cancel()
-	n, err := u.c.connect(ctx, u.Home)
-	if err != nil {
-		return nil
-	}
-	if n.call(ctx, u.c, http.MethodGet, ExchangePath(u.Exchange)+"/generation", nil, new(wire.Generation)) != nil || u.c.saidSlow(u.Home) {
-		n.discard()
+	n, err := u.reach(ctx, u.Home, u.askGeneration)
+	if err == nil && u.c.saidSlow(u.Home) {
+		u.keep(n)
 		return nil
 	}
 	return n

@@ -44,6 +44,14 @@ type stream struct {
 	// stalled is true from a silence until an answer comes in time. A node that runs for a moment now and then
 	// would otherwise get a whole new wait for each answer that it lets out.
 	stalled bool
+	// pulsedAt is when the node last said that it is only busy.
+	pulsedAt time.Time
+	// answered counts all the answers on this stream.
+	answered int
+	// The standby was last seen to at keptUpAt, and will be again at upkeepAt.
+	keptUpAt, upkeepAt time.Time
+	// look wakes the watch.
+	look *time.Timer
 	// interrupt, if not nil, is called when an answer comes.
 	interrupt func()
 }
@@ -59,6 +67,10 @@ var errLeft = errors.New("the client left the stream")
 // Whatever was unanswered is then back in the queue.
 func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	s := &stream{Uploader: u, conn: n, warned: make(chan struct{}, 1), heard: time.Now()}
+	s.keptUpAt = s.heard
+	s.upkeepAt = nextUpkeep()
+	s.look = time.NewTimer(min(silence, u.Linger))
+	defer s.look.Stop()
 	s.lastResort = n.node == u.advisedToLeave
 	u.advisedToLeave = NoNode
 	ctx, end := context.WithCancelCause(ctx)
@@ -116,8 +128,8 @@ var batches = sync.Pool{New: func() any { return new([]byte) }}
 
 // send writes frames as the window allows. It leaves failures to receive, which may know a better reason.
 func (s *stream) send(ctx context.Context) {
-	head := fmt.Sprintf("POST %s/uploads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nTransfer-Encoding: chunked\r\n\r\n",
-		ExchangePath(s.Exchange), s.conn.host, s.c.credentials.Token, wire.MediaUploads)
+	head := fmt.Sprintf("POST %s/uploads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n%s: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
+		ExchangePath(s.Exchange), s.conn.host, s.c.credentials.Token, wire.MediaUploads, wire.PulseHeader)
 	if _, err := io.WriteString(s.conn.tls, head); err != nil {
 		return
 	}
@@ -169,6 +181,7 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 		if len(s.flight) == 0 {
 			s.heard, s.flowing = now, false
 			s.doubtIfShunned()
+			s.look.Reset(s.patience(1))
 		}
 		ups, s.flight = append(ups, up), append(s.flight, flying{up, now})
 	}
@@ -238,11 +251,12 @@ func (s *stream) receive() error {
 		return refusalIn(resp, s.conn.host)
 	}
 	s.mu.Lock()
+	s.getsPulses = resp.Header.Get(wire.PulseHeader) != ""
 	s.hearAdvice(s.c.noteAdvice(s.conn.node, resp.Header))
 	s.mu.Unlock()
 	lines := bufio.NewReaderSize(resp.Body, 4<<10) // far more than the longest answer
 	for index := 0; ; index++ {
-		line, err := lines.ReadSlice('\n')
+		line, err := s.nextAnswer(lines)
 		if err != nil {
 			return err
 		}
@@ -310,6 +324,11 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	s.answeredBy, s.answeredAt = s.conn.node, now
 	s.answers, s.answersAt = s.recentAnswers(now)+1, now
 	s.movedBlindly = false
+	s.impatience = max(s.impatience-1, 0)
+	s.answered++
+	if len(s.flight) == 0 {
+		s.planLook(now)
+	}
 	s.conn.late = 0
 	s.stalled = s.stalled && now.Sub(f.sent) > silence
 	if answer.Receipt != nil {

@@ -21,6 +21,10 @@ type UploaderOptions struct {
 	Home int
 	// Linger is how long an idle stream stays open. The default is a little less than a node allows.
 	Linger time.Duration
+	// NoStandby keeps no connection beside that of the stream, for a program that is short of sockets. A failover then takes a handshake.
+	NoStandby bool
+	// AtWork is for a load that joins a site in the midst of its day, when it has long had its standby.
+	AtWork bool
 	// Log is told when uploads wait for the site's quota, or are set aside. The default is slog's.
 	Log *slog.Logger
 }
@@ -36,12 +40,12 @@ type Uploader struct {
 	wake      chan struct{} // there may be something to send
 	// doubted is signalled when another call has just found a node to be failing, and uploads are about to be sent.
 	doubted chan struct{}
+	idle    idleConns
 
 	// These belong to Run.
-	node       int         // where the last stream went
-	notBefore  []time.Time // by node
-	impatience int         // how often in a row a silent node was left
-	ask        bool        // what was put back is to be looked up before it goes again
+	node      int         // where the last stream went
+	notBefore []time.Time // by node
+	ask       bool        // what was put back is to be looked up before it goes again
 	// advisedToLeave is the node whose advice ended the last stream, or NoNode.
 	advisedToLeave int
 
@@ -61,6 +65,10 @@ type Uploader struct {
 	// scoredBy is the node that last answered a score in time, at scoredAt.
 	scoredBy int
 	scoredAt time.Time
+	// impatience is how often in a row a busy node was left.
+	impatience int
+	// getsPulses is true if the node that last began an answer sends pulses.
+	getsPulses bool
 	// movedBlindly is true from a move to a node that was not asked anything first, until the next answer.
 	movedBlindly bool
 	// submitEvery is a moving mean of the time between two uploads, of which the last came at submittedAt.
@@ -84,7 +92,7 @@ const openingWindow = 16
 func (c *Client) NewUploader(o UploaderOptions) *Uploader {
 	o.Home %= c.Nodes()
 	o.FrameBytes = max(o.FrameBytes, answerBytes)
-	o.Linger = cmp.Or(o.Linger, 50*time.Second)
+	o.Linger = cmp.Or(o.Linger, idleLasts)
 	o.Log = cmp.Or(o.Log, slog.Default())
 	u := &Uploader{
 		c: c, UploaderOptions: o, maxWindow: o.Path.Window(o.FrameBytes),
@@ -130,6 +138,7 @@ func (u *Uploader) doubt() {
 //
 // If connected is not nil, Run opens a stream without waiting for an upload, and calls connected once it has.
 func (u *Uploader) Run(ctx context.Context, connected func()) error {
+	defer u.idle.closeAll()
 	var next *conn
 	for ctx.Err() == nil {
 		if next == nil {
@@ -153,7 +162,7 @@ func (u *Uploader) Run(ctx context.Context, connected func()) error {
 			}
 		}
 		if connected != nil {
-			connected()
+			u.openStandby(next.node, connected)
 			connected = nil
 		}
 		u.node = next.node

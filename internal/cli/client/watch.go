@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/ledger/timing"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -18,6 +21,11 @@ const (
 	// It doubles with each node that is left in a row: when all are busy, moving only adds to their work.
 	busyGrace     = 1500 * time.Millisecond
 	maxImpatience = 4
+	// A node that has sent a pulse is taken to be busy for busyLasts, and gets latePulse longer. That doubles as busyGrace does.
+	busyLasts = 5 * time.Second
+	latePulse = 300 * time.Millisecond
+	// longestPulsing is how long pulses can hold a site that gets no answer. A node stops them by itself if nobody gets receipts.
+	longestPulsing = 20 * time.Second
 	// awayFromHome is about how long a site stays at another node before it looks whether its own is back.
 	// Each look that finds it no better costs that node a handshake, so the time doubles, up to longestAway.
 	awayFromHome = 4 * time.Second
@@ -34,8 +42,6 @@ func (s *stream) watch(ctx context.Context) *conn {
 		defer cancel()
 		looking.Go(func() { s.awaitHome(away, home) })
 	}
-	timer := time.NewTimer(min(silence, s.Linger))
-	defer timer.Stop()
 	for {
 		doubted := false
 		select {
@@ -44,14 +50,15 @@ func (s *stream) watch(ctx context.Context) *conn {
 		case next := <-home:
 			s.finish(ctx)
 			return next
-		case <-timer.C:
+		case <-s.look.C:
 		case <-s.warned:
 		case <-s.doubted:
 			doubted = s.c.isShunned(s.conn.node)
 		}
+		s.keepUp()
 		flying, waiting, heard := s.state()
 		switch quiet := time.Since(heard); {
-		case flying > 0 && (doubted || quiet >= s.patience(flying)):
+		case flying > 0 && (doubted || s.isOverdue()):
 			if next := s.lookElsewhere(ctx, heard, doubted); next != nil {
 				return next
 			}
@@ -60,15 +67,51 @@ func (s *stream) watch(ctx context.Context) *conn {
 				return next
 			}
 		case flying == 0 && !waiting && quiet >= s.Linger:
+			s.idle.closeAll()
 			return nil
-		default:
-			s.impatience = max(0, s.impatience-1)
 		}
-		if flying, _, heard = s.state(); flying > 0 {
-			timer.Reset(max(s.patience(flying)-time.Since(heard), 10*time.Millisecond))
-		} else {
-			timer.Reset(min(silence, s.Linger))
+		s.mu.Lock()
+		s.planLook(time.Now())
+		s.mu.Unlock()
+	}
+}
+
+// planLook has the watch woken when there can next be something to do. The caller holds s.mu.
+func (s *stream) planLook(now time.Time) {
+	const soonest = 10 * time.Millisecond
+	wait := max(s.Linger-now.Sub(s.heard), min(silence, s.Linger))
+	if len(s.flight) > 0 {
+		wait = s.patience(len(s.flight)) - now.Sub(s.heard)
+	}
+	s.look.Reset(max(min(wait, s.upkeepAt.Sub(now)), soonest))
+}
+
+func (s *stream) isOverdue() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.overdue()
+}
+
+// overdue says whether the node has been quiet for too long. The caller holds s.mu.
+func (s *stream) overdue() bool {
+	return len(s.flight) > 0 && time.Since(s.heard) >= s.patience(len(s.flight))
+}
+
+// nextAnswer reads a line that is not a pulse.
+func (s *stream) nextAnswer(lines *bufio.Reader) ([]byte, error) {
+	for {
+		line, err := lines.ReadSlice('\n')
+		slow := string(line) == wire.SlowPulse
+		if !slow && string(line) != wire.Pulse {
+			return line, err
 		}
+		s.mu.Lock()
+		s.pulsedAt = time.Now()
+		s.hearAdvice(slow)
+		if s.interrupt != nil && !s.overdue() {
+			s.interrupt()
+		}
+		s.mu.Unlock()
 	}
 }
 
@@ -83,7 +126,7 @@ func (s *stream) awaitHome(ctx context.Context, home chan<- *conn) {
 			select {
 			case home <- next:
 			case <-ctx.Done():
-				next.discard()
+				s.keep(next)
 			}
 			return
 		}
@@ -105,10 +148,8 @@ func (s *stream) finish(ctx context.Context) {
 	}
 }
 
-// patience is how long the stream may be quiet with so many uploads in flight.
+// patience is how long the stream may be quiet with so many uploads in flight. The caller holds s.mu.
 func (s *stream) patience(flying int) time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	usual := silence + s.Path.RTT + s.Path.Time(s.FrameBytes)
 	if s.flowing {
 		// On a full link a lost packet is noticed, and then sent again, behind a queue of a few round trips.
@@ -119,6 +160,10 @@ func (s *stream) patience(flying int) time.Duration {
 	}
 	if s.slow && s.anotherIsWell() {
 		return min(usual, s.lateAfter(flying))
+	}
+	if s.heard.Sub(s.pulsedAt) < busyLasts {
+		// A busy node's next pulse may be late too.
+		return usual + min(max(s.pulsedAt.Sub(s.heard), 0), longestPulsing) + latePulse<<s.impatience
 	}
 	if s.stalled && len(s.flight) > 0 {
 		// The oldest upload still gets its whole time. Otherwise, after one stall, all sites would dial at each answer that is a little late.
@@ -161,6 +206,10 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 	blindly := s.Path.isLong() && !s.movedBlindly && s.c.Nodes() > 1 &&
 		len(s.flight) <= fewUploads && s.Path.Time(len(s.flight)*s.FrameBytes) <= s.Path.RTT
 	slow := s.slow && s.anotherIsWell()
+	// A node that sends pulses has said so if it is only busy. But on a slow link the silence may be a lost packet's,
+	// and a move would send much again.
+	hasHadItsSay := s.getsPulses && s.Path.Time(len(s.flight)*s.FrameBytes) <= nodeTime
+	busy := s.pulsedAt.After(heard)
 	s.stalled = s.stalled || !s.Path.isLong()
 	s.mu.Unlock()
 	defer func() {
@@ -171,18 +220,27 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 
 	doubtful := s.doubtful(s)
 	route := s.route(s.conn.node, max(len(doubtful), 1))
-	if blindly || slow || doubted {
+	if blindly || slow || doubted || hasHadItsSay {
 		route.nodes = append(route.nodes[1:], s.conn.node)
 	}
 	if blindly {
 		doubtful = nil
 		route.firstWaits = route.firstWaits[1:] // the silent node is one of those that may fail
 	}
+	if hasHadItsSay && !slow {
+		s.restrain(&route)
+	}
+	began := time.Now()
 	next, err := s.search(ctx, route, doubtful)
+	if err == nil && hasHadItsSay && !slow && !s.Path.isLong() && time.Since(began) > route.patience {
+		// The whole cluster was held up, so the stream's own answers may be about to come. No failover takes longer than Resume.
+		pace.Sleep(ctx, max(nodeTime, min(time.Since(heard)-timing.Resume, timing.Resume/3)))
+	}
 	if err == nil && next.node == s.conn.node {
 		route.nodes = slices.DeleteFunc(route.nodes, func(node int) bool { return node == s.conn.node })
-		s.giveGrace(ctx, next, route.nodes)
-		if next.discard(); ctx.Err() != nil {
+		busy = s.giveGrace(ctx, next, route.nodes)
+		s.keep(next)
+		if ctx.Err() != nil {
 			return nil
 		}
 		route.nodes = append(route.nodes, s.conn.node) // it may be the only one that the site can reach
@@ -192,32 +250,35 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 		return nil
 	}
 	if ctx.Err() != nil {
-		next.discard()
+		s.keep(next)
 		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.movedBlindly = blindly
+	if busy && !slow {
+		s.impatience = min(s.impatience+1, maxImpatience)
+	}
 	return next
 }
 
 // giveGrace waits for a node that has answered a question on n, for as long as it seems to be only busy.
 // One that says that it is slow is more than that. It may find that out only a moment later, so it is asked a few more times.
-func (s *stream) giveGrace(ctx context.Context, n *conn, others []int) {
+func (s *stream) giveGrace(ctx context.Context, n *conn, others []int) (ranOut bool) {
 	const looks = 4
+	s.mu.Lock()
 	grace := busyGrace << s.impatience
+	s.mu.Unlock()
 	waiting, cancel := context.WithTimeout(ctx, grace)
 	defer cancel()
 	var err error
 	for waiting.Err() == nil {
 		if s.c.saidSlow(n.node) && slices.ContainsFunc(others, func(node int) bool { return !s.c.saidSlow(node) }) {
-			return
+			return false
 		}
 		if pace.Sleep(waiting, grace/looks) && err == nil {
 			err = n.call(waiting, s.c, http.MethodGet, "/healthz", nil, nil) // this waits for no other node, and its answer has the advice
 		}
 	}
-	if ctx.Err() == nil {
-		s.impatience = min(s.impatience+1, maxImpatience)
-	}
+	return true
 }

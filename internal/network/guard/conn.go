@@ -64,20 +64,23 @@ type Conn struct {
 	requests int
 	// doubtfulBytes belongs to that goroutine too: see hasUsedUpTrust.
 	doubtfulBytes int
+	// So does standby, which says whether the last request had wire.StandbyHeader.
+	standby bool
 
 	// The rest is guarded by the port's lock.
 	stage stage
 	// headerBytes is the size of the header of the request that is being served, and 0 between requests.
-	headerBytes int64
-	token       wire.Digest
-	trusted     bool
-	forgotten   bool
-	group       *group // nil if it is protected or forgotten
-	place       *list.Element
-	idlePlace   *list.Element // in the port's idleSurplus, or nil
-	charged     int64
-	lingering   int64
-	trial       *trial
+	headerBytes  int64
+	token        wire.Digest
+	trusted      bool
+	forgotten    bool
+	group        *group // nil if it is protected or forgotten
+	place        *list.Element
+	idlePlace    *list.Element // in the port's idleSurplus, or nil
+	standbyPlace *list.Element // in the port's standbys, or nil
+	charged      int64
+	lingering    int64
+	trial        *trial
 	// cancel ends the context of its requests. It may be nil.
 	cancel context.CancelFunc
 	// bare is set by TakeOver.

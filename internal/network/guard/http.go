@@ -112,6 +112,10 @@ func (c *Conn) hasUsedUpTrust(r *http.Request) bool {
 
 // beginRequest charges a connection for a request whose header has been parsed.
 func (c *Conn) beginRequest(r *http.Request) {
+	if c.standby {
+		c.endStandby()
+	}
+	c.standby = r.Header[wire.StandbyHeader] != nil
 	if c.protected.Load() {
 		return
 	}
@@ -137,6 +141,9 @@ func sizeOf(fields http.Header) (size int) {
 
 // endRequest charges a connection for what it may have sent of its next request.
 func (c *Conn) endRequest() {
+	if c.standby && c.vouched.Load() {
+		c.beginStandby()
+	}
 	if c.protected.Load() {
 		return
 	}

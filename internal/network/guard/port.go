@@ -30,7 +30,7 @@ type Limits struct {
 // Refusing newcomers at a limit would hand the port to whoever holds connections open, and a limit for each address
 // would punish the clinics behind one carrier. So every newcomer is accepted, and room is made by closing another.
 //
-// A connection that has shown a valid token is protected, and is never closed for room. Every other connection belongs
+// A connection that has shown a valid token is protected, and is closed for room only as a standby. Every other one belongs
 // to a group of its like: those from one address that have come equally far, or those of one token that already protects
 // as many as it may. Room is taken from the heaviest group, so a flood from a few addresses displaces itself, unless it
 // both comes from an honest caller's address and behaves as that caller does. A flood from many addresses is found out
@@ -62,6 +62,8 @@ type Port struct {
 	reputations        reputations
 	// idleSurplus has the connections in the groups of tokens that are between requests, the longest idle first.
 	idleSurplus list.List // of *Conn
+	// standbys has the idle connections that their clients can do without, the longest idle first.
+	standbys list.List // of *Conn
 }
 
 // Limit bounds the connections that inner accepts.
@@ -125,6 +127,7 @@ func (p *Port) apply(c *Conn, change func()) (grew bool) {
 		overdue.suspect = true
 		p.regroup(overdue)
 	}
+	dropped := p.dropStandbys()
 	for p.unprotected > 0 && p.lacksRoom() {
 		victim := p.nextToClose()
 		// Nobody is blamed for being closed early, unless it brought that on itself.
@@ -136,6 +139,9 @@ func (p *Port) apply(c *Conn, change func()) (grew bool) {
 	}
 	grew = c.charged > before
 	p.mu.Unlock()
+	for _, standby := range dropped {
+		_ = standby.Conn.Close() // its goroutine finds out, and ends
+	}
 	for _, victim := range evicted {
 		p.Evictions.Add(victim.RemoteAddr().String())
 		_ = victim.Conn.Close() // its goroutines find out, and end
@@ -189,6 +195,7 @@ func (p *Port) forget(c *Conn) {
 	// for the ledger, and that must not make the port pause just as they all connect again.
 	p.linger(c, c.charged)
 	p.leaveGroup(c)
+	p.removeStandby(c)
 	if c.trusted {
 		return
 	}

@@ -34,6 +34,7 @@ type API struct {
 	contents sync.Map
 
 	recentStatus recentStatus
+	pulse        pulse
 }
 
 // A handler returns a refusal only before it has written anything.
@@ -133,6 +134,10 @@ func New(n *node.Node, log *slog.Logger) *API {
 		Delay:     n.Health.Delay,
 		Streams:   40_000, SiteStreams: 16, Waiting: 8192,
 	})
+	a.pulse.confirm = func() error {
+		_, err := n.Barrier()
+		return err
+	}
 	a.Metrics.Watch(a.report)
 	a.Metrics.Watch(a.reportSurvival)
 	a.Metrics.Watch(a.reportQuality)

@@ -71,7 +71,14 @@ type uploadStream struct {
 	buffers  *sync.Pool
 	order    chan *pending // nil is the end
 	// wake tells the writer of an answer or of the end. An arrival does not wake it, as it would have nothing to write.
-	wake chan struct{}
+	wake   chan struct{}
+	pulsed pulsed
+}
+
+// owe gives a frame its place among the answers.
+func (s *uploadStream) owe(p *pending) {
+	s.pulsed.owed.Add(1)
+	s.order <- p
 }
 
 func (s *uploadStream) wakeWriter() {
@@ -111,12 +118,21 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	w.Header().Set("Content-Type", wire.MediaAnswers)
 	w.Header().Set("X-Accel-Buffering", "no")
 
+	wantsPulses := r.Header.Get(wire.PulseHeader) != ""
+	if wantsPulses {
+		w.Header().Set(wire.PulseHeader, "1")
+	}
 	if w.Header().Get(wire.SlowHeader) != "" {
 		_ = http.NewResponseController(w).Flush() // the first answer may be long in coming
 	}
 
 	s := &uploadStream{
 		api: a, admitted: admitted, caller: c, order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
+	}
+	if wantsPulses {
+		s.pulsed.wake = s.wakeWriter
+		a.pulse.add(&s.pulsed)
+		defer a.pulse.remove(&s.pulsed)
 	}
 	var writing sync.WaitGroup
 	writing.Go(func() { s.writeAnswers(w) })
@@ -170,7 +186,7 @@ func (s *uploadStream) readFrames(charter *exchange.Charter, body *patientBody, 
 		if err != nil {
 			refusal = wire.AsRefusal(err)
 			p := &pending{stream: s, shard: announced.Shard, revision: announced.Revision}
-			s.order <- p
+			s.owe(p)
 			p.settle(0, refusal)
 			break
 		}
@@ -178,7 +194,7 @@ func (s *uploadStream) readFrames(charter *exchange.Charter, body *patientBody, 
 		var f wire.Frame
 		f, refusal = frames.Read(*p.content)
 		p.shard, p.revision, p.arrived = f.Shard, f.Revision, time.Now()
-		s.order <- p
+		s.owe(p)
 		if refusal != nil {
 			if refusal.Final && refusal.Reason != wire.UnknownFormat && frames.Classes() > s.shape.Classes {
 				s.refuseWider(p, refusal)
@@ -245,13 +261,29 @@ func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
 			return
 		}
 		for !p.answered.Load() {
+			lines = s.appendPulse(lines)
 			flush()
 			<-s.wake
+		}
+		s.pulsed.noteAnswer()
+		if p.refusal == nil {
+			s.api.pulse.receipts.Add(1)
 		}
 		s.api.Metrics.Upload(p.arrived, p.refusal)
 		s.api.node.Recent.Upload(s.caller.Of, s.caller.Name, p.arrived, p.refusal)
 		lines = s.appendAnswer(lines, index, p)
 	}
+}
+
+// appendPulse writes a pulse, if one is due.
+func (s *uploadStream) appendPulse(b []byte) []byte {
+	switch {
+	case !s.pulsed.due.CompareAndSwap(true, false):
+		return b
+	case s.api.node.Health.Slow():
+		return append(b, wire.SlowPulse...)
+	}
+	return append(b, wire.Pulse...)
 }
 
 // appendAnswer writes a wire.Answer. Receipts are written by hand, being one for every upload;

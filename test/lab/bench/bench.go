@@ -80,6 +80,9 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 		return nil, err
 	}
 	defer r.load.Close()
+	if shortage := r.load.Shortage(); shortage != "" {
+		r.note(shortage)
+	}
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}

@@ -68,6 +68,7 @@ type Load struct {
 	fail context.CancelCauseFunc // ends the run with an error
 	// keepsRepeaters is false if there are too few sockets for sites to keep one for the uploads that they send again.
 	keepsRepeaters bool
+	shortage       string
 }
 
 // Recorder holds what the clients have seen so far.
@@ -89,7 +90,7 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 	defer l.fail(nil)
 	playing, stop := context.WithCancel(ctx)
 	defer stop()
-	var clients, connecting sync.WaitGroup
+	var clients sync.WaitGroup
 	launch := func(work func(context.Context)) {
 		l.owed.Add(1)
 		clients.Go(func() {
@@ -98,19 +99,10 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 		})
 	}
 
-	// A site that is at work has its stream open already. One with a backlog has only just come back.
 	clients.Go(func() { l.auditor.watchGeneration(playing) })
-	for _, s := range l.playing() {
-		connecting.Add(1)
-		l.owed.Add(1)
-		clients.Go(func() { s.live(playing, sync.OnceFunc(connecting.Done)) })
-	}
-	connected := make(chan struct{})
-	go func() { connecting.Wait(); close(connected) }()
-	select {
-	case <-connected:
-	case <-ctx.Done():
-	case <-time.After(patienceUntimed): // those that are still trying go on against the clock
+	l.connect(playing, &clients)
+	if err := l.Meet(ctx, "connected"); err != nil {
+		l.fail(err)
 	}
 	for _, s := range l.playing() {
 		s.spoolBacklog()
@@ -155,6 +147,45 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 	stopReading()
 	clients.Wait()
 	return context.Cause(ctx)
+}
+
+// connect brings the sites to life. One that is at work has its connections open already, while one with a backlog has only
+// just come back. They connect a few at a time: otherwise handshakes take so long that sites turn to other nodes than their own.
+func (l *Load) connect(ctx context.Context, clients *sync.WaitGroup) {
+	const atOnce = 64
+	// A site behind a link mostly waits for that, so its turn ends after this long.
+	linkedTurn := 50 * time.Millisecond * time.Duration(l.Parts)
+	turns := make(chan struct{}, atOnce)
+	waiting, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	stalled := time.AfterFunc(patienceUntimed, giveUp) // those that are still trying then go on against the clock
+	defer stalled.Stop()
+	var connecting sync.WaitGroup
+	for _, s := range l.playing() {
+		endTurn := func() {}
+		select {
+		case turns <- struct{}{}:
+			stalled.Reset(patienceUntimed)
+			endTurn = sync.OnceFunc(func() { <-turns })
+		case <-waiting.Done():
+		}
+		if s.limited {
+			time.AfterFunc(linkedTurn, endTurn)
+		}
+		connecting.Add(1)
+		l.owed.Add(1)
+		clients.Go(func() {
+			s.live(ctx, sync.OnceFunc(func() {
+				endTurn()
+				connecting.Done()
+			}))
+		})
+	}
+	go func() {
+		connecting.Wait()
+		giveUp()
+	}()
+	<-waiting.Done()
 }
 
 func (l *Load) withdraw(ctx context.Context) {

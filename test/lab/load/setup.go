@@ -88,15 +88,18 @@ func (l *Load) newClient(credentials wire.Credentials, o client.Options) (*clien
 
 func (l *Load) mine(index int) bool { return index%l.Parts == l.Part }
 
-// regions is how many the sites are dealt into. In a class that fewer than two hospitals know, each region's clinics are a voice.
-const regions = 8
+// usualRegions is how many the sites are dealt into. In a class that fewer than two hospitals know, each region's clinics are a voice.
+const usualRegions = 8
 
 // enrolSites makes this machine's sites, and puts every machine's into the header.
 func (l *Load) enrolSites(ctx context.Context) error {
 	var enrol []wire.Enrolment
+	regions := cmp.Or(l.w.Exchange.Regions, usualRegions)
 	sockets := socketBudget()
 	// Repeats are rare, so their connections are the first to be given up. A handshake costs as much as ten uploads.
 	l.keepsRepeaters = l.socketsWanted() <= sockets
+	// Standbys get what is left. Each counts twice, for the other connections that its site may keep after a failover.
+	standbys := (sockets - l.socketsWanted()) / 2
 	add := func(g *group, kind string) error {
 		index := len(l.header.Sites)
 		site := history.Site{Name: fmt.Sprintf("site-%d", index+1), Hospital: kind == wire.Hospital, Region: fmt.Sprintf("region-%d", index%regions+1)}
@@ -107,7 +110,8 @@ func (l *Load) enrolSites(ctx context.Context) error {
 		credentials := l.admin.NewCredentials(wire.RoleSite, site.Name, l.exchange)
 		enrol = append(enrol, wire.Enrolment{Name: site.Name, TokenHash: wire.HashToken(credentials.Token), Kind: kind, Region: site.Region})
 		sockets -= l.socketsOf(g)
-		s, err := l.newSite(g, index, credentials, sockets < 0)
+		standbys -= min(g.sockets(), g.stripes)
+		s, err := l.newSite(g, index, credentials, sockets < 0, standbys >= 0)
 		l.sites, g.sites = append(l.sites, s), append(g.sites, s)
 		return err
 	}
@@ -124,7 +128,9 @@ func (l *Load) enrolSites(ctx context.Context) error {
 		}
 	}
 	if sockets < 0 {
-		slog.Warn("the limit on open files is too low for every site to stay connected, so some will hang up when idle; raise it or use more load machines")
+		l.shortage = "for every site to stay connected, so some hang up when idle"
+	} else if standbys < 0 {
+		l.shortage = "for every site to keep a standby connection"
 	}
 	for extras := l.newGroup(workload.Sites{}); len(l.header.Sites) < l.w.Exchange.Prefill; {
 		if err := add(extras, wire.Clinic); err != nil {
@@ -143,6 +149,14 @@ func (l *Load) enrolSites(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// Shortage says what the sites do without for lack of sockets, or is empty.
+func (l *Load) Shortage() string {
+	if l.shortage == "" {
+		return ""
+	}
+	return "the limit on open files is too low " + l.shortage + "; raise it, or play the workload in more parts"
 }
 
 // socketsOf is how many connections one of a group's sites keeps open, apart from that for its repeats.

@@ -50,7 +50,10 @@ type site struct {
 // frugalLinger is how long an idle stream stays open when sockets are short.
 const frugalLinger = 50 * time.Millisecond
 
-func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal bool) (*site, error) {
+// leastRateAtWork is the rate from which a site never rests for so long that it hangs up.
+const leastRateAtWork = 0.04
+
+func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal, standby bool) (*site, error) {
 	s := &site{index: uint32(index), group: g, frugal: frugal, random: l.random("uploads", index)}
 	s.scoring.arrived = make(chan struct{}, 1)
 	s.link = link.New(link.Spec(g.Link), l.random("link", index).Uint64())
@@ -64,12 +67,14 @@ func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal
 	s.caller = l.newCaller(c, siteListBytes)
 	s.limited = g.limited()
 	s.home = index / l.Parts % c.Nodes()
-	o := client.UploaderOptions{Exchange: l.Exchange, FrameBytes: l.frameBytes(), Path: g.path, Home: s.home}
+	o := client.UploaderOptions{Exchange: l.Exchange, FrameBytes: l.frameBytes(), Path: g.path, Home: s.home, NoStandby: !standby}
+	o.AtWork = g.Online.Down == 0 && g.Rate >= leastRateAtWork
 	if frugal {
 		o.Linger = frugalLinger
 	}
 	s.uploader = c.NewStripes(o, g.stripes)
 	o.Home += 1 + index/l.Parts/c.Nodes()
+	o.NoStandby = true
 	if !l.keepsRepeaters {
 		o.Linger = frugalLinger
 	}

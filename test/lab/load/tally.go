@@ -113,10 +113,14 @@ func (t *tally) answered(u *upload, a *wire.Answer, at time.Duration) {
 	t.last, t.slowest = u.Upload, max(t.slowest, at-u.due)
 }
 
-// shortGap separates the waits that are all kept from those of which only the longest is, to save memory.
-const shortGap = 100 * time.Millisecond
-
+// waited keeps every long wait, since some may fall in a fault that excuses them. Of the short ones it keeps the longest.
 func (t *tally) waited(s Silence) {
+	// In a long run at a busy cluster, every upload would otherwise leave a wait behind.
+	const plenty = 32
+	shortGap := Target / 10
+	if len(t.waits) >= plenty {
+		shortGap = Target
+	}
 	if s.Gap() > shortGap {
 		t.waits = append(t.waits, s)
 	} else if s.Gap() >= t.longestShort.Gap() {

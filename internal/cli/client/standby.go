@@ -1,0 +1,283 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/timing"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A handshake costs a node as much as ten uploads, and sites need new connections just when the nodes are busiest.
+// So a site at work keeps a standby connection to a second node. And whatever a search has begun is finished and kept,
+// so that a cluster which stays late pays for one connection from each site, and not for one in each search.
+
+const (
+	// idleLasts is how long a connection is kept with nothing on it. A router may forget it after a minute.
+	idleLasts = 50 * time.Second
+	// standbyAfterBytes of uploads have had their answers before a stream gets a standby, which then adds 3% to them.
+	standbyAfterBytes = 32 * handshakeBytes
+)
+
+// idleConns holds an Uploader's connections that carry no stream, at most one for each node.
+type idleConns struct {
+	mu     sync.Mutex
+	places map[int]*idlePlace // by node
+}
+
+type idlePlace struct {
+	// turn holds the connection, or nil if there is none. It is empty while somebody connects or asks a question.
+	turn chan *conn
+	// since is when the connection was put back, or nil if there is none.
+	since atomic.Pointer[time.Time]
+	// ctx ends when the place is given up.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (c *idleConns) place(node int) *idlePlace {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.places == nil {
+		c.places = map[int]*idlePlace{}
+	}
+	if c.places[node] == nil {
+		p := &idlePlace{turn: make(chan *conn, 1)}
+		p.ctx, p.cancel = context.WithCancel(context.Background())
+		p.turn <- nil
+		c.places[node] = p
+	}
+	return c.places[node]
+}
+
+// nodes gives those to which a connection is kept, in random order.
+func (c *idleConns) nodes() (nodes []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for node, p := range c.places {
+		if p.isFresh() {
+			nodes = append(nodes, node)
+		}
+	}
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+// closeStale closes the connections that have been idle for too long.
+func (c *idleConns) closeStale() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.places {
+		if !p.isFresh() {
+			p.replace(nil)
+		}
+	}
+}
+
+// closeAll also cuts off the handshakes and questions that nobody waits for.
+func (c *idleConns) closeAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.places {
+		p.cancel()
+		p.replace(nil)
+	}
+	c.places = nil
+}
+
+func (p *idlePlace) isFresh() bool {
+	since := p.since.Load()
+	return since != nil && time.Since(*since) < idleLasts
+}
+
+// replace keeps n, which may be nil, and closes the connection that was here. If somebody has the turn, it closes n.
+func (p *idlePlace) replace(n *conn) {
+	select {
+	case old := <-p.turn:
+		old.discard()
+		p.putBack(n)
+	default:
+		n.discard()
+	}
+}
+
+// putBack ends the caller's turn.
+func (p *idlePlace) putBack(n *conn) {
+	p.since.Store(nil)
+	if n != nil {
+		p.since.Store(new(time.Now()))
+	}
+	p.turn <- n
+	if n != nil && p.ctx.Err() != nil {
+		p.replace(nil)
+	}
+}
+
+// A question shows whether a node is well. It may go on after whoever asked has stopped waiting.
+type question func(context.Context, *conn) error
+
+func (u *Uploader) askGeneration(ctx context.Context, n *conn) error {
+	return n.call(ctx, u.c, http.MethodGet, ExchangePath(u.Exchange)+"/generation", nil, new(wire.Generation))
+}
+
+// reach returns a connection on which a node has just answered a question. If ask is nil, a new handshake does for that.
+// If ctx ends first, the work goes on for longestQuestion, and the connection is kept.
+func (u *Uploader) reach(ctx context.Context, node int, ask question) (*conn, error) {
+	return u.reachAt(ctx, u.idle.place(node), node, ask)
+}
+
+func (u *Uploader) reachAt(ctx context.Context, p *idlePlace, node int, ask question) (*conn, error) {
+	var n *conn
+	select {
+	case n = <-p.turn:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if !p.isFresh() {
+		n.discard()
+		n = nil
+	}
+	working, cancel := context.WithCancel(p.ctx)
+	outcome := make(chan error)
+	go func() {
+		defer cancel()
+		var err error
+		n, err = u.connectAndAsk(working, node, n, ask)
+		select {
+		case outcome <- err:
+		case <-ctx.Done():
+			u.keepAt(p, n, p.putBack)
+		}
+	}()
+	select {
+	case <-ctx.Done():
+		time.AfterFunc(u.longestQuestion(), cancel)
+		return nil, ctx.Err()
+	case err := <-outcome:
+		if err != nil {
+			p.putBack(n)
+			return nil, err
+		}
+		p.putBack(nil)
+		return n, nil
+	}
+}
+
+// longestQuestion is how long a connection may be silent before it is taken for dead. An overloaded node needs more than it has promised.
+func (u *Uploader) longestQuestion() time.Duration { return 3*timing.Refuse + u.askingTime(1) }
+
+// connectAndAsk uses the kept connection, if there is one and it still works. It returns a connection beside a refusal too.
+func (u *Uploader) connectAndAsk(ctx context.Context, node int, kept *conn, ask question) (*conn, error) {
+	if kept != nil {
+		askKept := ask
+		if ask == nil {
+			askKept = u.askGeneration
+		}
+		asking, cancel := context.WithTimeout(ctx, u.longestQuestion())
+		defer cancel()
+		kept.late = 0
+		if n, err := kept.ask(asking, askKept); n != nil || ctx.Err() != nil || isGarbled(err) {
+			return n, err
+		}
+	}
+	began := time.Now()
+	n, err := u.c.connect(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	n.late = max(time.Since(began)-2*u.Path.RTT-u.Path.Time(handshakeBytes), 0)
+	if ask == nil {
+		return n, nil
+	}
+	return n.ask(ctx, ask)
+}
+
+// ask returns the connection, unless the question's failure has made it useless.
+func (n *conn) ask(ctx context.Context, q question) (*conn, error) {
+	err := q(ctx, n)
+	if err != nil && wire.AsRefusal(err) == nil {
+		n.discard()
+		return nil, err
+	}
+	return n, err
+}
+
+// keep puts by a connection that carries no stream, and reports the lookups that were made on it.
+func (u *Uploader) keep(n *conn) {
+	n.reportLookups()
+	p := u.idle.place(n.node)
+	u.keepAt(p, n, p.replace)
+}
+
+// keepAt gives n to put, and has it show the token if it has not. A node suspects an address whose connections show none.
+func (u *Uploader) keepAt(p *idlePlace, n *conn, put func(*conn)) {
+	unproved := n != nil && !n.shownToken
+	put(n)
+	if unproved {
+		go u.refresh(p, n.node)
+	}
+}
+
+// refresh has a node answer on the connection that is kept for it, which it opens if there is none.
+func (u *Uploader) refresh(p *idlePlace, node int) {
+	ctx, cancel := context.WithTimeout(p.ctx, u.askingTime(0))
+	defer cancel()
+	if n, err := u.reachAt(ctx, p, node, u.askGeneration); err == nil {
+		p.replace(n)
+	}
+}
+
+// standbyFor gives the node to keep a standby connection to, or NoNode. With zones a site has a stream to each node of
+// one zone, and a standby for each would double the connections of a national network.
+func (u *Uploader) standbyFor(node int) int {
+	if u.NoStandby || u.c.Nodes() == 1 || len(u.spares) > 0 {
+		return NoNode
+	}
+	return u.route(node, 0).nodes[1]
+}
+
+// openStandby opens one for a site that is AtWork, and then calls done. It does not wait, since the stream must show its token at once.
+func (u *Uploader) openStandby(beside int, done func()) {
+	node := u.standbyFor(beside)
+	if node == NoNode || !u.AtWork {
+		done()
+		return
+	}
+	p := u.idle.place(node)
+	go func() {
+		u.refresh(p, node)
+		done()
+	}()
+}
+
+// nextUpkeep is soon enough to keep a standby alive, and is random so that sites which began together do not dial together.
+func nextUpkeep() time.Time { return time.Now().Add(idleLasts/2 + rand.N(idleLasts*2/5)) }
+
+// wantsStandby says whether to refresh the standby now, or to open one if none is. It adds no handshake to a cluster
+// that is late. An idle site has no stream, and so no standby. The caller holds s.mu.
+func (s *stream) wantsStandby(isOpen bool) bool {
+	late := s.stalled || s.pulsedAt.After(s.keptUpAt)
+	return isOpen || !late && s.answered*s.FrameBytes >= standbyAfterBytes
+}
+
+// keepUp sees to the idle connections, if that is due.
+func (s *stream) keepUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if now.Before(s.upkeepAt) {
+		return
+	}
+	s.idle.closeStale()
+	if node := s.standbyFor(s.conn.node); node != NoNode {
+		if p := s.idle.place(node); s.wantsStandby(p.isFresh()) {
+			go s.refresh(p, node)
+		}
+	}
+	s.keptUpAt = now
+	s.upkeepAt = nextUpkeep()
+}

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// countDials counts the connections that a client opens from now on.
+func countDials(c *Client) *atomic.Int32 {
+	dials, dial := new(atomic.Int32), c.dial
+	c.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		return dial(ctx, network, address)
+	}
+	return dials
+}
+
+func TestSearchesThatAreGivenUpShareOneHandshake(t *testing.T) {
+	t.Parallel()
+	asked, answer := make(chan struct{}), make(chan struct{})
+	c := (&fakeCluster{onRequest: func(int, *http.Request) *wire.Refusal {
+		asked <- struct{}{}
+		<-answer
+		return nil
+	}}).start(t)
+	dials := countDials(c)
+	u := c.NewUploader(UploaderOptions{Exchange: "x", Path: Path{RTT: time.Hour}}) // so that no question times out
+	defer u.idle.closeAll()
+	for range 5 {
+		ctx, giveUp := context.WithCancel(t.Context())
+		go func() {
+			<-asked
+			giveUp()
+		}()
+		if _, err := u.reach(ctx, 1, u.askGeneration); err == nil {
+			t.Fatal("a node that had not answered was reached")
+		}
+		answer <- struct{}{}
+	}
+	if dials.Load() != 1 {
+		t.Errorf("five searches opened %d connections", dials.Load())
+	}
+}
+
+func TestAStandbyIsAskedFirstAndReplacedIfItHasDied(t *testing.T) {
+	t.Parallel()
+	c := (&fakeCluster{moreNodes: 2}).start(t)
+	dials := countDials(c)
+	u := c.NewUploader(UploaderOptions{Exchange: "x", Path: Path{RTT: time.Hour}})
+	defer u.idle.closeAll()
+	u.refresh(u.idle.place(3), 3)
+	for want := range int32(2) {
+		if route := u.route(0, 1); route.nodes[1] != 3 {
+			t.Fatalf("the route is %v", route.nodes)
+		}
+		n, err := u.reach(t.Context(), 3, nil)
+		if err != nil || dials.Load() != want+1 {
+			t.Fatalf("%d connections were opened, not %d: %v", dials.Load(), want+1, err)
+		}
+		_ = n.raw.Close()
+		u.idle.place(3).replace(n)
+	}
+}
+
+func TestOnlyASiteAtWorkOpensAStandby(t *testing.T) {
+	c := new(fakeCluster).start(t)
+	for name, change := range map[string]func(*stream){
+		"at work":         func(*stream) {},
+		"has sent little": func(s *stream) { s.answered = 10 },
+		"at a busy node":  func(s *stream) { s.pulsedAt = s.heard },
+	} {
+		u := c.NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 7000})
+		now := time.Now()
+		s := &stream{Uploader: u, conn: new(conn), answered: 20, heard: now, flowing: true, keptUpAt: now.Add(-time.Minute)}
+		change(s)
+		if wants := s.wantsStandby(false); wants != (name == "at work") {
+			t.Errorf("%s: it opens one: %t", name, wants)
+		}
+	}
+}
+
+func TestPulsesLengthenTheWaitUpToALimit(t *testing.T) {
+	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x"})
+	s := &stream{Uploader: u, conn: new(conn), heard: time.Now()}
+	for after, want := range map[time.Duration]time.Duration{
+		-time.Minute: silence,
+		-time.Second: silence + latePulse,
+		silence:      2*silence + latePulse,
+		time.Hour:    silence + longestPulsing + latePulse,
+	} {
+		s.pulsedAt = s.heard.Add(after)
+		if got := s.patience(1); got != want {
+			t.Errorf("with a pulse %v after the last answer, the node has %v and not %v", after, got, want)
+		}
+	}
+}
+
+func TestASiteLeavesANodeWhosePulsesHaveStopped(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	c := &fakeCluster{pulsesInVain: func(node int) bool { return node == 0 }}
+	if end := startSite(t, c, Path{}).upload(1)[0]; end.Node == 0 {
+		t.Errorf("a pulse was taken for an answer: %+v", end)
+	}
+}

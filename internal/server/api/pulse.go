@@ -1,0 +1,120 @@
+package api
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A stream gets a pulse once quietLooks in a row have found it owed an answer and given nothing. That is well within
+	// the second for which a client waits. A node that is kept from running makes fewer looks, and so rightly seems silent.
+	lookEvery  = 200 * time.Millisecond
+	quietLooks = 3
+	// trustedPulses is how many a stream gets in a row while this node gives nobody a receipt. Its site then tries another.
+	trustedPulses = 2
+)
+
+// A pulse tells the sites that are waiting for answers that this node is only busy. Otherwise each would connect again
+// to find that out, and the handshakes of thousands would keep the node busy.
+type pulse struct {
+	// confirm returns nil once a majority has shown that this node is up to date.
+	confirm func() error
+	// receipts counts those that the node has given on any stream.
+	receipts atomic.Uint64
+
+	mu      sync.Mutex
+	streams map[*pulsed]struct{}
+	running bool
+}
+
+// pulsed is what the pulse knows of one stream.
+type pulsed struct {
+	// owed counts the frames that have arrived and have no answer yet.
+	owed atomic.Int32
+	// quiet counts the looks since the last answer or pulse, at which some were owed.
+	quiet atomic.Int32
+	// pulses counts those since the last answer.
+	pulses atomic.Int32
+	// receiptsSeen is the node's count at the last pulse.
+	receiptsSeen uint64
+	// due is set, before wake is called, when the stream should send a pulse.
+	due  atomic.Bool
+	wake func()
+}
+
+func (s *pulsed) noteAnswer() {
+	s.owed.Add(-1)
+	s.quiet.Store(0)
+	s.pulses.Store(0)
+}
+
+// add gives a stream pulses until remove is called.
+func (p *pulse) add(s *pulsed) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.running {
+		p.running = true
+		p.streams = map[*pulsed]struct{}{}
+		go p.run()
+	}
+	p.streams[s] = struct{}{}
+}
+
+func (p *pulse) remove(s *pulsed) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.streams, s)
+}
+
+// run returns once there are no streams.
+func (p *pulse) run() {
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	confirmed, confirming := make(chan error, 1), false
+	for {
+		select {
+		case <-ticker.C:
+			anyQuiet, running := p.look()
+			if !running {
+				return
+			}
+			if anyQuiet && !confirming {
+				confirming = true
+				go func() { confirmed <- p.confirm() }()
+			}
+		case err := <-confirmed:
+			confirming = false
+			if err == nil {
+				p.beat()
+			}
+		}
+	}
+}
+
+func (p *pulse) look() (anyQuiet, running bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for s := range p.streams {
+		if s.owed.Load() > 0 && s.quiet.Add(1) >= quietLooks {
+			anyQuiet = true
+		}
+	}
+	p.running = len(p.streams) > 0
+	return anyQuiet, p.running
+}
+
+func (p *pulse) beat() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	receipts := p.receipts.Load()
+	for s := range p.streams {
+		if s.quiet.Load() >= quietLooks && (s.pulses.Load() < trustedPulses || s.receiptsSeen < receipts) {
+			s.receiptsSeen = receipts
+			s.pulses.Add(1)
+			s.quiet.Store(0)
+			s.due.Store(true)
+			s.wake()
+		}
+	}
+}
