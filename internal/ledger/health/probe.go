@@ -33,7 +33,7 @@ const (
 // row is what a node says of itself.
 type row struct {
 	Averages
-	// Store is the Wait of its own writes of payloads.
+	// Store is the Wait of its own writes of payloads, or what is left of a longer one in the last few rounds.
 	Store time.Duration
 	// Receipts is the Wait of its batches of uploads.
 	Receipts time.Duration

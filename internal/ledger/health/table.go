@@ -200,8 +200,10 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	}
 	before := t.verdict.Load()
 	v := &verdict{why: judge.Round(sample), slowSince: before.slowSince}
+	// A long write shows in the peers' pushes only later, when it must still explain them.
+	recentStore := max(sample.Store, min(before.own.Store, StalledAfter)*7/8)
 	v.own = row{
-		Averages: judge.Averages(), Store: sample.Store, Receipts: sample.Receipts,
+		Averages: judge.Averages(), Store: recentStore, Receipts: sample.Receipts,
 		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: sample.Receipts > lateAfter,
 	}
 	v.receiptsLate = sample.slowestReceipts(v.own) > lateAfter

@@ -2,6 +2,7 @@ package health
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/roster"
@@ -41,4 +42,24 @@ func TestOnlyAPeerThatServesClientsHoldsTheOthersBack(t *testing.T) {
 			t.Errorf("beside %+v the delay is %v, want %v", theirs, got, want)
 		}
 	}
+}
+
+func TestALongWriteThatHasJustEndedIsNotTakenForANarrowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const long = 300 * ms
+		table := tableBeside(row{}, 2e6)
+		round := func() { table.round(new(Judge), []roster.Address{{Name: "node2"}}, time.Now(), RoundEvery) }
+		write := table.Store.Begin()
+		time.Sleep(long)
+		round()
+		write.Done()
+		table.Store.Begin().Done()
+		table.Peer("node2").theirs = row{ReceiptsLate: true, Backlog: long}
+		for range long / RoundEvery {
+			round()
+			if table.Congested() {
+				t.Fatal("the link is congested")
+			}
+		}
+	})
 }
