@@ -37,8 +37,8 @@ type Query struct {
 	Lists *Lists
 	// AdminToken, if set, gets a site or a reader the whole list. Use it in all the queries that share Lists, or in none.
 	AdminToken string
-	// Arrived, if set, is told how many receipts the version has, once it has all arrived and before its list is rebuilt.
-	Arrived func(receipts int)
+	// Arrived, if set, is told how many lines of the list were sent, once the version has all arrived and before its list is rebuilt.
+	Arrived func(lines int)
 }
 
 // Version reads a version at whichever node answers.
@@ -118,7 +118,11 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 		return nil, garbled("%s gave labels=%s and list=%t", path, v.Form, v.HasList)
 	}
 	if q.Arrived != nil {
-		q.Arrived(v.Receipts)
+		lines := len(v.List)
+		if v.Changes != nil {
+			lines = len(v.Changes.Changes)
+		}
+		q.Arrived(lines)
 	}
 	if v.Changes == nil {
 		return v, nil

@@ -53,7 +53,7 @@ var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // own, but here thousands of its reads would keep the sites from running, and the cluster would be blamed for their waits.
 var listTurns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 
-// longList takes milliseconds to rebuild and to record.
+// longList is how many lines take milliseconds to rebuild and to record.
 const longList = 1024
 
 // fetched is what the load keeps of a version that it has read.
@@ -73,9 +73,9 @@ func (c caller) fetch(ctx context.Context, route client.Route, q client.Query, r
 		q, endTurn := q, func() {}
 		defer func() { endTurn() }()
 		var arrived time.Time
-		q.Arrived = func(receipts int) {
+		q.Arrived = func(lines int) {
 			arrived = time.Now()
-			if receipts >= longList {
+			if lines >= longList {
 				listTurns <- struct{}{}
 				endTurn = func() { <-listTurns }
 				c.l.lag.note(time.Since(arrived))

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,6 +102,7 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 
 	clients.Go(func() { l.auditor.watchGeneration(playing) })
 	l.connect(playing, &clients)
+	runtime.GC() // the run then reuses the memory of its set-up, which is far cheaper than fresh pages
 	if err := l.Meet(ctx, "connected"); err != nil {
 		l.fail(err)
 	}
