@@ -218,6 +218,10 @@ func (s *uploadStream) readFrames(charter *exchange.Charter, body *patientBody, 
 		// left a crowded node is sending the same uploads to another, and all nodes fill the same links and disks.
 		if waited && guard.HasLeft(body.r.Context()) {
 			refusal = wire.Refuse(wire.Unavailable, "the request was closed while it waited for room")
+		} else if waited { // the node may have been asked to stop meanwhile
+			refusal = wire.AsRefusal(s.api.node.Ready())
+		}
+		if refusal != nil {
 			p.Answered(0, refusal)
 			break
 		}
