@@ -6,6 +6,7 @@ docs/dashboard.png is the picture that it saves as trouble-top.png.
 """
 
 import contextlib
+import json
 import os
 import shutil
 import sys
@@ -43,7 +44,7 @@ def make_members() -> list[Member]:
     return members
 
 
-def keep_training(network: Network, online: Callable[[Member], bool], stop: threading.Event) -> None:
+def keep_training(network: Network, student: Member, online: Callable[[Member], bool], stop: threading.Event) -> None:
     """The hospitals and a changing fifth of the clinics train in each round, and all models improve."""
     random = np.random.default_rng(2)
     while not stop.wait(0.2):
@@ -53,6 +54,9 @@ def keep_training(network: Network, online: Callable[[Member], bool], stop: thre
         with contextlib.suppress(ConnectionError):
             network.call(members)
             network.train(m for m in members if m.kind == "hospital" or m.revision == 0 or random.random() < 0.2)
+            for member in members[:30:3]:
+                network.report(member, member.noise * (1 if member.kind == "hospital" else 0.6))
+            network.report(student, members[0].noise / 2)
 
 
 def photograph(page: Page, out: Path, name: str) -> None:
@@ -88,7 +92,9 @@ def main(out: Path) -> None:
 
         dark: set[str] = set()
         stop = threading.Event()
-        sites = threading.Thread(target=keep_training, args=(network, lambda m: m.region not in dark, stop))
+        reader = json.loads(cluster.enrol(network.name, directory / "student.json", "reader").read_text())
+        student = Member("student", "reader", "", [], token=reader["token"])
+        sites = threading.Thread(target=keep_training, args=(network, student, lambda m: m.region not in dark, stop))
         sites.start()
         stack.callback(sites.join)
         stack.callback(stop.set)
@@ -98,6 +104,7 @@ def main(out: Path) -> None:
         members[3].lies = True
         for member in members[100:112]:
             member.noise = 1000
+        cluster.run("site", "mute", "clinic-40", "--exchange", network.name, "--class", "hernia")
         dark.update(("Islands", "Lowveld"))
         cluster.kill("node3")
         expect(page.locator("#regions-answer")).to_contain_text("2 of 12")

@@ -99,6 +99,11 @@ class Network:
     def generation(self, member: Member) -> int:
         return int(self._request(member, "GET", "generation").json()["generation"])
 
+    def report(self, member: Member, noise: float) -> None:
+        """A site has its triage model scored, or a reader its student."""
+        errors = np.random.default_rng(zlib.crc32(member.name.encode())).normal(size=self._validation.shape)
+        self._request(member, "PUT", "triage", _frame(0, 1, 1, self._validation + noise * errors))
+
     def _train(self, member: Member) -> None:
         generation = self.generation(member)
         member.revision += 1

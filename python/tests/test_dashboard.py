@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -12,6 +13,7 @@ from contextlib import closing, contextmanager
 from datetime import datetime
 from pathlib import Path
 
+import numpy as np
 import pytest
 from playwright.sync_api import Browser, Page, expect, sync_playwright
 from steps import drain, outcomes, submit
@@ -94,6 +96,15 @@ def in_touch(network: Network, members: Sequence[Member]) -> Iterator[None]:
         calling.join()
 
 
+@contextmanager
+def paused(cluster: Cluster, node: str) -> Iterator[None]:
+    cluster.signal(node, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        cluster.signal(node, signal.SIGCONT)
+
+
 def look_up(page: Page, query: str, answer: str) -> None:
     page.fill("#query", query)
     page.get_by_role("button", name="Look up").click()
@@ -156,6 +167,9 @@ def test_receipts_and_versions_are_found(page: Page, cluster: Cluster, exchange:
     square = page.evaluate("document.getElementById('coverage').clientHeight")
     page.click("#coverage", position={"x": 5.5 * square, "y": square / 2})
     expect(page.locator("#found")).to_contain_text("Version 2 of shard 5")
+    expect(page.locator("#coverage-note p")).to_have_text(["No upload: 0 to 4, 6 to 7", "Too few voices to vote: 5"])
+    page.locator("#coverage-note").get_by_role("button", name="7").press("Enter")
+    expect(page.locator("#found")).to_contain_text("has had no upload")
 
 
 def test_the_whole_network_with_hostile_names(page: Page, cluster: Cluster, tmp_path: Path) -> None:
@@ -186,8 +200,14 @@ def test_the_whole_network_with_hostile_names(page: Page, cluster: Cluster, tmp_
     expect(page.locator("#planted, img[src=x]")).to_have_count(0)
 
     page.fill("#filter", "")
-    page.get_by_role("button", name="Show all").click()
-    expect(page.locator("#site-table tbody tr")).to_have_count(634)
+    page.get_by_role("button", name="Show more").click()
+    seen: set[str] = set()
+    for first in range(1, 634, 100):
+        if first > 1:
+            page.get_by_role("button", name="Next").click()
+        expect(page.locator("#site-count")).to_contain_text(f"Showing {first} to {min(first + 99, 634)} of 634 sites")
+        seen.update(page.locator("#site-table td:first-child").all_inner_texts())
+    assert len(seen) == 634
     page.fill("#filter", "site-632")
     expect(page.locator("#site-table tbody tr")).to_contain_text(["Revoked"])
     expect(page.locator("#trouble")).to_be_hidden()
@@ -291,6 +311,9 @@ def test_one_class_that_the_hospitals_miss_is_the_first_answer(page: Page, clust
         expect(page.locator("#exchange-warnings")).to_contain_text("clearly worse than the best site in mass")
         expect(page.locator("#consensus-answer .answer")).to_have_text("Not in 1 class")
         expect(page.locator("#classes .state.warn")).to_have_count(1)
+        expect(page.locator("#attention-list")).to_contain_text("The operator has muted it in mass")
+        page.locator("#classes").get_by_role("button", name="1 muted").click()
+        expect(page.locator("#site-table td:first-child")).to_have_text([clinics[0].name])
         assert "clearly behind" in cluster.run("exchange", "quality", network.name)
 
         cluster.run(*mute, "--undo")
@@ -401,6 +424,60 @@ def test_dark_regions_stand_out_and_tables_are_sorted_by_keyboard(page: Page, cl
                 expect_answer(page, "regions", "good", "None", "All 3 regions are in touch")
                 expect(rows).to_contain_text(["westIn touch", "north", "east"])
                 expect(heading).to_be_focused()
+
+
+def test_a_site_keeps_the_focus_when_its_row_moves(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(4, 0)
+    for n, member in enumerate(members):
+        member.name = f"the-regional-referral-hospital-of-the-north-{n}"
+    with closing(Network(cluster, tmp_path, members, ["mass"], shards=8)) as network:
+        network.train(members)
+        page.set_viewport_size({"width": 360, "height": 740})
+        open_exchange(page, cluster, network.name)
+        names = page.locator("#site-table td:first-child")
+        names.get_by_role("button", name=members[0].name).focus()
+        assert names.first.evaluate("cell => cell.scrollWidth <= cell.clientWidth"), "the name is cut"
+
+        cluster.run("site", "mute", members[2].name, "--exchange", network.name, "--class", "mass")
+        expect(names.first).to_have_text(members[2].name)
+        page.keyboard.press("Enter")
+        expect(names).to_have_text([members[0].name])
+
+
+def test_a_model_that_ranks_backwards_is_told_so(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(5, 0)
+    with closing(Network(cluster, tmp_path, members, ["mass"], shards=8)) as network:
+        network.train(members[1:])
+        with logitx.Site(tmp_path / "sites" / f"{members[0].name}.json") as site:
+            submit(site, 1, [0], site.new_model(1, validation_logits=2 - 4.0 * np.load(tmp_path / "labels.npy")))
+            site.flush(timeout_s=60)
+        open_exchange(page, cluster, network.name)
+        expect(page.locator("#attention-list")).to_contain_text("the sign of its logits is probably flipped")
+
+
+def test_a_frozen_node_is_blamed_and_the_others_are_offered(page: Page, tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        first, second = cluster.exchange(), cluster.exchange()
+        open_exchange(page, cluster, first)
+        look_up(page, "4", "has had no upload")
+        page.select_option("#exchange", second)
+        expect(page.locator("#found")).to_be_empty()
+        look_up(page, "4", "has had no upload")
+
+        with page.expect_response(re.compile("/overview")) as answer:
+            pass
+        answer.value.finished()
+        with paused(cluster, "node1"):
+            expect(page.locator("#trouble")).to_contain_text("This node is slow to answer")
+            expect(page.locator("#trouble")).to_contain_text("may be serving without node1")
+            expect_answer(page, "consensus", "neutral", "Unknown", "The node that serves this page")
+            links = [link.get_attribute("href") for link in page.locator("#trouble a").all()]
+            assert links == [f"{other}/dashboard/?exchange={second}" for other in cluster.credentials["addresses"][1:]]
+
+            page.select_option("#exchange", first)
+            expect(page.locator("#found")).to_be_empty()
+            expect(page.locator(".needs-majority:visible")).to_have_count(0)
+        expect(page.locator("#trouble")).to_be_hidden()
 
 
 def receipts_by_second(page: Page) -> dict[int, float]:

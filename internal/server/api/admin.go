@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/server/dashboard/overview"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -31,15 +33,37 @@ func (a *API) coverage(w http.ResponseWriter, _ *http.Request, c node.Caller) er
 }
 
 func (a *API) quality(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	coverage, err := a.node.Coverage(c)
+	triage := []wire.TriageQuality{}
+	q, _, err := a.readQuality(c, func(e *exchange.Exchange, s exchange.Stretch) { triage = e.AppendTriage(triage, s) })
+	q.Triage = triage
+	return reply(w, q, err)
+}
+
+func (a *API) overview(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	query, err := overview.ParseQuery(r.URL.Query())
 	if err != nil {
 		return err
 	}
-	var q wire.Quality
-	triage := []wire.TriageQuality{}
+	var from overview.Sources
+	from.Quality, from.Coverage, err = a.readQuality(c, func(e *exchange.Exchange, s exchange.Stretch) {
+		from.GenerationPeriod = time.Duration(e.GenerationPeriod)
+		from.Sites = appendSites(from.Sites, e, s)
+	})
+	if err != nil {
+		return err
+	}
+	from.Contacts = a.node.Recent.Sum(0, c.Of, 0).Sites
+	return reply(w, overview.Make(&from, query), nil)
+}
+
+// readQuality also calls f for each stretch of the sites.
+func (a *API) readQuality(c node.Caller, f func(*exchange.Exchange, exchange.Stretch)) (q wire.Quality, coverage wire.Coverage, err error) {
+	if coverage, err = a.node.Coverage(c); err != nil {
+		return q, coverage, err
+	}
 	err = a.node.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) {
 		e.AddQuality(&q, s)
-		triage = e.AppendTriage(triage, s)
+		f(e, s)
 	})
 	if err == nil {
 		err = a.node.Read(c, func(e *exchange.Exchange) error {
@@ -47,10 +71,9 @@ func (a *API) quality(w http.ResponseWriter, _ *http.Request, c node.Caller) err
 			return nil
 		})
 	}
-	q.Triage = triage
 	q.Shortage = coverage.Shortage
 	q.Warnings = append(slices.Clip(q.Warnings), coverage.Shortage.Warnings...)
-	return reply(w, q, err)
+	return q, coverage, err
 }
 
 func (a *API) auditLog(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
@@ -116,12 +139,15 @@ func (a *API) deleteExchange(w http.ResponseWriter, _ *http.Request, c node.Call
 
 func (a *API) sites(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
 	sites := []wire.Site{}
-	err := a.node.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) {
-		for id := range e.SitesIn(s) {
-			sites = append(sites, e.DescribeSite(uint32(id)))
-		}
-	})
+	err := a.node.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) { sites = appendSites(sites, e, s) })
 	return reply(w, wire.Sites{Sites: sites}, err)
+}
+
+func appendSites(sites []wire.Site, e *exchange.Exchange, s exchange.Stretch) []wire.Site {
+	for id := range e.SitesIn(s) {
+		sites = append(sites, e.DescribeSite(uint32(id)))
+	}
+	return sites
 }
 
 func (a *API) readers(w http.ResponseWriter, _ *http.Request, c node.Caller) error {

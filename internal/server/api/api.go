@@ -110,6 +110,7 @@ func (a *API) routes() []route {
 		{"PATCH " + x + "/audit", admin, a.changeAudit},
 		{"GET " + x + "/coverage", viewers, a.coverage},
 		{"GET " + x + "/quality", viewers, a.quality},
+		{"GET " + x + "/overview", viewers, a.overview},
 		{"GET " + x + "/sites", viewers, a.sites},
 		{"POST " + x + "/sites", admin, a.enrol(wire.RoleSite)},
 		{"PATCH " + x + "/sites/{name}", admin, a.amend(wire.RoleSite)},

@@ -2,7 +2,6 @@
 
 import { Chart, roundStep } from "./chart.js";
 import { auroc, byId, capitalised, counted, duration, element, link, number, onClick, prose, show, showAnswer, some, state, symbol } from "./page.js";
-import { silenceLimitS } from "./sites.js";
 import { Table } from "./table.js";
 
 // The answer looks this many generations back, which is a day at the default period.
@@ -33,7 +32,9 @@ const isBehind = hasWarning("class_behind");
 const isYielded = hasWarning("class_yielded");
 
 const classTable = new Table("classes", [
-  { heading: "Class", value: (c) => c.class, cell: (c) => [link("class", c.index, c.class, "name"), isYielded(c) && [" ", state("warn", "Yielded")]] },
+  { heading: "Class", value: (c) => c.class,
+    cell: (c) => [link("class", c.index, c.class, "name"), isYielded(c) && [" ", state("warn", "Yielded")],
+      c.muted_sites > 0 && [" ", link("filter", "muted", `${number(c.muted_sites)} muted`)]] },
   { heading: "Consensus", figure: true, value: (c) => c.validation_auroc, cell: (c) => element("b", {}, auroc(c.validation_auroc)) },
   { heading: "Best site", figure: true, hint: "The single site that does best in this class", value: (c) => c.best_site_auroc,
     cell: (c) => element("span", { title: c.best_site }, auroc(c.best_site_auroc)) },
@@ -49,9 +50,10 @@ onClick("class", (index) => {
   showMeasures();
 });
 
-export function showConsensus(exchange, quality, sites) {
+export function showConsensus(exchange, overview) {
+  const { quality } = overview;
   latest = quality;
-  showAnswer("consensus-answer", answer(exchange, quality, sites));
+  showAnswer("consensus-answer", answer(exchange, overview));
   showWarnings(exchange, quality);
 
   const measured = quality.validation_auroc !== null;
@@ -77,10 +79,11 @@ const recent = (quality) => quality.trend.filter((point) =>
   point.validation_auroc !== null && point.generation < quality.generation && point.generation >= quality.generation - RECENT_GENERATIONS);
 
 // The worst news is the answer.
-function answer(exchange, quality, sites) {
+function answer(exchange, overview) {
+  const { quality } = overview;
   const progress = judgeProgress(exchange, quality);
   if (progress.tone === "bad") return progress;
-  const doubts = [judgeClasses(quality), judgeGroups(quality), judgeProtection(exchange, quality), judgeFreshness(exchange, sites), judgeGeneration(quality)].filter(Boolean);
+  const doubts = [judgeClasses(quality), judgeGroups(quality), judgeProtection(exchange, overview), judgeFreshness(overview), judgeGeneration(quality)].filter(Boolean);
   const doubt = doubts.find((d) => d.tone === "bad") ?? doubts[0];
   if (!doubt) return progress;
   const measure = quality.validation_auroc === null ? "" : ` Its overall AUROC of ${auroc(quality.validation_auroc)} does not show this.`;
@@ -108,9 +111,8 @@ function judgeGroups(quality) {
 }
 
 // Generations stop while no site uploads, so the trend would go on showing the last good news.
-function judgeFreshness(exchange, sites) {
-  const idleS = sites.reduce((least, site) => Math.min(least, site.idle_s ?? Infinity), Infinity);
-  if (idleS === Infinity || idleS <= silenceLimitS(exchange)) return undefined;
+function judgeFreshness({ totals: { idle_s: idleS }, silent_after_s: silentAfterS }) {
+  if (idleS === undefined || idleS <= silentAfterS) return undefined;
   return { tone: "warn", headline: "It has stalled", detail: `No site has uploaded anything for ${duration(idleS)}.` };
 }
 
@@ -148,13 +150,11 @@ function judgeProgress(exchange, quality) {
 
 // The AUROC comes from validation predictions, so it stays high while bad uploads spoil the labels. The vote withstands
 // one bad voice. Where there is no vote, or there are more bad voices, a good AUROC must not pass for good news.
-function judgeProtection(exchange, { sites, shortage, classes }) {
-  const suspects = sites.filter((site) => site.warning_kinds.some((kind) => kind !== "no_skill"));
-  const hospitals = suspects.filter((site) => site.kind === "hospital").length;
+function judgeProtection(exchange, { quality: { shortage, classes }, totals: { doubted: suspects, doubted_hospitals: hospitals } }) {
   const unprotected = shortage.few_voices > 0 || shortage.classes.some((c) => c.few_voices > 0);
-  if (unprotected && suspects.length > 0) {
+  if (unprotected && suspects > 0) {
     return { tone: "bad", headline: "It may be spoiled",
-      detail: `${counted(suspects.length, "site is", "sites are")} suspect, and some labels have too few voices to outvote a site.` };
+      detail: `${counted(suspects, "site is", "sites are")} suspect, and some labels have too few voices to outvote a site.` };
   }
   if (hospitals > 1) {
     return { tone: "bad", headline: "It may be spoiled", detail: `${hospitals} hospitals are suspect, and the vote can be relied on against only one.` };

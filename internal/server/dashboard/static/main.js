@@ -1,20 +1,31 @@
-// Logs in, and asks the API for everything on the page every few seconds. It has at most three requests open at a time.
+// Logs in, and asks the API for everything on the page every few seconds.
 
 import { showCluster, showTraffic } from "./cluster.js";
 import { showConsensus } from "./consensus.js";
 import { byId, capitalised, counted, element, explain, get, session, show, showAnswer, symbol } from "./page.js";
+import { showRegions } from "./regions.js";
+import { clearSearch } from "./search.js";
 import { showShards } from "./shards.js";
-import { showSites } from "./sites.js";
+import { clearFilter, onOtherPage, pageQuery, showSites } from "./sites.js";
 
 const REFRESH_MS = 2000;
+// A node gives its status within a second or two, whatever has become of the others.
+const LATE_STATUS_MS = 3000;
+// The keys of a word that is being typed into the filter cost one request.
+const TYPING_MS = 150;
 const ANSWERS = ["consensus-answer", "attention-answer", "regions-answer"];
 
 const main = document.querySelector("main");
 let timer;
 // Each refresh has a number, and stops as soon as a later one has begun.
 let refreshes = 0;
-// The exchange whose figures are on the page, and when they were fetched.
-let shown;
+// The exchange that is chosen, and when the figures of it that are on the page were fetched.
+let chosen;
+let shownAt;
+let lastStatus;
+
+// A name can be used again after its exchange has been deleted.
+const keyOf = (exchange) => exchange && `${exchange.name} ${exchange.identity}`;
 
 function chooseExchange(exchanges) {
   const select = byId("exchange");
@@ -23,11 +34,18 @@ function chooseExchange(exchanges) {
   show(select, exchanges.map((x) => element("option", {}, x.name)));
   if (exchange && select.value !== exchange.name) select.value = exchange.name;
   select.hidden = !exchange;
+  if (chosen !== keyOf(exchange)) {
+    chosen = keyOf(exchange);
+    shownAt = undefined;
+    byId("class").value = "";
+    clearFilter();
+    clearSearch();
+  }
   for (const section of document.querySelectorAll(".of-exchange")) {
-    const lacksFigures = section.classList.contains("needs-majority") && shown?.exchange !== exchange?.name;
+    const lacksFigures = section.classList.contains("needs-majority") && !shownAt;
     section.hidden = !exchange || lacksFigures;
   }
-  if (exchange && shown?.exchange !== exchange.name && byId("trouble").hidden) showNoAnswers("Loading", "");
+  if (exchange && !shownAt && byId("trouble").hidden) showNoAnswers("Loading", "");
   show(byId("about"), exchange &&
     `Generation ${exchange.generation} · ${counted(exchange.classes.length, "class", "classes")} · ${counted(exchange.shards, "shard")} of ${counted(exchange.items_per_shard, "item")}`);
   return exchange;
@@ -39,9 +57,11 @@ function showNoAnswers(headline, detail) {
 
 // Fills in what it learns as it goes, so that the caller knows how far it came if it throws.
 async function load(learnt, isCurrent) {
-  const status = await get("status");
+  const late = setTimeout(() => isCurrent() && lastStatus && showTrouble(undefined, { silent: true, detail: "This node is slow to answer." }), LATE_STATUS_MS);
+  const status = await get("status").finally(() => clearTimeout(late));
   if (!isCurrent()) return;
   learnt.status = status;
+  lastStatus = status;
   showLogin(false);
   showCluster(status);
   const exchange = chooseExchange(status.exchanges);
@@ -49,18 +69,19 @@ async function load(learnt, isCurrent) {
   byId("no-exchange").hidden = Boolean(exchange) || !status.serving;
 
   // Like the status, this needs no majority, so it is shown before anything that does.
-  const activity = await get(`activity?span=${byId("span").value}&exchange=${exchange?.name ?? ""}`);
+  const activity = await get(`activity?span=${byId("span").value}`);
   if (!isCurrent()) return;
   showTraffic(activity);
   if (!exchange) return;
 
-  const [quality, coverage, { sites }] = await Promise.all(["quality", "coverage", "sites"].map((part) => get(`exchanges/${exchange.name}/${part}`)));
+  const overview = await get(`exchanges/${exchange.name}/overview?${pageQuery()}`);
   if (!isCurrent()) return;
-  shown = { exchange: exchange.name, at: new Date() };
+  shownAt = new Date();
   for (const section of document.querySelectorAll(".needs-majority")) section.hidden = false;
-  showConsensus(exchange, quality, sites);
-  showSites(exchange, sites, quality, coverage, activity);
-  showShards(exchange, coverage);
+  showConsensus(exchange, overview);
+  showSites(overview);
+  showRegions(overview);
+  showShards(exchange, overview.coverage);
 }
 
 // Says at the top why the page is out of date, or why nothing new is coming in. Old answers must not pass for current ones.
@@ -70,13 +91,19 @@ function showTrouble(status, problem) {
   main.classList.toggle("node-silent", !status);
   byId("trouble").hidden = !problem && !notServing;
   if (!status) showCluster(undefined);
-  if (problem) showNoAnswers("Unknown", "This cannot be answered until the cluster is back.");
+  if (problem) showNoAnswers("Unknown", problem.silent ? "The node that serves this page does not answer." : "This cannot be answered until the cluster is back.");
   if (byId("trouble").hidden) return;
 
   const headline = notServing ? "The cluster is not serving." : "This page is out of date.";
   const cause = notServing ? "Sites keep their uploads, and will send them when it is back." : capitalised(explain(problem));
-  const age = problem && shown && ` The greyed figures are from ${shown.at.toLocaleTimeString("en-GB")}.`;
-  show(byId("trouble"), symbol("bad"), element("p", {}, element("b", {}, headline), " ", cause.replace(/\.?$/, "."), age));
+  const age = problem && shownAt && ` The greyed figures are from ${shownAt.toLocaleTimeString("en-GB")}.`;
+  show(byId("trouble"), symbol("bad"), element("p", {}, element("b", {}, headline), " ", cause.replace(/\.?$/, "."), age, problem?.silent && otherNodes()));
+}
+
+function otherNodes() {
+  const others = lastStatus?.nodes.filter((node) => node.name !== lastStatus.node && /^https?:/.test(node.address)) ?? [];
+  const links = others.map((node, i) => [i > 0 && ", ", element("a", { href: `${node.address}/dashboard/${location.search}` }, node.name)]);
+  return links.length > 0 && [` The cluster may be serving without ${lastStatus.node}. Open the dashboard at another node: `, links, "."];
 }
 
 async function refresh() {
@@ -125,9 +152,14 @@ byId("logout").onclick = () => {
 };
 byId("exchange").onchange = () => {
   history.replaceState(null, "", `?exchange=${encodeURIComponent(byId("exchange").value)}`);
-  byId("class").value = "";
+  chooseExchange(lastStatus.exchanges);
   refresh();
 };
+onOtherPage(() => {
+  refreshes++;
+  clearTimeout(timer);
+  timer = setTimeout(refresh, TYPING_MS);
+});
 byId("span").onchange = refresh;
 document.onvisibilitychange = refresh;
 refresh();

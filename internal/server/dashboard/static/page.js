@@ -21,7 +21,15 @@ export const svg = (tag, attributes = {}, ...children) =>
 // would take away the reader's focus, selection and place in a table. Elements may be reused for other content,
 // so they have no listeners of their own: see onClick.
 export function show(parent, ...children) {
+  const focused = parent.contains(document.activeElement) && document.activeElement.matches("button") && document.activeElement;
+  const purpose = (button) => JSON.stringify(button.dataset);
+  const wanted = focused && purpose(focused);
   patchChildren(parent, element("div", {}, children));
+  // The focus follows a button that has moved, so that Enter does what its owner saw.
+  if (focused && (!focused.isConnected || purpose(focused) !== wanted)) {
+    focused.blur();
+    ([...parent.querySelectorAll("button")].find((button) => purpose(button) === wanted) ?? parent).focus({ preventScroll: true });
+  }
 }
 
 function patchChildren(old, fresh) {
@@ -102,8 +110,8 @@ const FULL_QUALITY_WEIGHT = 128;
 export const qualityWeight = (weight) => `${number((100 * weight) / FULL_QUALITY_WEIGHT)}%`;
 
 // As in "a, b, c and 4 more".
-export function some(names, most = 3) {
-  const shown = names.length > most ? [...names.slice(0, most), `${number(names.length - most)} more`] : names;
+export function some(names, most = 3, total = names.length) {
+  const shown = total > most ? [...names.slice(0, most), `${number(total - most)} more`] : names;
   return new Intl.ListFormat("en-GB").format(shown);
 }
 
@@ -117,10 +125,11 @@ export function duration(seconds) {
   return `${Math.round(seconds / size)} ${unit}`;
 }
 
-// Reads one of the API's durations, such as "1h30m0s".
-export function seconds(text) {
-  const units = { h: 3600, m: 60, s: 1, ms: 0.001 };
-  return [...text.matchAll(/([\d.]+)(ms|h|m|s)/g)].reduce((total, [, n, unit]) => total + n * units[unit], 0);
+const JUST_NOW_S = 10;
+
+export function ago(seconds) {
+  if (seconds === undefined) return "never";
+  return seconds < JUST_NOW_S ? "just now" : `${duration(seconds)} ago`;
 }
 
 // The token lasts as long as the tab, and no other page can read it.
@@ -137,7 +146,7 @@ export const session = {
 const ANSWER_TIMEOUT_MS = 10000;
 
 function silence() {
-  throw { silent: true, detail: "This node does not answer. Open the dashboard at another node." };
+  throw { silent: true, detail: "This node does not answer." };
 }
 
 // Throws the refusal, or one of its own if there was no answer.

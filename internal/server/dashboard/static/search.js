@@ -33,6 +33,13 @@ export async function search(query) {
   byId("found").parentNode.scrollIntoView({ block: "nearest" });
 }
 
+export function clearSearch() {
+  searches++;
+  byId("query").value = "";
+  show(byId("found"));
+  receiptTable.show([]);
+}
+
 async function answer(query) {
   const shard = query.match(/^(\d+)(?:[: ]+(\d+))?$/);
   if (shard) return describeVersion(byId("exchange").value, shard[1], shard[2]);

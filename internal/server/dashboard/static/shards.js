@@ -4,7 +4,7 @@ import { byId, counted, element, link, number, show } from "./page.js";
 import { search } from "./search.js";
 
 const VOICES_FOR_A_VOTE = 3;
-const THINNEST_NAMED = 5;
+const RANGES_NAMED = 40;
 const LARGEST_SQUARE = 28;
 
 export function showShards(exchange, { sites, hospitals, voices, newest, generation, shortage }) {
@@ -15,17 +15,30 @@ export function showShards(exchange, { sites, hospitals, voices, newest, generat
   const none = { style: "none", label: "No upload", has: (shard) => sites[shard] === 0 };
   const goal = shortage.hospital_goal;
 
-  drawMap("coverage", sites.length, describe, [
+  const grades = [
     none,
     { style: "failing", label: "Too few voices to vote", has: (shard) => voices[shard] < VOICES_FOR_A_VOTE },
     ...(goal > 0 ? [{ style: "poor", label: goal === 1 ? "No hospital" : `Under ${goal} hospitals`, has: (shard) => hospitals[shard] < goal }] : []),
     { style: "fine", label: "Enough", has: () => true },
-  ]);
+  ];
+  const graded = drawMap("coverage", sites.length, describe, grades);
   drawMap("freshness", sites.length, describe, [none, ...ageGrades(exchange.staleness_bound, age)]);
+  show(byId("coverage-note"), grades.slice(0, -1).map((grade, i) => inWords(grade.label, [...graded.keys()].filter((shard) => graded[shard] === i))));
+}
 
-  const thin = [...sites.keys()].filter((shard) => sites[shard] > 0 && (voices[shard] < VOICES_FOR_A_VOTE || hospitals[shard] < goal));
-  const thinnest = thin.sort((a, b) => voices[a] - voices[b]).slice(0, THINNEST_NAMED);
-  show(byId("coverage-note"), thinnest.length > 0 && ["Fewest voices:", thinnest.map((shard, i) => [i ? ", " : " ", link("query", shard, `shard ${shard}`)])]);
+// As in "No upload: 3, 112 to 119". A square is too small for a finger, and cannot take the keyboard's focus.
+function inWords(label, shards) {
+  const ranges = [];
+  for (const shard of shards) {
+    if (ranges.at(-1)?.last === shard - 1) ranges.at(-1).last = shard;
+    else ranges.push({ first: shard, last: shard });
+  }
+  const shardLink = (shard) => link("query", shard, String(shard));
+  const named = ranges.slice(0, RANGES_NAMED);
+  const beyond = shards.filter((shard) => shard > named.at(-1).last).length;
+  return shards.length > 0 && element("p", {}, `${label}: `,
+    named.map(({ first, last }, i) => [i > 0 && ", ", shardLink(first), last > first && [" to ", shardLink(last)]]),
+    beyond > 0 && ` and ${number(beyond)} more`);
 }
 
 // The oldest age of each grade follows from the staleness bound. A small bound leaves some grades unused.
@@ -40,7 +53,7 @@ function ageGrades(bound, age) {
   return [...grades, { style: "failing", label: "Stale", has: () => true }];
 }
 
-// Each shard gets the first grade that it has.
+// Each shard gets the first grade that it has, and the result has those.
 function drawMap(id, shards, describe, grades) {
   const graded = Array.from({ length: shards }, (_, shard) => grades.findIndex((grade) => grade.has(shard)));
   const key = byId(`${id}-key`);
@@ -50,7 +63,7 @@ function drawMap(id, shards, describe, grades) {
 
   const canvas = byId(id);
   const width = canvas.clientWidth;
-  if (width === 0) return;
+  if (width === 0) return graded;
   const columns = Math.max(Math.ceil(width / LARGEST_SQUARE), Math.ceil(Math.sqrt(shards * 3)));
   const size = width / columns;
   canvas.width = width * devicePixelRatio;
@@ -70,6 +83,7 @@ function drawMap(id, shards, describe, grades) {
   const under = (event) => Math.min(Math.floor(event.offsetY / size) * columns + Math.floor(event.offsetX / size), shards - 1);
   canvas.onmousemove = (event) => { canvas.title = describe(under(event)); };
   canvas.onclick = (event) => search(String(under(event)));
+  return graded;
 }
 
 // The shapes are those of the swatches, so that the grades can be told apart without their colours.

@@ -11,13 +11,16 @@ export class Table {
   #id;
   #columns;
   #order;
+  #onSort;
   #rows = [];
   #options = {};
 
   // A column has a heading, the value that a row is sorted by, and the cell that shows it (by default, the value).
   // It may also have a hint, and be a figure (aligned right), optional (left out on a phone), or sorted with the greatest first.
   // The table is at first sorted by the column with the heading sortedBy, or else left in the order given.
-  constructor(id, columns, sortedBy) {
+  // If the coordinator sorts the rows, each column has a key in place of a value, and onSort fetches them again.
+  constructor(id, columns, sortedBy, onSort) {
+    this.#onSort = onSort;
     this.#id = id;
     this.#columns = columns;
     const column = columns.findIndex((c) => c.heading === sortedBy);
@@ -25,12 +28,16 @@ export class Table {
     tables.set(id, this);
   }
 
-  // The options are the most rows to show, and a function that gives a row's class.
+  get sortKey() {
+    return (this.#order.descending ? "-" : "") + this.#columns[this.#order.column].key;
+  }
+
+  // The option rowClass is a function that gives a row's class.
   show(rows, options = {}) {
     this.#rows = rows;
     this.#options = options;
-    const { limit = Infinity, rowClass = () => undefined } = options;
-    const body = this.#sorted().slice(0, limit).map((row) =>
+    const { rowClass = () => undefined } = options;
+    const body = this.#sorted().map((row) =>
       element("tr", { class: rowClass(row) }, this.#columns.map((c) => element("td", { class: classOf(c) }, (c.cell ?? c.value)(row)))));
     const head = element("tr", {}, this.#columns.map((c, i) => this.#heading(c, i)));
     show(byId(this.#id), rows.length > 0 && element("table", {}, element("thead", {}, head), element("tbody", {}, body)));
@@ -40,6 +47,7 @@ export class Table {
     const again = column === this.#order.column;
     this.#order = { column, descending: again ? !this.#order.descending : Boolean(this.#columns[column].greatestFirst) };
     this.show(this.#rows, this.#options);
+    this.#onSort?.();
   }
 
   #heading(column, i) {
