@@ -56,6 +56,8 @@ func TestEveryRouteAgainstEveryRole(test *testing.T) {
 			switch {
 			case route.Operation.OperationID == "recoverAdminToken": // neither a token nor a signature for something else opens it
 				want = http.StatusForbidden
+			case route.Operation.OperationID == "join": // no token passes for an invitation
+				want = http.StatusUnauthorized
 			case len(roles) == 0 || slices.Contains(roles, any(c.role)):
 				got, want = got/100*100, http.StatusOK
 			case c.role == "":

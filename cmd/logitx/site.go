@@ -21,6 +21,7 @@ func siteCommand() *cobra.Command {
 		siteSetCommand(),
 		siteRole.revokeCommand(),
 		siteRole.rotateCommand(),
+		siteInviteCommand(),
 		siteCapCommand(),
 		siteMuteCommand(),
 		siteQuotaCommand(),
@@ -53,6 +54,11 @@ func siteListCommand() *cobra.Command {
 				last = fmt.Sprint(time.Duration(*s.IdleS)*time.Second, " ago")
 			}
 			state := standing(s.Revoked, s.Withdrawn)
+			if time.Now().Before(s.InvitedUntil) {
+				state += ", invited"
+			} else if s.NotJoined {
+				state += ", not joined"
+			}
 			if s.FixedModel {
 				state += ", fixed model"
 			}

@@ -33,8 +33,11 @@ Kinds and regions decide the vote: each hospital is a voice, and so are the clin
 So an empty cell is refused unless --kind or --region says what it means, and "North" and "NORTH" are one region.
 
 It is safe to repeat, also after adding rows. A site that is enrolled already keeps its token. If the table gives it
-another kind or region, the command refuses, or with --update changes it as "logitx site set" does.`,
-		Example: "  logitx site import sites.csv --exchange xray --dry-run\n  logitx site import sites.csv --exchange xray --out-dir kits",
+another kind or region, the command refuses, or with --update changes it as "logitx site set" does.
+
+With --invite it writes a code to DIR/NAME.txt instead. The site runs "logitx-site join CODE", which makes the token there.
+A code works once. A repeat gives new codes to the sites whose codes ended before they had joined.`,
+		Example: "  logitx site import sites.csv --exchange xray --dry-run\n  logitx site import sites.csv --exchange xray --out-dir codes --invite 14d",
 	}
 	exchange, f := exchangeFlag(cmd), cmd.Flags()
 	var options sitelist.Options
@@ -42,13 +45,18 @@ another kind or region, the command refuses, or with --update changes it as "log
 	f.StringVar(&options.Kind, "kind", "", "the kind of the sites that the table gives none: clinic or hospital")
 	region := f.String("region", "", "the region `NAME` of the sites that the table gives none; with '' each is a region of its own")
 	f.BoolVar(&options.Update, "update", false, "change the kinds and regions of enrolled sites to those in the table")
+	// With this, no lasting secret is sent to a site or left with the operator. It is off because a site must then reach the cluster
+	// before it can work, and needs level 1 and the Python package. Turn it on unless the files are installed by hand.
+	// See journal/invitations.md.
+	var invite lifetime
+	f.Var(&invite, "invite", "write single-use codes that last this long, such as 14d, in place of credentials")
 	dryRun := f.Bool("dry-run", false, "check the table and print the counts, and change nothing")
 	cmd.MarkFlagsOneRequired("out-dir", "dry-run")
 	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, timeout time.Duration, args []string) error {
 		if f.Changed("region") {
 			options.Region = region
 		}
-		run := siteImport{c: c, timeout: timeout, exchange: *exchange, dir: *dir, out: cmd.OutOrStdout(), progress: cmd.ErrOrStderr()}
+		run := siteImport{c: c, timeout: timeout, exchange: *exchange, dir: *dir, invite: invite, out: cmd.OutOrStdout(), progress: cmd.ErrOrStderr()}
 		enrolled, err := run.enrolled(ctx)
 		if err != nil {
 			return err
@@ -73,10 +81,17 @@ type siteImport struct {
 	c             *client.Client
 	timeout       time.Duration
 	exchange, dir string
+	// invite is how long the codes last, or 0 if the sites get credentials.
+	invite        lifetime
 	out, progress io.Writer
 }
 
-func (s siteImport) path(name string) string { return filepath.Join(s.dir, name+".json") }
+func (s siteImport) path(name string) string {
+	if s.invite > 0 {
+		return filepath.Join(s.dir, name+".txt")
+	}
+	return filepath.Join(s.dir, name+".json")
+}
 
 func (s siteImport) enrolled(ctx context.Context) ([]wire.Site, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
@@ -84,10 +99,10 @@ func (s siteImport) enrolled(ctx context.Context) ([]wire.Site, error) {
 	return s.c.Sites(ctx, s.exchange)
 }
 
-func (s siteImport) move(ctx context.Context, e wire.Enrolment) error {
+func (s siteImport) amend(ctx context.Context, name string, a wire.Amendment) error {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	return s.c.AmendSite(ctx, s.exchange, e.Name, wire.Amendment{Kind: e.Kind, Region: &e.Region})
+	return s.c.AmendSite(ctx, s.exchange, name, a)
 }
 
 func (s siteImport) enrol(ctx context.Context, list []wire.Enrolment) error {
@@ -109,12 +124,21 @@ func (s siteImport) enrol(ctx context.Context, list []wire.Enrolment) error {
 	if err != nil {
 		return err
 	}
+	return s.send(ctx, list, written)
+}
+
+// send enrols sites whose secrets have been saved. If it is refused, it removes the files that were written for them.
+func (s siteImport) send(ctx context.Context, list []wire.Enrolment, written []string) error {
+	if len(list) == 0 {
+		return nil
+	}
+	show := console.Progress(s.progress)
 	// The list enters the ledger in small pieces, between the receipts.
 	const sitesPerTimeout = 4000
 	enrolling, cancel := context.WithTimeout(ctx, s.timeout*time.Duration(1+len(list)/sitesPerTimeout))
 	var showing sync.WaitGroup
 	showing.Go(func() { pace.Every(enrolling, time.Second, func() { show("enrolling %d sites", len(list)) }) })
-	_, err = s.c.EnrolSites(enrolling, s.exchange, list)
+	_, err := s.c.EnrolSites(enrolling, s.exchange, list)
 	cancel()
 	showing.Wait()
 	discardIfRefused(err, written...)
@@ -122,14 +146,19 @@ func (s siteImport) enrol(ctx context.Context, list []wire.Enrolment) error {
 }
 
 func (s siteImport) carryOut(ctx context.Context, plan sitelist.Plan) error {
-	var list []wire.Enrolment
-	var elsewhere, revoked []string
 	for _, site := range plan.Sites {
 		if site.Moves() {
-			if err := s.move(ctx, site.Enrolment); err != nil {
+			if err := s.amend(ctx, site.Name, wire.Amendment{Kind: site.Kind, Region: &site.Region}); err != nil {
 				return fmt.Errorf("changing %s: %w", site.Name, err)
 			}
 		}
+	}
+	if s.invite > 0 {
+		return s.inviteAll(ctx, plan)
+	}
+	var list []wire.Enrolment
+	var elsewhere, revoked []string
+	for _, site := range plan.Sites {
 		_, missing := os.Stat(s.path(site.Name))
 		switch {
 		case site.Enrolled != nil && site.Enrolled.Revoked:
@@ -147,6 +176,10 @@ func (s siteImport) carryOut(ctx context.Context, plan sitelist.Plan) error {
 	if len(elsewhere) > 0 {
 		fmt.Fprintf(s.out, "%d more were enrolled earlier and keep their credentials, so they have no file there: %s\n", len(elsewhere), someOf(elsewhere))
 	}
+	return refuseRevoked(revoked)
+}
+
+func refuseRevoked(revoked []string) error {
 	if len(revoked) > 0 {
 		return fmt.Errorf("these were enrolled earlier and have been revoked: %s\n"+
 			"Next: take them out of the file, or give each a new token with \"logitx site rotate\"", strings.Join(revoked, ", "))

@@ -65,16 +65,23 @@ func renameToNew(from, to string) error {
 	return os.Rename(from, to)
 }
 
-func writeJSON(path string, v any, place func(from, to string) error) (err error) {
+// WriteLine is WriteJSON for a line of text.
+func WriteLine(path, line string) error { return writeLines(path, []byte(line), os.Rename) }
+
+func writeJSON(path string, v any, place func(from, to string) error) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return fmt.Errorf("writing %s: %w", path, err)
+	}
+	return writeLines(path, data, place)
+}
+
+func writeLines(path string, data []byte, place func(from, to string) error) (err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("writing %s: %w", path, err)
 		}
 	}()
-	data, err := json.MarshalIndent(v, "", "  ")
-	if err != nil {
-		return err
-	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

@@ -19,6 +19,8 @@ func (s *State) CheckLevel(a *Act) *wire.Refusal {
 		return s.Require(wire.Level1, "changing an exchange's times, classes or shards")
 	case a.Delete != nil:
 		return s.Require(wire.Level1, "deleting an exchange")
+	case a.needsInvitations():
+		return s.Require(wire.Level1, "an invitation")
 	case a.AddUser != nil, a.ChangeUser != nil:
 		return s.Require(wire.Level1, "having users")
 	case a.BackedUp != nil:

@@ -61,6 +61,8 @@ func (a *Act) subject() string {
 		return path("exchanges", a.Exchange)
 	case a.Amend != nil:
 		return path("exchanges", a.Exchange, string(a.Amend.Role), a.Amend.Name)
+	case a.Join != nil:
+		return path("exchanges", a.Exchange, string(wire.RoleSite), a.Join.Name)
 	case a.Enrol != nil && len(a.Enrol.List) == 1:
 		return path("exchanges", a.Exchange, string(a.Enrol.Role), a.Enrol.List[0].Name)
 	case a.Enrol != nil:

@@ -191,14 +191,14 @@ func (s *State) repeatRevocations(now time.Time) {
 			return refusal == nil
 		}
 		amend := func(a wire.Amendment) bool {
-			return log(e.amend(&Amend{Role: later.Role, Name: later.Name, Amendment: a}))
+			return log(e.amend(&Amend{Role: later.Role, Name: later.Name, Amendment: a}, now))
 		}
 		// A newcomer is enrolled here, since to repeat its enrolment from an old file would bring an ended token back.
 		var restored wire.Access
 		if p, enrolled := e.member(later.Role, later.Name); enrolled {
 			restored = e.accessOf(p)
 		} else {
-			log(e.enrol(&Enrol{later.Role, []wire.Enrolment{{Name: later.Name, TokenHash: later.TokenHash, Kind: later.Kind, Region: later.Region}}}))
+			log(e.enrol(&Enrol{later.Role, []wire.Enrolment{{Name: later.Name, TokenHash: later.TokenHash, Kind: later.Kind, Region: later.Region}}}, now))
 		}
 		// If the later token cannot be given, the earlier must end all the same.
 		if later.Revoked || !amend(wire.Amendment{TokenHash: later.TokenHash}) {

@@ -33,6 +33,7 @@ type Site struct {
 // Profile is what is saved of a site. Its slices are replaced, never modified, since Changes shares them.
 type Profile struct {
 	Account
+	Invitation   *Invitation `json:",omitempty"`
 	Kind, Region string
 	// Place is nil while it follows from the order of enrolment.
 	Place        *Place `json:",omitempty"`
@@ -128,6 +129,7 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 		PositivesCap:    min(s.PositivesCap, e.PositivesCap),
 		HighestRevision: s.HighestRevision, ModelGeneration: s.ModelGeneration, Receipts: s.Receipts,
 		LostReceipts: s.LostReceipts, FixedModel: s.Models.NewestIsFixed, Mutes: e.describeMutes(s),
+		NotJoined: s.TokenHash.IsNoToken(), InvitedUntil: s.Invitation.expires(),
 	}
 	d.QuotaBytes = e.QuotaBytes(id)
 	d.UsedBytes, d.ArchiveBytes = e.UsedBytes(id)

@@ -155,6 +155,8 @@ type Enrolment struct {
 	TokenHash Digest `json:"token_hash"`
 	Kind      string `json:"kind,omitempty"`
 	Region    string `json:"region,omitempty"`
+	// Invite goes with its NoToken as the TokenHash.
+	Invite *Invitation `json:"invite,omitempty"`
 }
 
 // Amendment changes a site; only Revoke and TokenHash apply to a reader.
@@ -176,6 +178,8 @@ type Amendment struct {
 	Region *string `json:"region,omitempty"`
 	// Mute needs level 1.
 	Mute *MuteChange `json:"mute,omitempty"`
+	// Invite takes the place of any earlier invitation, as Revoke and TokenHash do.
+	Invite *Invitation `json:"invite,omitempty"`
 }
 
 // Site describes an enrolled site.
@@ -202,6 +206,10 @@ type Site struct {
 	IdleS *float64 `json:"idle_s,omitempty"`
 	// Mutes are those in force, in the order of the classes.
 	Mutes []Mute `json:"mutes,omitempty"`
+	// NotJoined says that it was enrolled by invitation, and has never had a token.
+	NotJoined bool `json:"not_joined,omitempty"`
+	// InvitedUntil is when its unused invitation expires, or has expired.
+	InvitedUntil time.Time `json:"invited_until,omitzero"`
 }
 
 // Sites lists an exchange's sites.

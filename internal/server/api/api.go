@@ -82,6 +82,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/revisions/{revision}/receipts", site, a.revisionReceipts},
 		{"PUT " + x + "/revisions/{revision}/validation", site, a.scoreModel},
 		{"PUT " + x + "/triage", []wire.Role{wire.RoleSite, wire.RoleReader}, a.scoreTriage},
+		{"PUT " + x + "/sites/{name}/token", nil, a.join}, // the handler demands an invitation's secret
 
 		{statusRoute, users, a.status},
 		{"GET /v1/activity", viewers, a.activity},

@@ -89,11 +89,10 @@ func bearerToken(r *http.Request) string {
 func (a *API) authenticate(r *http.Request, hash wire.Digest) (exchange.Principal, error) {
 	p, known := a.node.Known(hash)
 	if !known {
-		if a.logins.Flooding(r.RemoteAddr) {
-			a.logins.Hold(r.Context(), guard.MaxDelay)
-			return p, wire.Refuse(wire.Overloaded, "this node does not know the token, and too many unknown ones come from this address to look further")
+		err := a.refuseFlood(r)
+		if err != nil {
+			return p, err
 		}
-		var err error
 		if p, err = a.node.Authenticate(hash); err != nil {
 			if wire.IsRefusal(err, wire.BadToken) {
 				a.failed(r)
@@ -102,6 +101,14 @@ func (a *API) authenticate(r *http.Request, hash wire.Digest) (exchange.Principa
 		}
 	}
 	return p, nil
+}
+
+func (a *API) refuseFlood(r *http.Request) error {
+	if !a.logins.Flooding(r.RemoteAddr) {
+		return nil
+	}
+	a.logins.Hold(r.Context(), guard.MaxDelay)
+	return wire.Refuse(wire.Overloaded, "this node does not know the token, and too many unknown ones come from this address to look further")
 }
 
 func (a *API) failed(r *http.Request) {

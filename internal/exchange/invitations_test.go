@@ -1,0 +1,80 @@
+package exchange_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+var invitedAt = time.Unix(1_800_000_000, 0).UTC()
+
+func amendingFirstSite(a wire.Amendment) exchange.Act {
+	return exchange.Act{Time: invitedAt, Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site-0", Amendment: a}}
+}
+
+func inviting(secret string) exchange.Act {
+	return amendingFirstSite(wire.Amendment{Invite: &wire.Invitation{SecretHash: wire.HashToken(secret), Lifetime: wire.Duration(10 * time.Second)}})
+}
+
+func joining(secret, token string) exchange.Act {
+	return exchange.Act{Time: invitedAt, Join: &exchange.Join{Name: "site-0", SecretHash: wire.HashToken(secret), TokenHash: wire.HashToken(token)}}
+}
+
+func (m mutable) admits(token string) bool {
+	_, known := m.state.Principal(wire.HashToken(token))
+	return known
+}
+
+func TestAnInvitationReplacesATokenOnlyWhenItIsUsed(t *testing.T) {
+	m := newMutable(t)
+	if reason := reasonOf(m.state.CheckLevel(new(inviting("code")))); reason != wire.NeedsUpgrade {
+		t.Fatalf("at level 0 an invitation gets %q", reason)
+	}
+	m.finalize()
+	m.must(inviting("code"))
+	m.restart()
+	if !m.admits("site-0") || m.admits("code") {
+		t.Error("the invitation has ended the old token, or is a token itself")
+	}
+	for _, taken := range []string{"site-0", "site-1", "admin", "code"} {
+		if reason := reasonOf(m.try(joining("code", taken))); reason != wire.Malformed {
+			t.Errorf("joining with the token %q gets %q", taken, reason)
+		}
+	}
+	m.must(joining("code", "new"))
+	m.restart()
+	if m.admits("site-0") || !m.admits("new") {
+		t.Error("the new token has not taken the old one's place")
+	}
+}
+
+func TestWhatEndsAnInvitation(t *testing.T) {
+	revoking := amendingFirstSite(wire.Amendment{Revoke: true})
+	for name, end := range map[string]func(mutable, *exchange.Act){
+		"its use":            func(m mutable, _ *exchange.Act) { m.must(joining("code", "first")) },
+		"another":            func(m mutable, _ *exchange.Act) { m.must(inviting("other")) },
+		"a rotation":         func(m mutable, _ *exchange.Act) { m.must(amendingFirstSite(wire.Amendment{TokenHash: digestOf(1)})) },
+		"a revocation":       func(m mutable, _ *exchange.Act) { m.must(revoking) },
+		"the ledger's clock": func(m mutable, _ *exchange.Act) { m.pass(10) },
+		"a node's clock":     func(_ mutable, a *exchange.Act) { a.Time = a.Time.Add(10 * time.Second) },
+		"another's name":     func(_ mutable, a *exchange.Act) { a.Join.Name = "site-1" },
+		"a second revocation": func(m mutable, _ *exchange.Act) {
+			m.must(revoking)
+			m.must(inviting("code"))
+			m.must(revoking)
+		},
+		"a new history": func(m mutable, _ *exchange.Act) {
+			m.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: m.state.History, History: 7}})
+		},
+	} {
+		m, join := newChangeable(t), joining("code", "new")
+		m.must(inviting("code"))
+		end(m, &join)
+		m.restart()
+		if reason := reasonOf(m.try(join)); reason != wire.BadToken || m.admits("new") {
+			t.Errorf("after %s, joining gets %q", name, reason)
+		}
+	}
+}
