@@ -14,7 +14,7 @@ PYTHON_QUICK := $(addprefix tests/test_,$(addsuffix .py,agent_age agent_cases ag
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test quick set-up-tests lint lint-go lint-python lint-examples quick-go quick-python test-python test-python-kills test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel clean bin/logitx
+.PHONY: build demo study test quick set-up-tests lint lint-go lint-python lint-examples quick-go quick-python test-python test-python-kills test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel release check-release clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -102,6 +102,19 @@ dist:
 # The Python package as one file, to hand to sites.
 wheel: .venv/installed
 	$(VENV)/pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir out ./python
+
+# All that a release has, in out/: the binaries, the Debian packages, the wheel, and the checksums. It also takes dpkg-deb.
+release: VERSION = $(shell sed -n 's/^const ReleaseNumber = "\(.*\)"/\1/p' internal/wire/level.go)
+release:
+	rm -f out/logitx_*.deb out/logitx-*.whl
+	@$(MAKE) --no-print-directory dist wheel
+	deploy/debian/build.sh $(VERSION) amd64
+	deploy/debian/build.sh $(VERSION) arm64
+	cd out && sha256sum logitx-linux-* logitx-lab-linux-* logitx_*.deb logitx-$(VERSION)-*.whl > SHA256SUMS
+
+# It is apart from test because it compiles for two machines, and installs from a package index.
+check-release: release
+	PYTHON=$(PYTHON) deploy/check-release.sh
 
 clean:
 	rm -rf bin out .venv

@@ -15,5 +15,7 @@ COPY --from=build /out/logitx /usr/local/bin/logitx
 COPY --from=build --chown=65532:65532 /out/empty /var/lib/logitx
 USER 65532:65532
 EXPOSE 7443 7444
+# A container cannot know whether its shared memory will outlast it, so every stop is announced as a clean reboot.
+STOPSIGNAL SIGUSR2
 ENTRYPOINT ["/usr/local/bin/logitx"]
 CMD ["serve"]

@@ -11,8 +11,8 @@ services:
       # The directory, not the file, so that renewed certificates are seen.
       - /etc/logitx:/etc/logitx
       - data:/var/lib/logitx
-      # The rollback marker must outlive the container, or every restart looks like a power cut. Nothing tells a container
-      # that its host is rebooting, so prefer a second device: give init --marker-dir, and mount that directory here.
+      # The rollback marker must outlive the container, or every crash looks like a power cut.
+      # A second device is better still: give init --marker-dir, and mount that directory here.
       - /dev/shm:/dev/shm
     read_only: true
     cap_drop: [ALL]

@@ -53,6 +53,8 @@ The file is small, so it can be saved every few minutes. It has names and the to
 
 // revocationsFlag gives cmd the flag --revocations, and returns what loads the list. That is nil without the flag.
 func revocationsFlag(cmd *cobra.Command) func() (*wire.Revocations, error) {
+	// With a list, a restore undoes no later revocation, withdrawal or change of an exchange. That gain was not measured. It is off because
+	// only the operator knows where the newest list is. Turn it on whenever there is one. See journal/revocations-after-a-backup.md.
 	path := cmd.Flags().String("revocations", "", "a `FILE` from \"logitx revocations\" that is newer than the backup")
 	return func() (*wire.Revocations, error) {
 		if !cmd.Flags().Changed("revocations") {
