@@ -46,14 +46,16 @@ def make_members() -> list[Member]:
 
 def keep_training(network: Network, student: Member, online: Callable[[Member], bool], stop: threading.Event) -> None:
     """The hospitals and a changing fifth of the clinics train in each round, and all models improve."""
-    random = np.random.default_rng(2)
+    turn = 0
     while not stop.wait(0.2):
+        turn += 1
+        due = {m.name for m in network.members[turn % 5 :: 5]}
         members = [m for m in network.members if online(m)]
         for member in members:
             member.noise = max(1.3, 0.98 * member.noise)
         with contextlib.suppress(ConnectionError):
             network.call(members)
-            network.train(m for m in members if m.kind == "hospital" or m.revision == 0 or random.random() < 0.2)
+            network.train(m for m in members if m.kind == "hospital" or m.revision == 0 or m.name in due)
             for member in members[:30:3]:
                 network.report(member, member.noise * (1 if member.kind == "hospital" else 0.6))
             network.report(student, members[0].noise / 2)

@@ -26,6 +26,7 @@ const (
 // Sources are the answers that an overview is made from. None of them is modified.
 type Sources struct {
 	GenerationPeriod time.Duration
+	StalenessBound   uint32
 	Sites            []wire.Site
 	Quality          wire.Quality
 	Coverage         wire.Coverage

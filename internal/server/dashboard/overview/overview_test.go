@@ -69,6 +69,7 @@ func TestEachSiteHasTheStateOfItsWorstProblem(t *testing.T) {
 		{"model_too_old", func(_ *Sources, s *wire.Site) { s.ModelGeneration = 4 }},
 		{"not_uploading", func(_ *Sources, s *wire.Site) { s.IdleS = new(600.0) }},
 		{"working", func(f *Sources, s *wire.Site) { s.IdleS = new(600.0); f.Sites[1].IdleS = s.IdleS }},
+		{"working", func(f *Sources, s *wire.Site) { s.IdleS, f.StalenessBound = new(48*60.0), 56 }},
 		{"fixed_model", func(_ *Sources, s *wire.Site) { s.IdleS, s.FixedModel = new(600.0), true }},
 		{"being_refused", func(f *Sources, s *wire.Site) { f.Contacts[s.Name] = refused(29) }},
 		{"working", func(f *Sources, s *wire.Site) { f.Contacts[s.Name] = refused(31) }},

@@ -9,7 +9,9 @@ import (
 
 const (
 	nearQuota = 0.9
-	// A site that is in touch is expected to upload within this many times the wait that makes a site silent.
+	// A site is idle once its last upload is within idleMarginPeriods of the bound, so one that trains nightly under a bound
+	// of 56 never is. With a short bound it still has idleAfterSilences times the wait that makes a site silent.
+	idleMarginPeriods = 7
 	idleAfterSilences = 4
 )
 
@@ -144,7 +146,8 @@ func (from *Sources) describe(enrolled wire.Site, quality *wire.SiteQuality) *si
 		s.unscored = from.Quality.ValidationItems > 0 && s.QualityWeight != nil && s.ValidationAUROC == nil
 	}
 	s.silent = s.AgoS == nil || *s.AgoS > silentAfterS
-	s.idle = s.IdleS != nil && *s.IdleS > idleAfterSilences*silentAfterS
+	nearBoundS := (float64(from.StalenessBound) - idleMarginPeriods) * from.GenerationPeriod.Seconds()
+	s.idle = s.IdleS != nil && *s.IdleS > max(nearBoundS, idleAfterSilences*silentAfterS)
 	s.stale = s.started() && s.ModelGeneration < from.Coverage.OldestAccepted
 	return s
 }
