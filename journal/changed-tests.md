@@ -670,3 +670,10 @@ The tests of sweeps now mark the store as cold, and see that a sweep has begun b
 ## The checker and changing exchanges
 
 The checker now takes the bound, the half-life and the retention times from a record's changes. With no changes it gives the same verdicts. Torture's new seeds begin at 10,000,000,000, and no lower seed has changed.
+
+## Scores with one trip through the ledger
+
+A score no longer passes a barrier after its command, so the two cases of `TestANodeDoesNotDenyAScoreThatWasPushedOutWhileItStalled` usually answer before the later scores are applied. They stay, with their assertion.
+A third case stalls the node first, so that it applies all the scores at once. It caught the planted bug in 17 runs of 18.
+
+Nodes that a plan starves from its start now get `GOMAXPROCS` to match, which concerns only the workloads of small machines.
