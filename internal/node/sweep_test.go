@@ -47,6 +47,7 @@ func TestAWaitingBlendHoldsNoMoreThanItIsChargedFor(t *testing.T) {
 		for charged < 48<<20 {
 			var r reading
 			v, sites := &r.version, c.hospitals+c.clinics
+			v.Classes = c.classes
 			v.Rule, v.List, v.Sites = wire.RuleAudited, make([]wire.Listed, sites), make([]uint32, sites)
 			v.Digests, v.Calibrations = make([]wire.Digest, sites), make([]*wire.Calibration, sites)
 			for site := range sites {
