@@ -71,10 +71,15 @@ func (c *Client) connect(ctx context.Context, node int) (*conn, error) {
 	n.in = bufio.NewReaderSize(n.tls, 1024)
 	if err := n.tls.HandshakeContext(ctx); err != nil {
 		n.discard()
-		return nil, err
+		return nil, handshakeError{err}
 	}
 	return n, nil
 }
+
+// A handshakeError comes from a node that did accept the connection.
+type handshakeError struct{ error }
+
+func (e handshakeError) Unwrap() error { return e.error }
 
 // abort ends a stream. What the kernel has not sent yet is dropped, since it is about to go to another node,
 // and would only crowd the site's link and that of the node which it has left.
@@ -156,15 +161,22 @@ func (u *Uploader) route(first, lookups int) Route {
 	if u.Path.isLong() {
 		r.firstWaits = u.overlappingTries(lookups)
 	}
+	// Once more nodes are silent than can fail, the cluster is late as a whole, and handshakes would only keep it so.
+	// The site's own connections may have died, so it does go on in the end.
+	r.enoughSilent = u.mayFail(first) + 1
+	r.restraint = silence + rand.N(timing.Refuse)
 	return r
 }
 
-// restrain is for a route that leads away from a silent node. Once more nodes are silent than can fail, the cluster is
-// late as a whole, and handshakes would only keep it so. The site's own connections may have died, so it does go on in the end.
-func (u *Uploader) restrain(r *Route) {
-	replicas := cmp.Or(len(u.spares), u.c.Nodes())
-	r.enoughSilent = (replicas - 1) / 2
-	r.restraint = silence + rand.N(timing.Refuse)
+// mayFail is how many of the first nodes of a route can have failed together.
+func (u *Uploader) mayFail(first int) int {
+	switch {
+	case len(u.spares) == 0:
+		return u.c.Nodes() / 2
+	case slices.Contains(u.spares, first):
+		return len(u.spares) / 2
+	}
+	return len(u.spares)/2 + 1
 }
 
 // overlappingTries is for a path on which each try takes seconds, so that waiting out even one would use up the 3 s.

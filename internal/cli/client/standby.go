@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -19,6 +21,8 @@ import (
 const (
 	// idleLasts is how long a connection is kept with nothing on it. A router may forget it after a minute.
 	idleLasts = 50 * time.Second
+	// longestBackoff bounds the wait for a node that keeps cutting handshakes off, as it does when its port is full.
+	longestBackoff = 10 * time.Second
 	// standbyAfterBytes of uploads have had their answers before a stream gets a standby, which then adds 3% to them.
 	standbyAfterBytes = 32 * handshakeBytes
 )
@@ -34,6 +38,8 @@ type idlePlace struct {
 	turn chan *conn
 	// since is when the connection was put back, or nil if there is none.
 	since atomic.Pointer[time.Time]
+	// backoff is the wait before the next handshake, after some have failed. It belongs to whoever has the turn.
+	backoff time.Duration
 	// ctx ends when the place is given up.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -107,6 +113,10 @@ func (p *idlePlace) replace(n *conn) {
 
 // putBack ends the caller's turn.
 func (p *idlePlace) putBack(n *conn) {
+	if n != nil && !n.shownToken { // a node suspects an address whose connections show none
+		n.discard()
+		n = nil
+	}
 	p.since.Store(nil)
 	if n != nil {
 		p.since.Store(new(time.Now()))
@@ -125,7 +135,7 @@ func (u *Uploader) askGeneration(ctx context.Context, n *conn) error {
 }
 
 // reach returns a connection on which a node has just answered a question. If ask is nil, a new handshake does for that.
-// If ctx ends first, the work goes on for longestQuestion, and the connection is kept.
+// If ctx ends first, a question goes on for longestQuestion, and the connection is kept.
 func (u *Uploader) reach(ctx context.Context, node int, ask question) (*conn, error) {
 	return u.reachAt(ctx, u.idle.place(node), node, ask)
 }
@@ -141,21 +151,26 @@ func (u *Uploader) reachAt(ctx context.Context, p *idlePlace, node int, ask ques
 		n.discard()
 		n = nil
 	}
+	wasOpen := n != nil
 	working, cancel := context.WithCancel(p.ctx)
 	outcome := make(chan error)
 	go func() {
 		defer cancel()
 		var err error
-		n, err = u.connectAndAsk(working, node, n, ask)
+		n, err = u.connectAndAsk(working, p, node, n, ask)
 		select {
 		case outcome <- err:
 		case <-ctx.Done():
-			u.keepAt(p, n, p.putBack)
+			p.putBack(n)
 		}
 	}()
 	select {
 	case <-ctx.Done():
-		time.AfterFunc(u.longestQuestion(), cancel)
+		if ask == nil && !wasOpen {
+			cancel() // thousands may have returned together, and a node works out no handshake for one that has hung up
+		} else {
+			time.AfterFunc(u.longestQuestion(), cancel)
+		}
 		return nil, ctx.Err()
 	case err := <-outcome:
 		if err != nil {
@@ -171,7 +186,7 @@ func (u *Uploader) reachAt(ctx context.Context, p *idlePlace, node int, ask ques
 func (u *Uploader) longestQuestion() time.Duration { return 3*timing.Refuse + u.askingTime(1) }
 
 // connectAndAsk uses the kept connection, if there is one and it still works. It returns a connection beside a refusal too.
-func (u *Uploader) connectAndAsk(ctx context.Context, node int, kept *conn, ask question) (*conn, error) {
+func (u *Uploader) connectAndAsk(ctx context.Context, p *idlePlace, node int, kept *conn, ask question) (*conn, error) {
 	if kept != nil {
 		askKept := ask
 		if ask == nil {
@@ -184,11 +199,18 @@ func (u *Uploader) connectAndAsk(ctx context.Context, node int, kept *conn, ask 
 			return n, err
 		}
 	}
+	if p.backoff > 0 && !pace.Sleep(ctx, rand.N(p.backoff)) {
+		return nil, ctx.Err()
+	}
 	began := time.Now()
 	n, err := u.c.connect(ctx, node)
+	if _, cut := errors.AsType[handshakeError](err); cut && ctx.Err() == nil {
+		p.backoff = min(2*p.backoff+redialWait/2, longestBackoff)
+	}
 	if err != nil {
 		return nil, err
 	}
+	p.backoff = 0
 	n.late = max(time.Since(began)-2*u.Path.RTT-u.Path.Time(handshakeBytes), 0)
 	if ask == nil {
 		return n, nil
@@ -209,17 +231,7 @@ func (n *conn) ask(ctx context.Context, q question) (*conn, error) {
 // keep puts by a connection that carries no stream, and reports the lookups that were made on it.
 func (u *Uploader) keep(n *conn) {
 	n.reportLookups()
-	p := u.idle.place(n.node)
-	u.keepAt(p, n, p.replace)
-}
-
-// keepAt gives n to put, and has it show the token if it has not. A node suspects an address whose connections show none.
-func (u *Uploader) keepAt(p *idlePlace, n *conn, put func(*conn)) {
-	unproved := n != nil && !n.shownToken
-	put(n)
-	if unproved {
-		go u.refresh(p, n.node)
-	}
+	u.idle.place(n.node).replace(n)
 }
 
 // refresh has a node answer on the connection that is kept for it, which it opens if there is none.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -110,4 +111,36 @@ func TestASiteLeavesANodeWhosePulsesHaveStopped(t *testing.T) {
 	if end := startSite(t, c, Path{}).upload(1)[0]; end.Node == 0 {
 		t.Errorf("a pulse was taken for an answer: %+v", end)
 	}
+}
+
+func TestASearchHoldsBackOnceMoreNodesAreSilentThanCanFail(t *testing.T) {
+	for moreNodes, mayFail := range []int{1, 2, 2} {
+		route := (&fakeCluster{moreNodes: moreNodes}).start(t).NewUploader(UploaderOptions{Exchange: "x"}).route(0, 1)
+		if wait := route.waitAfterTry(mayFail, mayFail); wait != route.patience {
+			t.Errorf("with %d of %d nodes silent, the next waits %v", mayFail, len(route.nodes), wait)
+		}
+		if wait := route.waitAfterTry(mayFail, mayFail+1); wait < route.patience+silence {
+			t.Errorf("with %d of %d nodes silent, the next waits only %v", mayFail+1, len(route.nodes), wait)
+		}
+	}
+}
+
+func TestANodeThatCutsHandshakesOffIsDialledEverLessOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := New(wire.Credentials{Addresses: []string{"https://127.0.0.1:1"}}, Options{Dial: func(context.Context, string, string) (net.Conn, error) {
+			site, node := net.Pipe()
+			return site, node.Close()
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		dials := countDials(c)
+		u := c.NewUploader(UploaderOptions{Exchange: "x"})
+		u.Submit(new(Upload))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := u.Run(ctx, nil); err != nil || dials.Load() < 6 || dials.Load() > 60 {
+			t.Errorf("it dialled %d times in a minute: %v", dials.Load(), err)
+		}
+	})
 }

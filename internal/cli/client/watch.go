@@ -53,7 +53,7 @@ func (s *stream) watch(ctx context.Context) *conn {
 		case <-s.look.C:
 		case <-s.warned:
 		case <-s.doubted:
-			doubted = s.c.isShunned(s.conn.node)
+			doubted = s.isDoubted()
 		}
 		s.keepUp()
 		flying, waiting, heard := s.state()
@@ -84,6 +84,14 @@ func (s *stream) planLook(now time.Time) {
 		wait = s.patience(len(s.flight)) - now.Sub(s.heard)
 	}
 	s.look.Reset(max(min(wait, s.upkeepAt.Sub(now)), soonest))
+}
+
+// isDoubted says whether another call has just found the node to be failing. One that is only as slow as all the others
+// is not, or the site would go round them without waiting for any.
+func (s *stream) isDoubted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.c.isShunned(s.conn.node) && (!s.c.saidSlow(s.conn.node) || s.anotherIsWell())
 }
 
 func (s *stream) isOverdue() bool {
@@ -228,7 +236,7 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 		route.firstWaits = route.firstWaits[1:] // the silent node is one of those that may fail
 	}
 	if hasHadItsSay && !slow {
-		s.restrain(&route)
+		route.enoughSilent-- // the stream's node is one of them
 	}
 	began := time.Now()
 	next, err := s.search(ctx, route, doubtful)

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
@@ -154,10 +156,9 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 // connect brings the sites to life. One that is at work has its connections open already, while one with a backlog has only
 // just come back. They connect a few at a time: otherwise handshakes take so long that sites turn to other nodes than their own.
 func (l *Load) connect(ctx context.Context, clients *sync.WaitGroup) {
-	const atOnce = 64
-	// A site behind a link mostly waits for that, so its turn ends after this long.
-	linkedTurn := 50 * time.Millisecond * time.Duration(l.Parts)
-	turns := make(chan struct{}, atOnce)
+	// A site behind a link mostly waits for that, so it takes less of the room.
+	const atOnce, nearbyWeight, nearbyRTT = 64, 32, 10 * time.Millisecond
+	room := semaphore.NewWeighted(int64(max(atOnce/l.Parts, 4) * nearbyWeight))
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	stalled := time.AfterFunc(patienceUntimed, giveUp) // those that are still trying then go on against the clock
@@ -165,14 +166,10 @@ func (l *Load) connect(ctx context.Context, clients *sync.WaitGroup) {
 	var connecting sync.WaitGroup
 	for _, s := range l.playing() {
 		endTurn := func() {}
-		select {
-		case turns <- struct{}{}:
+		weight := max(int64(nearbyWeight*nearbyRTT/(nearbyRTT+s.group.path.RTT)), 1)
+		if room.Acquire(waiting, weight) == nil {
 			stalled.Reset(patienceUntimed)
-			endTurn = sync.OnceFunc(func() { <-turns })
-		case <-waiting.Done():
-		}
-		if s.limited {
-			time.AfterFunc(linkedTurn, endTurn)
+			endTurn = func() { room.Release(weight) }
 		}
 		connecting.Add(1)
 		l.owed.Add(1)
