@@ -27,6 +27,8 @@ def speed(lab: Lab, peer: ModuleType) -> str:
 
     begin, cpu_before = time.time(), cpu_s()
     time.sleep(lab.args.run_s)
+    # On few cores Flower adds all sites' batches in a burst, and a short run can fall between two of those.
+    wait_for("three batches a site", lambda: sum(at >= begin for at, _ in lab.notes("added")) >= 3 * len(lab.sites))
     end, cpu_used = time.time(), cpu_s() - cpu_before
     uploads = lab.args.batch * sum(begin <= at < end for at, _ in lab.notes("added"))
     memory = sum(p.memory_info().rss for p in server if p.is_running())

@@ -75,7 +75,8 @@ def time_agent(program: str, folder: Path, count: int) -> str:
         raise RuntimeError((folder / "log").read_text())
 
     began = time.monotonic()
-    with (folder / "log").open("w") as log, subprocess.Popen([program, "run"], cwd=folder, stderr=log) as process:
+    command = [program, "run", "--once"]
+    with (folder / "log").open("w") as log, subprocess.Popen(command, cwd=folder, stderr=log) as process:
         try:
             (first_at, first), (last_at, last) = saved(1), saved(count)
         finally:

@@ -56,6 +56,8 @@ def read(credentials: Path, spool: Path) -> None:
             with timed("dataset" + again):
                 dataset = reader.dataset()
     assert np.abs(dataset.labels - labels).max() < 0.02
+    if not hasattr(dataset, "save"):  # release 0.1 had neither that nor a digest
+        return
     with timed("digest"):
         digest = dataset.digest
     with timed("save"):
