@@ -29,6 +29,7 @@ type Batch struct {
 	contents []wire.Content
 	seals    []batchSeal
 	entries  []entry
+	records  [][]byte // those that are mapped
 	loans    []loan
 	// memory is in use up to its length.
 	memory []byte
@@ -89,6 +90,7 @@ func (b *Batch) Release() {
 		l.end()
 	}
 	clear(b.loans)
+	clear(b.records)
 	clear(b.contents)
 	clear(b.seals)
 	b.Seeks = 0
@@ -121,13 +123,21 @@ func (b *Batch) take(bytes int) []byte {
 
 // readMapped passes over any record that is in doubt. A read of the file then finds out why, and has it repaired.
 func (s *Store) readMapped(b *Batch, digests []wire.Digest) {
-	var next []byte
+	// The processor can look for many pages at once, so it is shown all of them before it needs the first.
+	b.records = b.records[:0]
+	for i := range digests {
+		record := s.mappedRecord(b, &b.entries[i])
+		b.records = append(b.records, record)
+		for at := 0; at < min(len(record), 2*pageBytes); at += pageBytes {
+			memory.Prefetch(record[at : at+1])
+		}
+		memory.Prefetch(record[max(len(record)-1, 0):])
+	}
 	var unhashed []int
 	var toHash [][]byte
-	for i := -1; i < len(digests); i++ {
-		record := next
+	for i, record := range b.records {
 		if i+1 < len(digests) {
-			next = s.mappedRecord(b, &b.entries[i+1])
+			next := b.records[i+1]
 			memory.Prefetch(next[:min(len(next), 2*pageBytes)])
 		}
 		if record == nil {

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -148,4 +149,35 @@ func TestOnlyTheLatestSegmentsStayMappedWithinTheBudget(t *testing.T) {
 	if !s.makeRoomToMap(later, []*segment{older}) || older.mapped.current.Load() != nil {
 		t.Error("a later segment has not displaced an older one")
 	}
+}
+
+// BenchmarkReadBatch obtains and tests 60 payloads from all over a store that is far larger than the processor's caches.
+func BenchmarkReadBatch(b *testing.B) {
+	const count = 128_000
+	s := openOnDisk(b, b.TempDir())
+	defer s.Close()
+	feed(b, s, 0, count, uploadBytes, func() uint64 { return 1 }, func(int) {})
+	s.quiesce()
+	for n := range count {
+		e := s.table.get(new(numbered(n)))
+		s.noteMatch(numbered(n), e.segment, e.offset)
+	}
+	digests := make([]wire.Digest, 60)
+	read := func(b *testing.B) {
+		for b.Loop() {
+			for i := range digests {
+				digests[i] = numbered(rand.IntN(count))
+			}
+			batch, lacking := s.ReadBatch(digests)
+			if len(lacking) > 0 || !batch.Use(func([]wire.Content) {}) {
+				b.Fatal("a payload is missing or has changed")
+			}
+			batch.Release()
+		}
+	}
+	b.Run("from files", read)
+	for _, g := range s.segments.all() {
+		s.extendMapping(g)
+	}
+	b.Run("from mappings", read)
 }

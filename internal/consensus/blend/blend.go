@@ -32,6 +32,13 @@ type Upload struct {
 	Positives, Quality []byte
 }
 
+// IsCopyOf takes two calibrations for the same only if they are one in memory.
+func (u *Upload) IsCopyOf(other Upload) bool {
+	return u.Site == other.Site && u.Version == other.Version && u.Digest == other.Digest && u.Generation == other.Generation &&
+		u.Pool == other.Pool && u.Group == other.Group && u.Calibration == other.Calibration &&
+		string(u.Positives) == string(other.Positives) && string(u.Quality) == string(other.Quality)
+}
+
 // Fetch gives use the content of each digest once. The calls are serial, and in any order. Each has those of some
 // neighbouring digests from first on, which are valid only during the call. Many in one call are added up more quickly.
 type Fetch func(ds []wire.Digest, use func(first int, contents ...wire.Content)) error

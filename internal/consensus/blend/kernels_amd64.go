@@ -129,7 +129,9 @@ func divide(labels []byte, totals []uint64, weight uint64) {
 }
 
 func compact(dst, labels []byte) {
-	if hasAVX512 {
+	if hasIFMA {
+		compactVBMI(dst, labels[:2*len(dst)], distanceTables())
+	} else if hasAVX512 {
 		compactAVX512(dst, labels[:2*len(dst)], searchTree(), int64(nearest()[0xffff]))
 	} else {
 		compactPortably(dst, labels)
@@ -283,6 +285,44 @@ var searchTree = sync.OnceValue(func() *[256]uint16 {
 	}
 	return &tree
 })
+
+// buckets give the distance from 0 of a label's compact form. That of a label above the middle is that of its complement.
+// Each bucket of the lower half has at most one step: its labels have the distance at first, or one less if their low byte is above last.
+type buckets struct {
+	// coarse has buckets of 256 for the labels from 4096 on, and fine has buckets of 32 for those from 256 on.
+	coarseFirst, coarseLast, fineFirst, fineLast [128]byte
+	// lowest has each of the others.
+	lowest [256]byte
+	// lowBytes picks the low byte of each word of two registers.
+	lowBytes [64]byte
+}
+
+var distanceTables = sync.OnceValue(func() *buckets {
+	t := new(buckets)
+	distance := func(label int) byte { return 128 - nearest()[label] }
+	bucket := func(from, width int) (first, last byte) {
+		for label := from + 1; label < from+width; label++ {
+			if distance(label) != distance(from) {
+				return distance(from), byte(label - 1)
+			}
+		}
+		return distance(from), 255
+	}
+	for i := range t.coarseFirst {
+		t.coarseFirst[i], t.coarseLast[i] = bucket(256*i, 256)
+		t.fineFirst[i], t.fineLast[i] = bucket(32*i, 32)
+	}
+	for label := range t.lowest {
+		t.lowest[label] = distance(label)
+	}
+	for i := range t.lowBytes {
+		t.lowBytes[i] = byte(2 * i)
+	}
+	return t
+})
+
+//go:noescape
+func compactVBMI(dst, labels []byte, tables *buckets)
 
 //go:noescape
 func calibrateAVX512(dst, values []byte, scale, biasedOffset int64)

@@ -230,3 +230,71 @@ loop:
 	MOVQ       AX, products+80(FP)
 	VZEROUPPER
 	RET
+
+// IN_BUCKET replaces the index of each label's bucket with its distance. Z0 has the labels' low bytes.
+#define IN_BUCKET(index, first0, first1, last0, last1) \
+	VMOVDQA64 index, Z5             \
+	VPERMI2B  first1, first0, index \
+	VPERMI2B  last1, last0, Z5      \
+	VPCMPUB   $6, Z5, Z0, K2        \
+	VPADDB    Z8, index, K2, index
+
+// func compactVBMI(dst, labels []byte, tables *buckets)
+TEXT ·compactVBMI(SB), NOSPLIT, $0-56
+	MOVQ      dst_base+0(FP), DI
+	MOVQ      dst_len+8(FP), CX
+	MOVQ      labels_base+24(FP), R8
+	MOVQ      tables+48(FP), DX
+	VMOVDQU64 buckets_coarseFirst(DX), Z16
+	VMOVDQU64 (buckets_coarseFirst+64)(DX), Z17
+	VMOVDQU64 buckets_coarseLast(DX), Z18
+	VMOVDQU64 (buckets_coarseLast+64)(DX), Z19
+	VMOVDQU64 buckets_fineFirst(DX), Z20
+	VMOVDQU64 (buckets_fineFirst+64)(DX), Z21
+	VMOVDQU64 buckets_fineLast(DX), Z22
+	VMOVDQU64 (buckets_fineLast+64)(DX), Z23
+	VMOVDQU64 buckets_lowest(DX), Z24
+	VMOVDQU64 (buckets_lowest+64)(DX), Z25
+	VMOVDQU64 (buckets_lowest+128)(DX), Z26
+	VMOVDQU64 (buckets_lowest+192)(DX), Z27
+	VMOVDQU64 buckets_lowBytes(DX), Z6
+	BROADCAST_BYTE($255, Z8)
+	BROADCAST_BYTE($7, Z9)
+	BROADCAST_BYTE($16, Z10)
+	BROADCAST_BYTE($128, Z11)
+	VPSUBB    Z8, Z6, Z7 // picks the high bytes
+	XORQ      AX, AX
+
+loop:
+	LANES
+	KSHIFTRQ    $32, K7, K6
+	VMOVDQU16.Z (R8)(AX*2), K7, Z0
+	VMOVDQU16.Z 64(R8)(AX*2), K6, Z2
+	VMOVDQA64   Z0, Z1
+	VPERMT2B    Z2, Z6, Z0
+	VPERMT2B    Z2, Z7, Z1
+	VPMOVB2M    Z1, K1 // the labels above the middle
+	VPSUBB      Z0, Z8, K1, Z0
+	VPSUBB      Z1, Z8, K1, Z1
+
+	VPSLLW     $3, Z1, Z2
+	VPSRLW     $5, Z0, Z3
+	VPTERNLOGQ $0xd8, Z9, Z3, Z2 // the low three bits of Z3, and the others of Z2
+	VPCMPUB    $1, Z10, Z1, K3   // below 4096
+	VPTESTNMB  Z1, Z1, K4        // below 256
+	IN_BUCKET(Z1, Z16, Z17, Z18, Z19)
+	IN_BUCKET(Z2, Z20, Z21, Z22, Z23)
+	VPMOVB2M   Z0, K2
+	VMOVDQA64  Z0, Z3
+	VPERMI2B   Z25, Z24, Z0
+	VPERMI2B   Z27, Z26, Z3
+	VMOVDQU8   Z3, K2, Z0
+	VMOVDQU8   Z2, K3, Z1
+	VMOVDQU8   Z0, K4, Z1
+
+	VPSUBB   Z1, Z11, Z0
+	VPADDB   Z1, Z11, K1, Z0
+	VMOVDQU8 Z0, K7, (DI)(AX*1)
+	NEXT_TURN
+	VZEROUPPER
+	RET

@@ -96,10 +96,17 @@ func (r record) fill(u *Upload) {
 
 // checkWeights refuses a record whose numbers are outside the ranges that the arithmetic relies on.
 func (r record) checkWeights() error {
-	if slices.Max(r.positives()) > wire.MaxPositivesCode || slices.Max(r.quality()) > maxQuality {
+	positives := r.positives()
+	quality, scales := r.quality()[:len(positives)], r.scales()[:len(positives)]
+	var weightsBeyond, scalesBeyond int // negative if any is
+	for c, code := range positives {
+		weightsBeyond |= (wire.MaxPositivesCode - int(code)) | (maxQuality - int(quality[c]))
+		scalesBeyond |= (int(scales[c]) - wire.MinScale) | (wire.MaxScale - int(scales[c]))
+	}
+	if weightsBeyond < 0 {
 		return fmt.Errorf("its positives codes %v or quality weights %v are out of range", r.positives(), r.quality())
 	}
-	if slices.Min(r.scales()) < wire.MinScale || slices.Max(r.scales()) > wire.MaxScale {
+	if scalesBeyond < 0 {
 		return fmt.Errorf("its scales %v are out of range", r.scales())
 	}
 	return nil

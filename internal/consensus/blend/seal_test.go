@@ -89,3 +89,21 @@ func TestSavedSumsHoldNoValuesOfAnUploadThatIsNotInThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUploadIsNoCopyOnceAnyOfItsFieldsHasChanged(t *testing.T) {
+	fresh := func() Upload { return Upload{Positives: []byte{1, 2}, Quality: []byte{3, 4}} }
+	u := fresh()
+	for _, place := range bitflip.Places(&u) {
+		place.Flip()
+		if u.IsCopyOf(fresh()) {
+			t.Errorf("a flip in %s is not noticed", place.Path)
+		}
+		place.Flip()
+	}
+	if !u.IsCopyOf(fresh()) {
+		t.Error("an upload differs from its copy")
+	}
+	if u.Calibration = new(wire.Calibration); u.IsCopyOf(fresh()) {
+		t.Error("another calibration is not noticed")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
@@ -74,6 +75,26 @@ func parseQuery(r *http.Request) (q node.Query, err error) {
 	return q, nil
 }
 
+// usualAnswer has room for the labels of a usual shard and a list of a few hundred. Memory that has just been used is
+// still in the processor's cache, where new memory must be fetched, cleared and collected.
+type usualAnswer [32 << 10]byte
+
+var usualAnswers = sync.Pool{New: func() any { return new(usualAnswer) }}
+
+func roomForAnswer(size int) []byte {
+	if most := len(usualAnswer{}); size > most || size < most/3 {
+		return make([]byte, 0, size)
+	}
+	return usualAnswers.Get().(*usualAnswer)[:0]
+}
+
+// recycleAnswer is for one that has been sent.
+func recycleAnswer(answer []byte) {
+	if cap(answer) == len(usualAnswer{}) {
+		usualAnswers.Put((*usualAnswer)(answer[:cap(answer)]))
+	}
+}
+
 func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	q, err := parseQuery(r)
 	if err != nil {
@@ -98,6 +119,7 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	// The answer is sent only after the read has ended, so that a slow reader keeps nothing but its bytes in memory.
 	var number uint64
 	var encoded []byte
+	defer func() { recycleAnswer(encoded) }()
 	var described wire.VersionJSON
 	var encodeErr error
 	barrier, err := a.node.AdmitRead(c)
@@ -113,7 +135,7 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 			size := v.EncodedBytes()
 			encodeErr = reserve(w, size)
 			if encodeErr == nil {
-				encoded = wire.AppendVersion(make([]byte, 0, size), v)
+				encoded = wire.AppendVersion(roomForAnswer(size), v)
 			}
 		default:
 			encodeErr = reserve(w, versionBytes(q, v.Shape, v.Receipts)+versionJSONBytes(q, v.Shape, v.Receipts))
