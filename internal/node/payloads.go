@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -38,13 +39,14 @@ func (n *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 
 // useBatch obtains some payloads, has them used under a permit, and then tests that they have not changed.
 func (n *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.Content)) error {
-	if err := n.preload(digests); err != nil {
+	preloaded, err := n.preload(digests)
+	if err != nil {
 		return err
 	}
 	if err := n.takePermit(); err != nil {
 		return err
 	}
-	batch, lacking := n.payloads.ReadBatch(digests)
+	batch, lacking := n.payloads.ReadBatch(digests, preloaded)
 	defer batch.Release()
 	if batch.Seeks > fewestSeeks && batch.Seeks > len(digests)/4 {
 		n.cold.noteSeeks(batch.Seeks)
@@ -67,12 +69,13 @@ func (n *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.C
 }
 
 // preload waits for the disk of a cold store, without a permit.
-func (n *reader) preload(digests []wire.Digest) error {
+func (n *reader) preload(digests []wire.Digest) (preloaded payload.Preloaded, err error) {
 	if !n.cold.on.Load() {
-		return nil
+		return preloaded, nil
 	}
 	ctx, cancel := n.waitContext()
 	defer cancel()
-	n.cold.noteSeeks(n.payloads.Preload(ctx, digests, n.releasePermit))
-	return ctx.Err()
+	preloaded = n.payloads.Preload(ctx, digests, n.releasePermit)
+	n.cold.noteSeeks(preloaded.Seeks)
+	return preloaded, ctx.Err()
 }

@@ -53,11 +53,17 @@ func newBatch(count int) *Batch {
 }
 
 // ReadBatch is ViewEarly for several payloads. It returns the indices of those that this node cannot give.
-// The caller must release the batch.
-func (s *Store) ReadBatch(digests []wire.Digest) (b *Batch, lacking []int) {
+// What has been preloaded, if anything, must be for the same digests. The caller must release the batch.
+func (s *Store) ReadBatch(digests []wire.Digest, preloaded Preloaded) (b *Batch, lacking []int) {
 	b = newBatch(len(digests))
 	b.entries = s.table.appendAll(b.entries[:0], digests)
 	survivesFaults(func() { s.readMapped(b, digests) })
+	for _, r := range preloaded.records {
+		content, seal, ok := b.open(r.bytes)
+		if ok && parseDescription(r.bytes[markBytes+checksumBytes:], 0).digest == digests[r.index] {
+			b.contents[r.index], b.seals[r.index] = content, seal
+		}
+	}
 	for i, d := range digests {
 		if b.contents[i] == nil && s.readInto(b, i, d) != nil {
 			lacking = append(lacking, i)

@@ -64,7 +64,7 @@ func TestDamageUnderAMappingIsFoundAndCounted(t *testing.T) {
 	} {
 		for victim := range 2 {
 			s, digests, contents := openMapped(t)
-			b, _ := s.ReadBatch(digests)
+			b, _ := s.ReadBatch(digests, Preloaded{})
 			requireBatch(t, b, contents)
 			b.Release()
 
@@ -73,7 +73,7 @@ func TestDamageUnderAMappingIsFoundAndCounted(t *testing.T) {
 			must(t, err)
 			must(t, damage(f, e))
 			must(t, f.Close())
-			b, lacking := s.ReadBatch(digests)
+			b, lacking := s.ReadBatch(digests, Preloaded{})
 			if !slices.Contains(lacking, victim) || s.Stats().Damaged == 0 {
 				t.Fatalf("after %s in payload %d, %v are lacking and %d damaged", name, victim, lacking, s.Stats().Damaged)
 			}
@@ -90,7 +90,7 @@ func TestWhatABlendCanReadFromAMappingOutlivesItsFile(t *testing.T) {
 	var failing atomic.Bool
 	s, digests, contents := openMappedOn(t, failReads(vfs.Default, ".seg2", &failing))
 	failing.Store(true)
-	b, _ := s.ReadBatch(digests)
+	b, _ := s.ReadBatch(digests, Preloaded{})
 	requireBatch(t, b, contents)
 	b.Release()
 
@@ -115,7 +115,7 @@ func TestWhatABlendCanReadFromAMappingOutlivesItsFile(t *testing.T) {
 
 func TestAFileThatIsCutShortDuringABlendFailsOnlyThatBlend(t *testing.T) {
 	s, digests, _ := openMapped(t)
-	b, _ := s.ReadBatch(digests)
+	b, _ := s.ReadBatch(digests, Preloaded{})
 	defer b.Release()
 	must(t, os.Truncate(s.path(s.segments.get(s.table.get(&digests[0]).segment).mark, segmentKind), 0))
 	if b.Use(func(contents []wire.Content) { contents[0].Digest() }) {
@@ -125,7 +125,7 @@ func TestAFileThatIsCutShortDuringABlendFailsOnlyThatBlend(t *testing.T) {
 
 func TestASegmentThatABlendUsesIsNotWrittenOver(t *testing.T) {
 	s, digests, contents := openMapped(t)
-	b, _ := s.ReadBatch(digests)
+	b, _ := s.ReadBatch(digests, Preloaded{})
 	defer b.Release()
 	recount(s, 0)
 	s.Collect(1000)
@@ -168,7 +168,7 @@ func BenchmarkReadBatch(b *testing.B) {
 			for i := range digests {
 				digests[i] = numbered(rand.IntN(count))
 			}
-			batch, lacking := s.ReadBatch(digests)
+			batch, lacking := s.ReadBatch(digests, Preloaded{})
 			if len(lacking) > 0 || !batch.Use(func([]wire.Content) {}) {
 				b.Fatal("a payload is missing or has changed")
 			}

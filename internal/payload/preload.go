@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -14,79 +13,97 @@ const (
 	// A preload takes turns with the others, for preloadReads at a time. A standard disk does those in 21 ms.
 	preloadReads = 64
 	// preloadsAtOnce keep the disk busy while one of them waits for its last read.
-	preloadsAtOnce = 8
+	preloadsAtOnce = 4
 	// readWaitAim is the wait of preloads at which each byte of uploads is held back for as long as a byte takes to preload.
 	readWaitAim = 100 * time.Millisecond
 	// mostYielded is the most times longer than that. So no number of readers can stop the uploads.
 	mostYielded = 3
 )
 
-// Preload brings those payloads that are likely to need the disk into the page cache, several at a time, and returns how many
-// did need it. It calls beforeWaiting first, unless there are none. It reports no failure: a read of the payload will.
-func (s *Store) Preload(ctx context.Context, digests []wire.Digest, beforeWaiting func()) (seeks int) {
-	cold := slices.DeleteFunc(s.table.appendAll(nil, digests), func(e entry) bool {
-		g := s.segments.get(e.segment)
-		return g == nil || g.coldness.Load() <= 0
-	})
+// Preloaded has the records of some payloads, for ReadBatch.
+type Preloaded struct {
+	// Seeks counts those that had to wait for the disk.
+	Seeks   int
+	records []preloadedRecord
+}
+
+type preloadedRecord struct {
+	index int // among the digests
+	entry
+	bytes  []byte // nil if it could not be read
+	sought bool
+}
+
+// Preload reads those payloads that are likely to need the disk, several at a time. It calls beforeWaiting first,
+// unless there are none. It reports no failure: ReadBatch will.
+func (s *Store) Preload(ctx context.Context, digests []wire.Digest, beforeWaiting func()) (p Preloaded) {
+	var cold []preloadedRecord
+	for i, e := range s.table.appendAll(nil, digests) {
+		if g := s.segments.get(e.segment); g != nil && g.coldness.Load() > 0 && g.mapped.current.Load() == nil {
+			cold = append(cold, preloadedRecord{index: i, entry: e})
+		}
+	}
 	if len(cold) > 0 {
 		beforeWaiting()
 	}
 	for some := range slices.Chunk(cold, preloadReads) {
-		seeks += s.preloadTogether(ctx, some)
+		s.preloadTogether(ctx, digests, some, &p)
 	}
-	return seeks
+	return p
 }
 
-func (s *Store) preloadTogether(ctx context.Context, entries []entry) int {
+func (s *Store) preloadTogether(ctx context.Context, digests []wire.Digest, wanted []preloadedRecord, into *Preloaded) {
 	var bytes int64
-	for _, e := range entries {
-		bytes += e.bytes()
+	for _, r := range wanted {
+		bytes += r.entry.bytes()
 	}
-	var seeks, unfinished atomic.Int32
-	leave := s.preloads.join(bytes)
-	defer func() { leave(int(seeks.Load()) > len(entries)/4) }()
-	select {
-	case s.preloads.turns <- struct{}{}:
-		defer func() { <-s.preloads.turns }()
-	case <-ctx.Done():
-		return 0
+	leave, seeksBefore := s.preloads.join(bytes), into.Seeks
+	defer func() { leave(into.Seeks-seeksBefore > len(wanted)/4) }()
+	if !takePlace(ctx, s.preloads.turns) {
+		return
 	}
-	ctx, finish := context.WithTimeout(ctx, hungRead)
-	defer finish()
-	unfinished.Store(int32(len(entries)))
-	for _, e := range entries {
-		go func() {
-			if s.touch(ctx, e) {
-				seeks.Add(1)
+	defer func() { <-s.preloads.turns }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan preloadedRecord, len(wanted))
+	for _, r := range wanted {
+		d := digests[r.index] // the read may outlast the caller's slice
+		go func() { results <- s.preloadOne(ctx, d, r) }()
+	}
+	hung := time.NewTimer(hungRead)
+	defer hung.Stop()
+	for range wanted {
+		select {
+		case r := <-results:
+			if r.bytes != nil {
+				into.records = append(into.records, r)
 			}
-			if unfinished.Add(-1) == 0 {
-				finish()
+			if r.sought {
+				into.Seeks++
 			}
-		}()
+			hung.Reset(hungRead)
+		case <-hung.C: // it makes way for the readers of other files
+			return
+		}
 	}
-	<-ctx.Done()
-	return int(seeks.Load())
 }
 
-// touch reads a record and drops it, and says whether that needed the disk.
-func (s *Store) touch(ctx context.Context, e entry) (sought bool) {
-	g := s.segments.get(e.segment)
+func (s *Store) preloadOne(ctx context.Context, d wire.Digest, r preloadedRecord) preloadedRecord {
+	g := s.segments.get(r.segment)
 	if g == nil {
-		return false
+		return r
 	}
-	// Its queue is not that of ordinary reads, or a payload that has been preloaded would wait behind those that have not.
+	// Its queue is not that of ordinary reads, which come one at a time, and would each wait behind all that is to be preloaded.
 	g.inTurn(ctx, s.preloads.reads, func() {
-		buffer := readBuffers.Get().(*[]byte)
-		defer readBuffers.Put(buffer)
-		*buffer = slices.Grow((*buffer)[:0], int(e.bytes()))[:e.bytes()]
 		g.readers.RLock()
 		defer g.readers.RUnlock()
-		if began := time.Now(); g.reader != nil {
-			_, _ = g.reader.ReadAt(*buffer, int64(e.offset))
-			sought = wasSeek(began, len(*buffer))
+		record, began := make([]byte, r.entry.bytes()), time.Now()
+		if g.reader != nil && s.readCopy(g.reader, g, d, r.offset, record) == nil {
+			r.bytes = record
+			r.sought = wasSeek(began, len(record))
 		}
 	})
-	return sought
+	return r
 }
 
 // A preloadQueue has the preloads that wait for the disk, and paces the uploads by them.

@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,4 +43,31 @@ func TestUploadsGiveWayToPreloadsButAreNotStopped(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPreloadLeavesADamagedPayloadToTheBatch(t *testing.T) {
+	s, digests, contents := openMapped(t)
+	for _, g := range s.segments.all() {
+		defer g.barMapping()()
+		g.coldness.Store(quickReadsToWarm)
+	}
+	const damaged = 5
+	e := s.table.get(&digests[damaged])
+	file, err := os.OpenFile(s.path(s.segments.get(e.segment).mark, segmentKind), os.O_WRONLY, 0)
+	must(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte("damaged!"), int64(e.offset)+e.bytes()/2)
+	must(t, err)
+
+	var preloaded Preloaded
+	for try := 0; try < 100 && len(preloaded.records) < len(digests)-1; try++ { // it gives up on a machine that stalls
+		preloaded = s.Preload(t.Context(), digests, func() {})
+	}
+	b, lacking := s.ReadBatch(digests, preloaded)
+	defer b.Release()
+	if len(preloaded.records) != len(digests)-1 || len(lacking) != 1 || lacking[0] != damaged || s.Counters.Damaged.Load() != 1 {
+		t.Fatalf("%d were preloaded, %v are lacking, and %d count as damaged", len(preloaded.records), lacking, s.Counters.Damaged.Load())
+	}
+	b.Set(damaged, contents[damaged])
+	requireBatch(t, b, contents)
 }

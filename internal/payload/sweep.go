@@ -15,9 +15,9 @@ import (
 const (
 	// A standard disk moves skippedBytes in the time of one more operation, so a shorter gap is read through.
 	skippedBytes = 40 << 10
-	// stretchesAtOnce of stretchBytes keep a standard disk busy beside other reads, and keep it from a receipt's sync for 12 ms.
+	// stretchesAtOnce of stretchBytes keep a standard disk busy beside other reads, and keep it from a receipt's sync for 16 ms.
 	stretchBytes    = 512 << 10
-	stretchesAtOnce = 3
+	stretchesAtOnce = 4
 	// A list's sums are far larger than a payload, so a sweep gathers windowBytesPerList before it has them brought from memory.
 	windowBytesPerList = 32 << 10
 	mostWindowBytes    = 96 << 20
