@@ -110,7 +110,7 @@ func (n *readPath) mayDivide(receipts int) bool {
 	return receipts >= fewestSwept && receipts < n.lists.Followed
 }
 
-// isOutgrown estimates whether the live payloads of the lists that may be divided are more than the page cache holds.
+// isOutgrown estimates whether this node's live payloads of the lists that may be divided are more than the page cache holds.
 func (n *readPath) isOutgrown() bool {
 	const samples = 16
 	var bytes int64
@@ -124,6 +124,7 @@ func (n *readPath) isOutgrown() bool {
 			}
 		}
 	})
+	bytes = int64(float64(bytes) * n.copies.OwnShare())
 	return bytes > n.lists.PageCacheBytes
 }
 

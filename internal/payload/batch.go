@@ -13,11 +13,15 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// A read that takes seekTime, beyond a nanosecond for each byte, has waited for a disk. The page cache takes a twentieth of that.
-const seekTime = 150 * time.Microsecond
+// A read that takes seekTime, beyond hashTime for each byte, has waited for a disk. The page cache takes a twentieth of that.
+const (
+	seekTime = 150 * time.Microsecond
+	// hashTime is for unpacking and hashing, on a processor with no instructions for either.
+	hashTime = 6 * time.Nanosecond
+)
 
 func wasSeek(began time.Time, bytes int) bool {
-	return time.Since(began) > seekTime+time.Duration(bytes)
+	return time.Since(began) > seekTime+time.Duration(bytes)*hashTime
 }
 
 // A Batch holds the contents of several payloads at once, so that a blend can add them up side by side.

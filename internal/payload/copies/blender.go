@@ -34,6 +34,21 @@ func (c *Copies) IsUsualBlender(group uint32) bool {
 	return len(owners) > 0 && owners[choiceOf(group)%len(owners)].Name == c.self
 }
 
+// OwnShare is the share of all groups that this node owns. Without zones it is 1.
+func (c *Copies) OwnShare() (share float64) {
+	m := c.cluster.Membership()
+	if m == nil {
+		return 0
+	}
+	held := m.HeldBy(c.self)
+	for slice := range uint32(roster.SliceCount) {
+		if held.Has(slice) {
+			share++
+		}
+	}
+	return share / roster.SliceCount
+}
+
 // choiceOf also differs between the groups of one slice.
 func choiceOf(group uint32) int { return int(group + group/roster.SliceCount) }
 
