@@ -39,7 +39,7 @@ type shardKey struct{ exchange, shard uint32 }
 
 // coldness knows whether the store is cold, and whether readers lack sums that a sweep could make.
 type coldness struct {
-	on atomic.Bool
+	on, sweeping atomic.Bool
 	// blends has a token for each blend from nothing of a long list.
 	blends chan struct{}
 
@@ -101,6 +101,9 @@ func (c *coldness) takeDemand() (last shardKey, many bool) {
 	defer c.mu.Unlock()
 	return c.missed, c.misses.takeIfMany()
 }
+
+// sweepIsAwaited says whether so many readers lack sums that a sweep under way will serve most of them sooner than their own reads.
+func (c *coldness) sweepIsAwaited() bool { return c.sweeping.Load() && len(c.blends) == cap(c.blends) }
 
 // divides says whether only one node is to keep the sums of a list of this length.
 func (n *readPath) divides(receipts int) bool { return n.cold.on.Load() && n.mayDivide(receipts) }
@@ -167,7 +170,11 @@ func (n *reader) awaitSumsOrDisk(job *delegate.Job) (sums *blend.Twins, leave fu
 	case <-ctx.Done():
 		return nil, nil, fmt.Errorf("waiting while it reads the payloads of many shards from its disk: %w", ctx.Err())
 	}
-	leave = func() { <-n.cold.blends }
+	n.fromNothing = true
+	leave = func() {
+		n.fromNothing = false
+		<-n.cold.blends
+	}
 	if err := n.takePermit(); err != nil {
 		leave()
 		return nil, nil, err

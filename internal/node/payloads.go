@@ -70,7 +70,7 @@ func (n *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.C
 
 // preload waits for the disk of a cold store, without a permit.
 func (n *reader) preload(digests []wire.Digest) (preloaded payload.Preloaded, err error) {
-	if !n.cold.on.Load() {
+	if !n.cold.on.Load() || n.fromNothing && n.cold.sweepIsAwaited() {
 		return preloaded, nil
 	}
 	ctx, cancel := n.waitContext()

@@ -24,6 +24,8 @@ type reader struct {
 	release func()
 	// ended has the receipts of an earlier version that have ended since, whose payloads may be gone for good.
 	ended []exchange.Ended
+	// fromNothing is set while the reader has one of the tokens in coldness.blends.
+	fromNothing bool
 	// noDeadline is set for work that would lose too much by being told to ask again, such as an export.
 	noDeadline bool
 }

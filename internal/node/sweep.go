@@ -51,6 +51,8 @@ func (n *reader) sweep(ctx context.Context, shards []shardKey, bytes int64) erro
 		}
 		blends, lists = append(blends, b), append(lists, b.work.Wanted())
 	}
+	n.cold.sweeping.Store(true)
+	defer n.cold.sweeping.Store(false)
 	err := n.payloads.Sweep(ctx, payload.Sweep{
 		Lists: lists, Work: n.withPermit,
 		Use: func(list int, indices []int, contents []wire.Content) { blends[list].work.Use(indices, contents) },
