@@ -159,10 +159,11 @@ func (n *reader) awaitSumsOrDisk(job *delegate.Job) (sums *blend.Twins, leave fu
 	if sums := n.cache.takeSums(key.forGivenLists()); sums != nil {
 		return sums, func() {}, nil
 	}
-	if n.copies.Blender(job.Shard) == nil {
+	if n.copies.IsBlender(job.Shard) {
 		n.cold.noteMiss(key, len(job.Uploads))
 	}
 	n.releasePermit()
+	defer n.payloads.ExpectPreloads(len(job.Uploads) * job.Shape().ContentBytes())()
 	ctx, cancel := n.waitContext()
 	defer cancel()
 	select {

@@ -19,18 +19,18 @@ const (
 )
 
 // inTurn runs a read of the segment g, unless the store closes while it waits.
-func (s *Store) inTurn(g *segment, read func()) { g.inTurn(s.ctx, s.coldReads, read) }
+func (s *Store) inTurn(g *segment, read func()) { g.inTurn(s.ctx, g.coldReads, s.coldReads, read) }
 
-// inTurn waits for one of some places if the segment is cold, and runs the read unless ctx has ended first.
+// inTurn waits for a place of the segment's and one of the store's if the segment is cold, and runs the read unless ctx has ended first.
 //
 // A read keeps its place at the segment even if it hangs. So the other readers of a hung file wait there, and not in the store's queue.
-func (g *segment) inTurn(ctx context.Context, places chan struct{}, read func()) {
+func (g *segment) inTurn(ctx context.Context, ownPlaces, places chan struct{}, read func()) {
 	cold := g.coldness.Load() > 0
 	if cold {
-		if !takePlace(ctx, g.coldReads) {
+		if !takePlace(ctx, ownPlaces) {
 			return
 		}
-		defer func() { <-g.coldReads }()
+		defer func() { <-ownPlaces }()
 		if !takePlace(ctx, places) {
 			return
 		}

@@ -18,6 +18,9 @@ const (
 	readWaitAim = 100 * time.Millisecond
 	// mostYielded is the most times longer than that. So no number of readers can stop the uploads.
 	mostYielded = 3
+	// longestPace leaves a busy disk time to sync before clients take the node for stalled.
+	// With the least in-flight limit, it lets each node answer about 1,000 uploads a second whatever the readers do.
+	longestPace = maxBrake * 3 / 4
 )
 
 // Preloaded has the records of some payloads, for ReadBatch.
@@ -94,7 +97,7 @@ func (s *Store) preloadOne(ctx context.Context, d wire.Digest, r preloadedRecord
 		return r
 	}
 	// Its queue is not that of ordinary reads, which come one at a time, and would each wait behind all that is to be preloaded.
-	g.inTurn(ctx, s.preloads.reads, func() {
+	g.inTurn(ctx, g.preloadReads, s.preloads.reads, func() {
 		g.readers.RLock()
 		defer g.readers.RUnlock()
 		record, began := make([]byte, r.entry.bytes()), time.Now()
@@ -114,9 +117,10 @@ func (s *Store) preloadOne(ctx context.Context, d wire.Digest, r preloadedRecord
 type preloadQueue struct {
 	turns, reads chan struct{}
 
-	mu           sync.Mutex
-	waiting      int
-	waitingBytes int64
+	mu      sync.Mutex
+	waiting int
+	// expectedBytes are those of readers that wait outside the queue.
+	waitingBytes, expectedBytes int64
 	// nsPerByte is how long a byte in the queue has lately held up those behind it.
 	nsPerByte float64
 	// uploadsDueAt is when the last write of uploads is answered.
@@ -147,17 +151,30 @@ func (q *preloadQueue) join(bytes int64) (leave func(wasForDisk bool)) {
 	}
 }
 
+// ExpectPreloads has the uploads give way to a reader that waits for its turn at the disk, until done is called.
+func (s *Store) ExpectPreloads(bytes int) (done func()) {
+	q := s.preloads
+	count := func(sign int) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.waiting += sign
+		q.expectedBytes += int64(sign * bytes)
+	}
+	count(+1)
+	return func() { count(-1) }
+}
+
 // pace books a write of uploads, and returns by how much its answer is to be delayed.
 func (q *preloadQueue) pace(uploadBytes int64) time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	wait := float64(q.waitingBytes) * q.nsPerByte
+	wait := float64(q.waitingBytes+q.expectedBytes) * q.nsPerByte
 	own := float64(uploadBytes) * q.nsPerByte * min(wait/float64(readWaitAim), mostYielded)
 	if q.waiting < 2 { // one that has the disk to itself is not falling behind
 		own = 0
 	}
 	now := time.Now()
-	delay := min(max(q.uploadsDueAt.Sub(now), 0)+time.Duration(own), maxBrake)
+	delay := min(max(q.uploadsDueAt.Sub(now), 0)+time.Duration(own), longestPace)
 	q.uploadsDueAt = now.Add(delay)
 	return delay
 }

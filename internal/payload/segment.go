@@ -36,7 +36,7 @@ type segment struct {
 	// coldness is how many more quick reads it takes until the segment is no longer cold: see inTurn.
 	coldness atomic.Int32
 	// coldReads has a token for each of its reads that is in the store's queue or beyond it.
-	coldReads chan struct{}
+	coldReads, preloadReads chan struct{}
 
 	readers sync.RWMutex
 	reader  vfs.File // nil once closed
@@ -122,6 +122,7 @@ func (ss *segments) add(mark uint64, reader vfs.File, fileBytes int64) *segment 
 	ss.lastID++
 	g := &segment{id: ss.lastID, mark: mark, reader: reader, oldest: math.MaxUint64, unindexed: true}
 	g.coldReads = make(chan struct{}, maxColdReads)
+	g.preloadReads = make(chan struct{}, maxColdReads)
 	g.fileBytes.Store(fileBytes)
 	next := maps.Clone(*ss.byID.Load())
 	next[g.id] = g

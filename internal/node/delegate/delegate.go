@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -19,6 +20,9 @@ import (
 // An answer is a seal, then which classes are present, and then the exact labels. The seal joins that of the labels to the
 // checksum of the job as it was when they had been made.
 const sealBytes = 4
+
+// ErrDeclined is sent as labels with a wrong seal, which a node of any release discards without hanging up.
+var ErrDeclined = errors.New("the peer has declined the job, or the job or its labels have changed in memory")
 
 // Delegates does peers' jobs, and gives them this node's.
 type Delegates struct {
@@ -44,10 +48,14 @@ func serve(c net.Conn, do func(*Job) (*blend.Labels, error)) {
 			return
 		}
 		labels, err := do(job)
-		if err != nil {
+		var spoiler uint32
+		if errors.Is(err, ErrDeclined) {
+			labels = blend.NewLabels(make([]byte, job.Classes), make([]byte, 2*job.Shape().Values()))
+			spoiler = math.MaxUint32
+		} else if err != nil {
 			return
 		}
-		answer = binary.LittleEndian.AppendUint32(answer[:0], labels.Seal()^job.Checksum())
+		answer = binary.LittleEndian.AppendUint32(answer[:0], labels.Seal()^job.Checksum()^spoiler)
 		answer = append(answer, labels.Present...)
 		answer = append(answer, labels.Exact...)
 		if _, err := c.Write(answer); err != nil {
@@ -75,7 +83,7 @@ func (d *Delegates) Ask(ctx context.Context, name, peer string, job *Job) (*blen
 	body := answer[sealBytes:]
 	labels := blend.NewLabels(body[:job.Classes:job.Classes], body[job.Classes:])
 	if labels.Seal()^job.Checksum() != binary.LittleEndian.Uint32(answer) {
-		return nil, errors.New("the job or its labels have changed in memory")
+		return nil, ErrDeclined
 	}
 	return labels, nil
 }

@@ -8,27 +8,37 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
-// Blender is the one node that keeps a group's sums, if the group's owners divide that work. It is nil for this node.
-// While the usual one is away or slow, its groups are shared among the rest, and no other group moves.
-// Nodes need not agree on it: any node gives the same labels for a list.
-func (c *Copies) Blender(group uint32) *ledger.Member {
+// Blenders ranks the owners of a group that are well, for when they divide the keeping of sums. The first should keep
+// the group's, and each of the others stands in for those before it. This node is nil among them. While a node is away or
+// slow, its groups are shared among the rest, and no other group moves.
+// Nodes need not agree on this: any node gives the same labels for a list.
+func (c *Copies) Blenders(group uint32) (ranked []*ledger.Member) {
 	owners := c.ownersOf(group)
 	for choice := choiceOf(group); len(owners) > 0; {
 		at := choice % len(owners)
 		if owners[at].Name == c.self {
-			return nil
-		}
-		// A peer that is merely late with payloads still counts, since its groups would have to be added up from nothing.
-		if peer := c.linkTo(owners[at]).health; peer.Standing() < health.Quiet && !peer.SaysSlow() && !peer.SaysOutOfSync() {
-			return owners[at]
+			ranked = append(ranked, nil)
+		} else if mayBlend(c.linkTo(owners[at]).health) {
+			ranked = append(ranked, owners[at])
 		}
 		choice /= len(owners)
 		owners = slices.Delete(owners, at, at+1)
 	}
-	return nil
+	return ranked
 }
 
-// IsUsualBlender says whether this node is a group's Blender while all nodes are well.
+// mayBlend is true of a peer that is merely late with payloads, since its groups would have to be added up from nothing.
+func mayBlend(peer *health.Peer) bool {
+	return peer.Standing() < health.Quiet && !peer.SaysSlow() && !peer.SaysOutOfSync()
+}
+
+// IsBlender says whether this node is the first of a group's Blenders.
+func (c *Copies) IsBlender(group uint32) bool {
+	ranked := c.Blenders(group)
+	return len(ranked) > 0 && ranked[0] == nil
+}
+
+// IsUsualBlender is IsBlender while all nodes are well.
 func (c *Copies) IsUsualBlender(group uint32) bool {
 	owners := c.ownersOf(group)
 	return len(owners) > 0 && owners[choiceOf(group)%len(owners)].Name == c.self
