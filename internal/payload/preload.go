@@ -164,6 +164,20 @@ func (s *Store) ExpectPreloads(bytes int) (done func()) {
 	return func() { count(-1) }
 }
 
+// PaceDelay is by how much the answer to an upload's write is now delayed for the sake of readers.
+func (s *Store) PaceDelay() time.Duration {
+	s.preloads.mu.Lock()
+	defer s.preloads.mu.Unlock()
+	return max(time.Until(s.preloads.uploadsDueAt), 0)
+}
+
+// ReadersQueue says whether readers are waiting for each other at the disk.
+func (s *Store) ReadersQueue() bool {
+	s.preloads.mu.Lock()
+	defer s.preloads.mu.Unlock()
+	return s.preloads.waiting > 1
+}
+
 // pace books a write of uploads, and returns by how much its answer is to be delayed.
 func (q *preloadQueue) pace(uploadBytes int64) time.Duration {
 	q.mu.Lock()

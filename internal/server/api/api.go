@@ -133,7 +133,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.gate = admit.New(admit.Limits{
 		MinBytes: 4 << 20, MaxBytes: 64 << 20, RoundTrip: n.Health.RoundTrip,
 		Congested: func() bool { return n.Health.Congested() || n.Payloads.AdmitsFewer() },
-		Delay:     n.Health.Delay,
+		Delay:     func() time.Duration { return max(n.Health.Delay(), n.Payloads.PaceDelay()) },
 		Streams:   40_000, SiteStreams: 16, Waiting: 8192,
 	})
 	a.pulse.confirm = func() error {
