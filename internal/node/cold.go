@@ -113,6 +113,17 @@ func (n *readPath) mayDivide(receipts int) bool {
 	return receipts >= fewestSwept && receipts < n.lists.Followed
 }
 
+// isLate says whether it would take more reads to move a shard's sums back to a list, and on again, than to blend it from nothing.
+func (n *readPath) isLate(job *delegate.Job) bool {
+	const readsPerChange = 4
+	key := shardKey{job.Exchange, job.Shard}.forGivenLists()
+	if !n.divides(len(job.Uploads)) || !n.cache.hasSums(key) {
+		return false
+	}
+	kept := n.cache.peek(key)
+	return kept != nil && kept.number > job.Number+uint64(len(job.Uploads)/readsPerChange)
+}
+
 // isOutgrown estimates whether this node's live payloads of the lists that may be divided are more than the page cache holds.
 func (n *readPath) isOutgrown() bool {
 	const samples = 16
@@ -156,10 +167,16 @@ func coldSumsBytes(total, process, mappings int64) int64 {
 // if there are any. Otherwise it waits until the list may be blended from nothing, after which leave must be called.
 func (n *reader) awaitSumsOrDisk(job *delegate.Job) (sums *blend.Twins, leave func(), err error) {
 	key := shardKey{job.Exchange, job.Shard}
-	if sums := n.cache.takeSums(key.forGivenLists()); sums != nil {
+	takeSums := func() *blend.Twins {
+		if n.isLate(job) {
+			return nil
+		}
+		return n.cache.takeSums(key.forGivenLists())
+	}
+	if sums := takeSums(); sums != nil {
 		return sums, func() {}, nil
 	}
-	if n.copies.IsBlender(job.Shard) {
+	if n.copies.IsBlender(job.Shard) && !n.isLate(job) {
 		n.cold.noteMiss(key, len(job.Uploads))
 	}
 	n.releasePermit()
@@ -180,5 +197,5 @@ func (n *reader) awaitSumsOrDisk(job *delegate.Job) (sums *blend.Twins, leave fu
 		leave()
 		return nil, nil, err
 	}
-	return n.cache.takeSums(key.forGivenLists()), leave, nil
+	return takeSums(), leave, nil
 }
