@@ -315,6 +315,9 @@ func (d *Digest) toggle(place uint32, line []byte, withheld bool) {
 // descends from. The lines point into the list: do not change them.
 func (l *SharedList) Since(base uint64) *ListChanges {
 	since := &ListChanges{Base: base, Digest: l.digest}
+	if base == 0 {
+		since.Changes = make([]Change, 0, l.receipts)
+	}
 	for _, b := range l.blocks {
 		if b.changedIn <= base {
 			continue

@@ -33,12 +33,15 @@ const (
 	firstReadWait = 300 * time.Millisecond
 	// firstListWait is how long it has once its answer has begun. A second copy of a long list would only slow the first.
 	firstListWait = time.Second
+	// Both double with each further read, up to so many times. Busy nodes would otherwise be sending dozens of copies.
+	mostDoublings = 3
 )
 
 // A firstRead is the latest of the reads that fetch a shard's whole list.
 type firstRead struct {
 	overdueAt time.Time // guarded by the lock of the Lists
 	ended     chan struct{}
+	doublings int
 }
 
 // A listRead is one read of a shard that may be sent only changes.
@@ -60,7 +63,11 @@ func (l *Lists) begin(ctx context.Context, shard uint32) *listRead {
 	for l.shards[shard] == nil && ctx.Err() == nil {
 		first := l.firstReads[shard]
 		if first == nil || !time.Now().Before(first.overdueAt) {
-			read.first = &firstRead{overdueAt: time.Now().Add(firstReadWait), ended: make(chan struct{})}
+			read.first = &firstRead{ended: make(chan struct{})}
+			if first != nil {
+				read.first.doublings = min(first.doublings+1, mostDoublings)
+			}
+			read.first.overdueAt = time.Now().Add(firstReadWait << read.first.doublings)
 			l.firstReads[shard] = read.first
 			break
 		}
@@ -83,7 +90,7 @@ func (r *listRead) noteAnswering() {
 	}
 	r.lists.mu.Lock()
 	defer r.lists.mu.Unlock()
-	r.first.overdueAt = time.Now().Add(firstListWait)
+	r.first.overdueAt = time.Now().Add(firstListWait << r.first.doublings)
 }
 
 func (r *listRead) end() {

@@ -193,7 +193,10 @@ func (r *run) play(ctx context.Context) error {
 				return
 			case <-ticker.C:
 			}
-			if r.lookAtRepairs(ctx); r.giveUp && r.load.Hopeless() {
+			if r.load.Part == 0 { // the others would only be told the same
+				r.lookAtRepairs(ctx)
+			}
+			if r.giveUp && r.load.Hopeless() {
 				end(errHopeless)
 			}
 		}

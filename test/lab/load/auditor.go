@@ -130,9 +130,9 @@ func (a *auditor) readBack(ctx context.Context, s *sample) {
 	}
 }
 
-// spotCheck asks about a few earlier receipts while the run goes on.
+// spotCheck asks about a few earlier receipts while the run goes on. The parts of a run share that work.
 func (a *auditor) spotCheck(ctx context.Context) {
-	for pace.Sleep(ctx, 100*time.Millisecond) {
+	for pace.Sleep(ctx, time.Duration(a.l.Parts)*100*time.Millisecond) {
 		if samples := a.sampled(); len(samples) > 0 {
 			_ = a.askAbout(ctx, samples[rand.IntN(len(samples))].receipt) // the record has the outcome
 		}
@@ -151,7 +151,7 @@ func (a *auditor) askAbout(ctx context.Context, r receipt) error {
 // Sweep reads every shard's newest version, so that no lost receipt can hide. For a sample of receipts
 // it asks for the fate and the first version, and sends the upload again. An error means that answers stopped coming.
 func (l *Load) Sweep(ctx context.Context) error {
-	const sampleSize = 300
+	sampleSize := (300 + l.Parts - 1) / l.Parts
 	a := l.auditor
 	whole := ctx
 	work, ctx := errgroup.WithContext(ctx)
