@@ -677,3 +677,9 @@ A score no longer passes a barrier after its command, so the two cases of `TestA
 A third case stalls the node first, so that it applies all the scores at once. It caught the planted bug in 17 runs of 18.
 
 Nodes that a plan starves from its start now get `GOMAXPROCS` to match, which concerns only the workloads of small machines.
+
+## A cheaper generator, and the standby
+
+No fault test's limit, workload or seed changed, but all of them use the generator, which [did](generator.md). Sites that never rest now begin with a standby connection, as such a site has after half a minute.
+After 32 waits of a site, those under a second count only by their longest. `TestARebuiltListIsRecordedAsIfItHadComeWhole` compared two encodings, and now compares each with the true list, also after saving and joining.
+`TestFileKeepsEverything` compares lists by their indexes. `TestNoMoreIsSentThanANodeHasLatelyAnswered` gives its stream a timer.

@@ -8,7 +8,8 @@ State: partly fixed.
 
 **Fix.** The Python client asks a node that has been silent last for 15 s. On a long path it sends a few overdue uploads to the next node in place of a lookup.
 On the abandoned work from which this comes, three trials of two freezes in a row then gave 1.1, 2.8 and 3.6 s. It has not been timed since. The Go client is unchanged, and waited 3.2 s in one run of `workloads/two-frozen.toml`.
-Such a site needs 1.9 s to notice silence, 1.4 s to connect, and 1.9 s to notice again. So two faults fit in 3 s only if it keeps a connection to a spare node, which has not been built.
+Such a site needs 1.9 s to notice silence, 1.4 s to connect, and 1.9 s to notice again. So two faults fit in 3 s only if it keeps a connection to a spare node, as a site at work [now does](../redialling.md).
+The satellite sites of that workload come and go too often to get one, and it gave 2.9 to 3.2 s, or up to 8.2 s on overloaded cores where the older client had 6.6.
 
 Four more runs of that workload, with the seeds 1 to 4 and eight clusters at once on nine cores, gave 3.8, 3.7, 2.6 and 4.5 s. The records of the three long ones agree with the arithmetic.
 Each site took 2.7 to 3.4 s to leave the first node, reached the second just before that froze, and took 2.7 to 4.8 s to leave it.

@@ -55,6 +55,8 @@ These are the runs of `crowd.toml` for 15 s with no prefill and no reader but th
 So the fix moves the load at which a stall feeds itself, and does not remove it. In the second row, sites were already late and dialling before the fault.
 With 9,000 sites the generator's cores are nearly full in a storm too, so a part of those gaps is its own. `crowd.toml` itself, with its readers, was not run again on separate cores.
 
+**Later,** both clients got [a standby connection and a busy node's pulse](../redialling.md). A gap of 9.3 s through a pause fell to 1.7 s, and a cluster beyond its capacity missed no upload, with gaps of 4 to 9 s.
+
 **Cost.** Under such a load, reads of crowded shards wait for tens of seconds: 200 to 2,000 were answered in a second, of the 3,000 asked. They also rest when uploads are late because of a disk or a link.
 Since reads by number got their own turns, reads of crowded shards can take twice the processor time with which the table above was measured.
 

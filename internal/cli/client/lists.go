@@ -33,7 +33,7 @@ const (
 	firstReadWait = 300 * time.Millisecond
 	// firstListWait is how long it has once its answer has begun. A second copy of a long list would only slow the first.
 	firstListWait = time.Second
-	// Both double with each further read, up to so many times. Busy nodes would otherwise be sending dozens of copies.
+	// From the third read on, both double, up to so many times. Busy nodes would otherwise be sending dozens of copies.
 	mostDoublings = 3
 )
 
@@ -41,7 +41,12 @@ const (
 type firstRead struct {
 	overdueAt time.Time // guarded by the lock of the Lists
 	ended     chan struct{}
-	doublings int
+	// earlier counts those that were overdue before it began.
+	earlier int
+}
+
+func (r *firstRead) allow(wait time.Duration) {
+	r.overdueAt = time.Now().Add(wait << min(max(r.earlier-1, 0), mostDoublings))
 }
 
 // A listRead is one read of a shard that may be sent only changes.
@@ -65,9 +70,9 @@ func (l *Lists) begin(ctx context.Context, shard uint32) *listRead {
 		if first == nil || !time.Now().Before(first.overdueAt) {
 			read.first = &firstRead{ended: make(chan struct{})}
 			if first != nil {
-				read.first.doublings = min(first.doublings+1, mostDoublings)
+				read.first.earlier = first.earlier + 1
 			}
-			read.first.overdueAt = time.Now().Add(firstReadWait << read.first.doublings)
+			read.first.allow(firstReadWait)
 			l.firstReads[shard] = read.first
 			break
 		}
@@ -90,7 +95,7 @@ func (r *listRead) noteAnswering() {
 	}
 	r.lists.mu.Lock()
 	defer r.lists.mu.Unlock()
-	r.first.overdueAt = time.Now().Add(firstListWait << r.first.doublings)
+	r.first.allow(firstListWait)
 }
 
 func (r *listRead) end() {

@@ -139,5 +139,9 @@ func TestOnlyOneReadGoesAheadEachTimeThatTheFirstIsOverdue(t *testing.T) {
 		if got := wentAhead.Load(); got != 3 {
 			t.Errorf("%d reads fetch the whole list, want the first and two more", got)
 		}
+		time.Sleep(10 * time.Second)
+		if got := wentAhead.Load(); got != 8 {
+			t.Errorf("%d reads fetch the whole list after ten more seconds, want 8", got)
+		}
 	})
 }
