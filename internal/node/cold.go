@@ -57,8 +57,8 @@ type recentCount struct {
 }
 
 func (c *recentCount) add(count int) {
+	c.count = max(c.count+count, 0)
 	if count > 0 {
-		c.count += count
 		c.at = time.Now()
 	}
 }
@@ -72,10 +72,12 @@ func (c *recentCount) takeIfMany() bool {
 	return many && !old
 }
 
-func (c *coldness) noteSeeks(seeks int) {
+// noteReads lets quick reads cancel slow ones. Busy processors make some reads slow too, and those must never add up to a cold store.
+func (c *coldness) noteReads(reads, seeks int) {
+	const quickPerSeek = 4
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.seeks.add(seeks)
+	c.seeks.add(seeks - (reads-seeks+quickPerSeek-1)/quickPerSeek)
 }
 
 func (c *coldness) noteMiss(key shardKey, payloads int) {

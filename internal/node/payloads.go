@@ -11,15 +11,17 @@ import (
 const (
 	// A batch of payloads is read, added up by both twins and tested while it is in a core's own cache.
 	blendBatchBytes = 512 << 10
+	// Large payloads may take up to largestBatchBytes for fewestBatched, since a voice that spans two batches needs totals of eight times their size.
+	largestBatchBytes = 2 << 20
+	fewestBatched     = 32
 	// blendBatchPayloads bounds the time of a permit where payloads are tiny.
 	blendBatchPayloads = 1024
-	// Busy processors make a few reads of a batch slow too, but not more than fewestSeeks, and not one in four.
-	fewestSeeks = 4
 )
 
 // fetcher reads the payloads of one shard for the blend. It lets other reads in between two batches.
 func (n *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
-	each := min(max(blendBatchBytes/shape.ContentBytes(), 1), blendBatchPayloads)
+	each := min(blendBatchBytes/shape.ContentBytes(), blendBatchPayloads)
+	each = max(each, min(largestBatchBytes/shape.ContentBytes(), fewestBatched), 1)
 	return func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 		for first := 0; first < len(digests); first += each {
 			if first > 0 {
@@ -48,9 +50,7 @@ func (n *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.C
 	}
 	batch, lacking := n.payloads.ReadBatch(digests, preloaded)
 	defer batch.Release()
-	if batch.Seeks > fewestSeeks && batch.Seeks > len(digests)/4 {
-		n.cold.noteSeeks(batch.Seeks)
-	}
+	n.cold.noteReads(len(digests), preloaded.Seeks+batch.Seeks)
 	if len(lacking) > 0 {
 		n.releasePermit()
 		ctx, cancel := context.WithTimeout(n.whileInContact(), patience)
@@ -76,6 +76,5 @@ func (n *reader) preload(digests []wire.Digest) (preloaded payload.Preloaded, er
 	ctx, cancel := n.waitContext()
 	defer cancel()
 	preloaded = n.payloads.Preload(ctx, digests, n.releasePermit)
-	n.cold.noteSeeks(preloaded.Seeks)
 	return preloaded, ctx.Err()
 }

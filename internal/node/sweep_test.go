@@ -74,3 +74,20 @@ func TestAWaitingBlendHoldsNoMoreThanItIsChargedFor(t *testing.T) {
 		runtime.KeepAlive(blends)
 	}
 }
+
+func TestAStoreIsColdOnlyIfManyOfItsReadsAreSlow(t *testing.T) {
+	const batch = 74
+	for slowOneIn, want := range map[int]bool{2: true, 10: false} {
+		var c coldness
+		for i := range 10_000 {
+			if i%slowOneIn == 0 {
+				c.noteReads(batch, batch)
+			} else {
+				c.noteReads(batch, 0)
+			}
+		}
+		if c.review(false); c.on.Load() != want {
+			t.Errorf("with one slow batch in %d, the store is cold: %v", slowOneIn, !want)
+		}
+	}
+}

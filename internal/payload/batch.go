@@ -212,11 +212,7 @@ func (b *Batch) open(record []byte) (content wire.Content, seal batchSeal, ok bo
 }
 
 func (s *Store) readInto(b *Batch, i int, d wire.Digest) error {
-	began := time.Now()
-	if record, err := s.readWhole(d, b.take); err == nil {
-		if wasSeek(began, len(record)) {
-			b.Seeks++
-		}
+	if record, err := s.readWhole(d, b.take, &b.Seeks); err == nil {
 		if content, seal, ok := b.open(record); ok {
 			b.contents[i], b.seals[i] = content, seal
 			return nil
