@@ -58,6 +58,8 @@ func TestEveryRouteAgainstEveryRole(test *testing.T) {
 				want = http.StatusForbidden
 			case route.Operation.OperationID == "join": // no token passes for an invitation
 				want = http.StatusUnauthorized
+			case route.Operation.OperationID == "setZones" && c.role == "admin": // the leader refuses it, since the cluster has one voter
+				want = http.StatusConflict
 			case len(roles) == 0 || slices.Contains(roles, any(c.role)):
 				got, want = got/100*100, http.StatusOK
 			case c.role == "":

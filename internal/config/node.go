@@ -193,6 +193,14 @@ func CheckName(name string) error {
 	return nil
 }
 
+// CheckZone says what is wrong with the name of a node's zone, if anything.
+func CheckZone(node, zone string) error {
+	if !zoneName.MatchString(zone) {
+		return fmt.Errorf("the zone of %s must be lower-case letters, digits and dashes, not %q", node, zone)
+	}
+	return nil
+}
+
 func checkAddresses(nodes []Address) error {
 	seen := map[string]bool{}
 	for _, a := range nodes {
@@ -205,8 +213,8 @@ func checkAddresses(nodes []Address) error {
 		if u, err := url.Parse(a.Public); err != nil || u.Hostname() == "" || a.Public != "https://"+u.Host {
 			return fmt.Errorf("the public address of %s must be https://host:port, not %q", a.Name, a.Public)
 		}
-		if a.Zone != "" && !zoneName.MatchString(a.Zone) {
-			return fmt.Errorf("the zone of %s must be lower-case letters, digits and dashes, not %q", a.Name, a.Zone)
+		if err := CheckZone(a.Name, a.Zone); a.Zone != "" && err != nil {
+			return err
 		}
 		for _, s := range []string{a.Name, a.Peer, a.Public} {
 			if seen[s] {

@@ -23,6 +23,8 @@ const (
 	Remove = roster.Remove
 	// Replace gives a member's name to a new machine, at the same address or another, and ends the old one's certificate.
 	Replace = roster.Replace
+	// SetZones makes each node of a cluster without zones the first of a zone. It needs level 1.
+	SetZones = roster.SetZones
 )
 
 var errRoundEnded = errors.New("a change of nodes has been refused meanwhile, so this one must be asked for again")

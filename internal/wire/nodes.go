@@ -62,6 +62,12 @@ type Placement struct {
 	Epoch uint64 `json:"-"`
 }
 
+// NewZones gives zones to a cluster that has none. Repeating the same request is harmless.
+type NewZones struct {
+	// ZoneOf has a different zone for each member's name.
+	ZoneOf map[string]string `json:"zone_of"`
+}
+
 // Layout says which nodes hold which shards. It is advice: any node takes any request.
 type Layout struct {
 	// Epoch is higher in a later layout.

@@ -11,7 +11,11 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const nodesPath, overridePath = "/v1/nodes/", "/v1/override"
+const (
+	nodesPath    = "/v1/nodes/"
+	zonesPath    = "/v1/zones"
+	overridePath = "/v1/override"
+)
 
 // SignWith has the authority consent to this client's changes of nodes and overrides. It must come before them.
 func (c *Client) SignWith(signer *config.Signer) { c.signer = signer }
@@ -19,7 +23,7 @@ func (c *Client) SignWith(signer *config.Signer) { c.signer = signer }
 // sign adds the authority's consent to a request for path, if it needs that.
 func (c *Client) sign(r *http.Request, path string) error {
 	path, _, _ = strings.Cut(path, "?")
-	if c.signer == nil || path != overridePath && !strings.HasPrefix(path, nodesPath) {
+	if c.signer == nil || path != overridePath && path != zonesPath && !strings.HasPrefix(path, nodesPath) {
 		return nil
 	}
 	header, err := c.signer.Sign(wire.SignedRequest{Method: r.Method, Path: path, TokenHash: wire.HashToken(c.credentials.Token)})
@@ -48,6 +52,11 @@ func (c *Client) EndNode(ctx context.Context, name string, succession, epoch uin
 // ChangeNode is PlaceNode for a caller that goes on to write the nodes' files.
 func (c *Client) ChangeNode(ctx context.Context, name string, p *wire.Placement) (wire.Retirements, error) {
 	return call[wire.Retirements](ctx, c, http.MethodPut, fmt.Sprintf("%s%s?epoch=%d", nodesPath, url.PathEscape(name), p.Epoch), p)
+}
+
+// SetZones makes each node of a cluster without zones the first of the zone that zoneOf has for its name.
+func (c *Client) SetZones(ctx context.Context, zoneOf map[string]string) error {
+	return c.Call(ctx, http.MethodPut, zonesPath, wire.NewZones{ZoneOf: zoneOf}, nil)
 }
 
 // OverrideAt asks one node, once, to go on without a lost majority, or only what that would mean.

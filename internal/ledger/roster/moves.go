@@ -107,7 +107,7 @@ func (c Change) checkZone(m *Membership, i int) error {
 	zone := c.Node.Zone
 	switch {
 	case !m.Zoned() && zone != "":
-		return errors.New("this cluster has no zones; they are chosen when a cluster is founded or restored")
+		return errors.New("this cluster has no zones; first give it some with `logitx node set-zones`")
 	case !m.Zoned():
 	case i < 0 && c.Verb == Add && !slices.Contains(m.Zones(), zone):
 		return fmt.Errorf("a new node must join one of the zones %s", strings.Join(m.Zones(), ", "))

@@ -39,7 +39,7 @@ func (m *Member) Kept() Slices {
 	return m.Keeps
 }
 
-// Zoned says whether the cluster has zones. That never changes, nor do the zones.
+// Zoned says whether the cluster has zones. Once it has, they never change.
 func (m *Membership) Zoned() bool { return len(m.Members) > 0 && m.Members[0].Zone != "" }
 
 // Zones names the zones, in order.

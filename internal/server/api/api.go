@@ -100,6 +100,7 @@ func (a *API) routes() []route {
 		{"PATCH /v1/users/{name}", admin, a.changeUser},
 		{"PUT /v1/nodes/{name}", admin, a.placeNode},
 		{"DELETE /v1/nodes/{name}", admin, a.removeNode},
+		{"PUT /v1/zones", admin, a.setZones},
 		{overrideRoute, admin, a.override},
 		{vouchRoute, admin, a.vouch},
 		{"GET /v1/exchanges", users, a.exchanges},

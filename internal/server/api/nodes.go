@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/network/guard"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
@@ -44,6 +45,33 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) 
 		return err
 	}
 	return a.changeNodes(w, r, c, change)
+}
+
+func (a *API) setZones(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	var z wire.NewZones
+	if err := readJSON(w, r, maxSiteBody, &z); err != nil {
+		return err
+	}
+	if len(z.ZoneOf) == 0 || len(z.ZoneOf) > roster.MaxZones {
+		return wire.Refuse(wire.Malformed, "each node becomes a zone, so name 3 or 5, not %d; if the cluster has more, first remove some", len(z.ZoneOf))
+	}
+	for name, zone := range z.ZoneOf {
+		if err := cmp.Or(config.CheckName(name), config.CheckZone(name, zone)); err != nil {
+			return wire.Refuse(wire.Malformed, "%.300s", err)
+		}
+	}
+	var tooEarly *wire.Refusal
+	if err := a.node.ReadCluster(c, func(s *exchange.State) { tooEarly = s.Require(wire.Level1, "giving a cluster zones") }); err != nil {
+		return err
+	}
+	if tooEarly != nil {
+		return tooEarly
+	}
+	serial, err := a.consents(r)
+	if err != nil {
+		return err
+	}
+	return noContent(w, a.node.ChangeNodes(c, ledger.Change{Verb: ledger.SetZones, ZoneOf: z.ZoneOf}, serial))
 }
 
 // numberIn gives a parameter of the query, or 0 if there is none.
