@@ -34,6 +34,7 @@ func randomRun(w *world) {
 		w.operate()
 	}
 	w.run(time.Second)
+	n.planZones()
 	for range 30 {
 		n.strike()
 		n.ask()
@@ -172,7 +173,7 @@ func (n *nemesis) affordable(target *node, change *roster.Change) bool {
 			lost++
 		}
 	}
-	if change != nil && change.Verb != roster.Add {
+	if change != nil && change.Verb != roster.Add && change.Verb != roster.SetZones {
 		voters--
 	}
 	return 2*lost < voters
