@@ -683,3 +683,8 @@ Nodes that a plan starves from its start now get `GOMAXPROCS` to match, which co
 No fault test's limit, workload or seed changed, but all of them use the generator, which [did](generator.md). Sites that never rest now begin with a standby connection, as such a site has after half a minute.
 After 32 waits of a site, those under a second count only by their longest. `TestARebuiltListIsRecordedAsIfItHadComeWhole` compared two encodings, and now compares each with the true list, also after saving and joining.
 `TestFileKeepsEverything` compares lists by their indexes. `TestNoMoreIsSentThanANodeHasLatelyAnswered` gives its stream a timer.
+
+## Gaining zones
+
+No fault test's limit, workload or seed changed. The simulation's random run first asks for zones if its machines have some and its cluster has none, which is true of no earlier seed.
+`TestEveryRouteAgainstEveryRole` expects 409 from the new `PUT /v1/zones` for an administrator, since its cluster has one voter.

@@ -27,6 +27,23 @@ On a busy 32-core machine, with six nodes and 7,600 uploads a second from two lo
 removing the leader 1.0 s. The longest wait for a receipt was 0.27 s, with no violation. In `logitx bench workloads/zones.toml`,
 which kills one zone and wipes one, it was 0.38 s.
 
+## Gaining zones without a restore
+Zones were fixed at `init`, so a cluster that outgrew three machines needed a restore, and with it an outage and a new history.
+
+Three nodes without zones already are three zones of one node: the same nodes make a majority of the votes and of the copies, and each holds
+everything. So `logitx node set-zones` is one change of the membership that only writes down names and full shares. It has no steps for a crash to
+fall between, waits for no payload, and works with a node down. The existing moves do the rest. The nodes' files stay as they are, since only `create` reads a file's zones.
+
+Two other designs were considered and not built. Naming one node's zone at a time would give memberships that are half zoned, which every count of copies would have to
+understand. Putting five voters straight into three zones is unsafe, since votes and copies would count differently before and after the change;
+`node remove` already waits for the right copies, so the refusal points to that.
+
+A cluster that 14aac4f5 had created was upgraded, and then given zones and three more nodes under 600 uploads a second, all on three cores with data in memory.
+The leader was killed while partitions moved, and a zone was wiped afterwards. In two runs all 36,000 uploads counted with no violation, and the longest gaps were 0.37 and 0.41 s.
+A Python site of each release uploaded throughout. The first run also removed node1, and its slowest read-back took 5.1 s, against 0.43 s in the second: the generator
+knew only the first three addresses, of which one was left for that long, and it reads back at another node than the one that gave the receipt.
+500 simulated runs with random faults passed (`go test ./test/simulation -run GainsZones -seeds 1500`).
+
 ## Reads at a node that does not hold the shard
 At first such a node fetched the payloads, which needed no new code. Since cd8aaef it sends the list to a holder and gets the labels: for
 634 voices that is 46 kB out and 14 kB back, against 4.4 MB. It still fetches if the holder fails. For the first two rows the client was

@@ -27,7 +27,7 @@ unless it is written NAME=HOST. If nodes reach each other by another, add it: HO
 
 Every node holds everything, unless the hosts are put in 3 or 5 zones: places that fail apart. The nodes of a zone
 then divide the uploads among them, and the cluster survives the loss of any minority of the zones. End each HOST
-with @ZONE, or have --zones deal them out in turn.
+with @ZONE, or have --zones deal them out in turn. "logitx node set-zones" can also give a cluster zones later.
 
 After a power cut, a node must know that its disk was not restored from a backup. Choose how:
   by default     It asks every other node. If one is dead, the cluster waits for it, or for "logitx node vouch".

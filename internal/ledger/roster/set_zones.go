@@ -52,7 +52,7 @@ func (m *Membership) checkNewZones(zoneOf map[string]string) error {
 		other, shared := nodeOf[zone]
 		switch {
 		case zone == "":
-			return fmt.Errorf("%s has been given no zone; name one for every node", member.Name)
+			return fmt.Errorf("%s has been given no zone; name one for every node, or first remove the nodes that are to have none yet", member.Name)
 		case shared && len(m.Members) == MaxZones:
 			return fmt.Errorf("%s and %s both vote, so they cannot share zone %s; first remove nodes until one is left in each of three zones, "+
 				"and add them to their zones afterwards", other, member.Name, zone)
