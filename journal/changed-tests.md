@@ -688,3 +688,8 @@ After 32 waits of a site, those under a second count only by their longest. `Tes
 
 No fault test's limit, workload or seed changed. The simulation's random run first asks for zones if its machines have some and its cluster has none, which is true of no earlier seed.
 `TestEveryRouteAgainstEveryRole` expects 409 from the new `PUT /v1/zones` for an administrator, since its cluster has one voter.
+
+## Loads with changes
+
+An independent check found that the generator's "no such shard" could name an appended shard, whose receipt then counted as a violation. It now lies past all that the run appends. Runs with no changes send what they did.
+`TestAConsortiumRunsByTheGuide` had no drain, so under the race detector on shared cores it cut off uploads a second after its load. It now waits up to two minutes, and still wants an answer to each.

@@ -23,6 +23,7 @@ const workingSites = `
 name = "guide"
 seed = 1
 duration = "8s"
+drain = "2m"
 
 [exchange]
 shards = 12

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// A deleted exchange leaves a tombstone with its ID. That has no shards, and of its sites and readers only the accounts, so
+// A deleted exchange leaves a tombstone with its ID. That has no shards, and of its sites and readers only their access, so
 // that one which returns after months is told what has happened. It also has the highest numbers that were given out.
 
 // Existing lists the exchanges that have not been deleted.
@@ -48,7 +48,7 @@ func (e *Exchange) delete() string {
 	for id := range uint32(len(e.Sites)) {
 		site := e.testedSite(id)
 		e.setPredictions(id, nil)
-		tomb.addSite(Profile{Account: site.Account})
+		tomb.addSite(Profile{Account: site.Account, Kind: site.Kind, Region: site.Region, Withdrawn: site.Withdrawn, ReleasedBeforeS: site.ReleasedBeforeS})
 		tomb.Sites[id].profileHash = site.profileHash
 		tomb.saveSite(id)
 	}

@@ -64,6 +64,7 @@ type Charter struct {
 	// Appended is as in wire.Generation.
 	Appended uint32 `json:",omitempty"`
 	// StaleBelow was the oldest generation accepted when the staleness bound was last changed. What was stale then stays so.
+	// After a restore it can be ahead of the generation.
 	StaleBelow uint32 `json:",omitempty"`
 	// These are empty until the horizon, or the window, is changed: see retention.go.
 	Eras           []EraRun      `json:",omitempty"`

@@ -113,13 +113,18 @@ func (e *Exchange) changeCharter(c *wire.ExchangeChange) (done []string) {
 			done = append(done, fmt.Sprintf("extended the manifest to %s", c.Manifest.Digest))
 		}
 	}
-	next.reviewProtection()
-	next.voidQualityReports()
-	next.setBar()
-	if next.oldestAccepted() > e.oldestAccepted() {
-		next.expireAtTick()
-	}
+	next.followCharter(e)
 	return done
+}
+
+// followCharter brings what depends on the charter up to date, in an exchange that has succeeded old.
+func (e *Exchange) followCharter(old *Exchange) {
+	e.reviewProtection()
+	e.voidQualityReports()
+	e.setBar()
+	if e.oldestAccepted() > old.oldestAccepted() {
+		e.expireAtTick()
+	}
 }
 
 // succeed puts an exchange in the place of the one that it was made from.

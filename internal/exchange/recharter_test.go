@@ -165,28 +165,68 @@ func TestNoChangesAreSentSinceAVersionWithFewerClasses(t *testing.T) {
 	}
 }
 
+func (m mutable) revocations() (list wire.Revocations) {
+	m.state.BeginRevocations(&list)
+	for i, e := range m.state.Existing() {
+		e.AddAccess(&list.Exchanges[i], exchange.AllSites)
+	}
+	return list
+}
+
+// restoredWith restores a backup that was taken before any change.
+func restoredWith(t *testing.T, list wire.Revocations) mutable {
+	m := newChangeable(t)
+	if err := m.state.CheckRevocations(&list); err != nil {
+		t.Fatal(err)
+	}
+	m.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1, Provisional: true}})
+	m.state.PlanRevocations(&list)
+	m.replica.PlanRevocations(&list)
+	m.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: 1, History: 2}})
+	return m
+}
+
+func TestARestoreKeepsEveryWidthAndWhatWasStale(t *testing.T) {
+	lost := newChangeable(t)
+	lost.must(changing(wire.ExchangeChange{AddClasses: []string{"c"}}))
+	lost.pass(9)
+	lost.must(changing(wire.ExchangeChange{AddClasses: []string{"d"}, StalenessBound: new(uint32(56))}))
+	m := restoredWith(t, lost.revocations())
+	if x := m.e().Describe(); x.OldestAccepted > x.Generation.Generation || !slices.Equal(x.ClassCounts, []uint32{2, 3}) {
+		t.Errorf("the restored exchange is %+v", x)
+	}
+	m.restart()
+	m.pass(12)
+	if got, want := m.e().Clock().OldestAccepted, lost.e().Clock().OldestAccepted; got != want || want < 5 {
+		t.Errorf("the oldest accepted generation is %d, and was %d", got, want)
+	}
+}
+
+func TestUndoingADeletionBringsNoEndedAccessBack(t *testing.T) {
+	lost := newChangeable(t)
+	lost.must(amendingFirstSite(wire.Amendment{Revoke: true, Withdraw: new(true), Erase: true}))
+	lost.must(deleting)
+	lost.restart()
+	list := lost.revocations()
+	list.Deleted = nil
+	m := restoredWith(t, list)
+	if site := m.e().Sites[0]; m.admits("site-0") || !site.Withdrawn || site.ReleasedBeforeS == 0 || m.send(1, 1, 1).Refusal != nil {
+		t.Errorf("the ended site is %+v, or another cannot upload", site.Profile)
+	}
+}
+
 func TestARestoreRepeatsLaterChangesAndDeletions(t *testing.T) {
 	restored := func(later ...exchange.Act) mutable {
-		lost, m := newChangeable(t), newChangeable(t)
+		lost := newChangeable(t)
 		for _, a := range later {
 			lost.must(a)
 		}
-		var list wire.Revocations
-		lost.state.BeginRevocations(&list)
-		for i, e := range lost.state.Existing() {
-			e.AddAccess(&list.Exchanges[i], exchange.AllSites)
-		}
-		if err := m.state.CheckRevocations(&list); err != nil {
-			t.Fatal(err)
-		}
-		m.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1, Provisional: true}})
-		m.state.PlanRevocations(&list)
-		m.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: 1, History: 2}})
-		return m
+		return restoredWith(t, lost.revocations())
 	}
+	small := wire.SmallCopy{Manifest: digestOf("small")}
 	extension := &wire.ManifestExtension{Digest: digestOf("second"), Extends: digestOf("first")}
-	m := restored(exchange.Act{Manifest: &extension.Extends}, changing(wire.ExchangeChange{AddClasses: []string{"c"}, Shards: 5, Manifest: extension}))
-	if x := m.e().Describe(); len(x.Classes) != 3 || x.Shards != 5 || x.Manifest != extension.Extends || x.WholeManifest() != extension.Digest {
+	m := restored(exchange.Act{Manifest: &extension.Extends}, changing(wire.ExchangeChange{AddClasses: []string{"c"}, Shards: 5, Manifest: extension, SmallCopy: &small}))
+	if x := m.e().Describe(); x.SmallCopy != small || len(x.Classes) != 3 || x.Shards != 5 || x.Manifest != extension.Extends || x.WholeManifest() != extension.Digest {
 		t.Errorf("the restored exchange is %+v", x)
 	}
 	successor := &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"z"}, Shards: 1, ItemsPerShard: 1}}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -21,12 +22,14 @@ type PendingAccess struct {
 type PendingChange struct {
 	Exchange uint32
 	// Settings is nil if it was deleted.
-	Settings *wire.ExchangeChange `json:",omitempty"`
+	Settings    *wire.ExchangeChange `json:",omitempty"`
+	ClassCounts []uint32             `json:",omitempty"`
+	StaleBelow  uint32               `json:",omitempty"`
 }
 
 // settingsAsChange is wire.ExchangeAccess.Settings.
 func (e *Exchange) settingsAsChange() *wire.ExchangeChange {
-	if e.state.Level < wire.Level1 {
+	if e.state.Level < wire.Level1 || e.Deleted {
 		return nil
 	}
 	c := &wire.ExchangeChange{
@@ -35,6 +38,9 @@ func (e *Exchange) settingsAsChange() *wire.ExchangeChange {
 	}
 	if e.ExtendedManifest != (wire.Digest{}) {
 		c.Manifest = &wire.ManifestExtension{Digest: e.ExtendedManifest, Extends: e.Manifest}
+		if e.SmallCopy != (wire.SmallCopy{}) { // an earlier one lacks the appended items
+			c.SmallCopy = new(e.SmallCopy)
+		}
 	}
 	return c
 }
@@ -51,11 +57,36 @@ func (e *Exchange) repeatChange(pending PendingChange) string {
 			c.Manifest = &wire.ManifestExtension{Digest: c.Manifest.Digest, Extends: cmp.Or(e.ExtendedManifest, e.Manifest)}
 		}
 	}
-	what, refusal := e.change(&c)
-	if refusal != nil {
-		return "could not repeat the later changes of the settings: " + refusal.Detail
+	// The classes are appended in the same steps, since sites have uploads of each width.
+	var steps []wire.ExchangeChange
+	for _, count := range pending.ClassCounts {
+		if int(count) > len(e.Classes) && int(count) < len(c.AddClasses) {
+			steps = append(steps, wire.ExchangeChange{AddClasses: c.AddClasses[:count]})
+		}
 	}
-	return what
+	var done []string
+	for _, step := range append(steps, c) {
+		what, refusal := e.change(&step)
+		if refusal != nil {
+			what = "could not repeat the later changes of the settings: " + refusal.Detail
+		}
+		if e = e.state.Exchanges[e.ID]; what != "" {
+			done = append(done, what)
+		}
+	}
+	e.keepStale(pending.StaleBelow)
+	return strings.Join(done, "; ")
+}
+
+// keepStale is for a bound that was raised in a later generation than the backup's. e must not be used again.
+func (e *Exchange) keepStale(below uint32) {
+	if below <= max(e.StaleBelow, e.oldestAccepted()) {
+		return
+	}
+	next := new(*e)
+	next.StaleBelow = below
+	next.succeed(e)
+	next.followCharter(e)
 }
 
 // fingerprint is, unlike Identity, also had by an exchange that has been upgraded from level 0.
@@ -81,6 +112,7 @@ func (e *Exchange) accessOf(p Principal) wire.Access {
 func (e *Exchange) AddAccess(list *wire.ExchangeAccess, s Stretch) {
 	if s.From == 0 {
 		*list = wire.ExchangeAccess{Name: e.Name, Fingerprint: e.fingerprint(), Members: []wire.Access{}, Settings: e.settingsAsChange()}
+		list.ClassCounts, list.StaleBelow = e.ClassCounts, e.StaleBelow
 		for id := range e.Readers {
 			list.Members = append(list.Members, e.accessOf(Principal{Role: wire.RoleReader, Exchange: e.ID, ID: uint32(id)}))
 		}
@@ -111,6 +143,9 @@ func (s *State) BeginRevocations(list *wire.Revocations) {
 		e.testSettings()
 		if e.Deleted {
 			list.Deleted = append(list.Deleted, e.fingerprint())
+			var former wire.ExchangeAccess
+			e.AddAccess(&former, AllSites)
+			list.Former = append(list.Former, former)
 		} else {
 			list.Exchanges = append(list.Exchanges, wire.ExchangeAccess{Name: e.Name})
 		}
@@ -125,6 +160,17 @@ func (s *State) survivor(name string, list *wire.Revocations) *Exchange {
 	return nil
 }
 
+// listedExchanges gives those of a list that exist, and the former ones whose deletion the operator has taken out of it.
+func (s *State) listedExchanges(list *wire.Revocations) []wire.ExchangeAccess {
+	listed := slices.Clip(list.Exchanges)
+	for _, former := range list.Former {
+		if e := s.survivor(former.Name, list); e != nil && e.fingerprint() == former.Fingerprint {
+			listed = append(listed, former)
+		}
+	}
+	return listed
+}
+
 // CheckRevocations refuses a list that does not follow from this state, which is a backup's as it was saved.
 func (s *State) CheckRevocations(list *wire.Revocations) error {
 	if !list.Follows(s.auditPoint()) {
@@ -135,7 +181,7 @@ func (s *State) CheckRevocations(list *wire.Revocations) error {
 			return fmt.Errorf("the revocations give user %.80q the role %.40q", u.Name, u.Role)
 		}
 	}
-	for _, listed := range list.Exchanges {
+	for _, listed := range s.listedExchanges(list) {
 		// A backup does not name its authority, and a restore may make a new one.
 		if e := s.survivor(listed.Name, list); e != nil && s.Level >= wire.Level1 && listed.Fingerprint != e.fingerprint() {
 			return fmt.Errorf("the revocations are for another cluster's exchange %s than the backup has", e.Name)
@@ -163,10 +209,10 @@ func (s *State) PlanRevocations(list *wire.Revocations) {
 			s.PendingChanges = append(s.PendingChanges, PendingChange{Exchange: e.ID})
 		}
 	}
-	for _, listed := range list.Exchanges {
+	for _, listed := range s.listedExchanges(list) {
 		e := s.survivor(listed.Name, list)
 		if e != nil && listed.Settings != nil {
-			s.PendingChanges = append(s.PendingChanges, PendingChange{e.ID, listed.Settings})
+			s.PendingChanges = append(s.PendingChanges, PendingChange{e.ID, listed.Settings, listed.ClassCounts, listed.StaleBelow})
 		}
 		for _, later := range listed.Members {
 			if e == nil {

@@ -28,6 +28,8 @@ type Revocations struct {
 	Exchanges   []ExchangeAccess `json:"exchanges"`
 	// Deleted has the fingerprints of the exchanges that have been deleted.
 	Deleted []Mark `json:"deleted,omitempty"`
+	// Former has those exchanges' members, for an operator who undoes a deletion by taking its fingerprint out of Deleted.
+	Former []ExchangeAccess `json:"former,omitempty"`
 }
 
 // AuditPoint is a length of the audit log in a history.
@@ -56,6 +58,9 @@ type ExchangeAccess struct {
 	Members     []Access `json:"members"`
 	// Settings brings an earlier state of the exchange to its present settings, classes and shards. It is nil at level 0.
 	Settings *ExchangeChange `json:"settings,omitempty"`
+	// ClassCounts is that of Earlier. Generations below StaleBelow were stale when the bound was last changed.
+	ClassCounts []uint32 `json:"earlier_class_counts,omitempty"`
+	StaleBelow  uint32   `json:"stale_below,omitempty"`
 }
 
 // Access is what a site or reader may still do.

@@ -2,11 +2,12 @@
 
 import json
 import shutil
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
 import pytest
-from steps import drain, outcomes
+from steps import drain, outcomes, submit
 from test_agent import ITEMS, SHARDS, make_clinic
 from test_agent_triage import make_learner, triage, write_cases
 
@@ -161,3 +162,26 @@ def test_the_sites_of_a_deleted_exchange_are_told_and_its_successor_reuses_no_nu
     cluster.enrol(clinic.exchange, clinic.credentials)
     clinic.once()
     assert clinic.version(0).number == 2
+
+
+def test_uploads_wait_for_the_appending_that_a_restore_has_undone(tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        exchange = cluster.exchange()
+        file = cluster.enrol(exchange, tmp_path / "clinic.json")
+        cluster.run("backup", tmp_path / "backup")
+        cluster.run("exchange", "set", exchange, "--shards", 9)
+        with logitx.Site(file) as site:
+            submit(site, 1, [8])
+            cluster.run("exchange", "set", exchange, "--add-class", "c3")
+            site.standing()
+            submit(site, 2, [0])
+            assert (sorted(outcomes(drain(site))), len(site.exchange.classes)) == ([(0, 1), (8, 1)], 4)
+        cluster.restore(tmp_path / "backup")
+        with logitx.Site(file) as site:
+            site.standing()
+            for _ in range(2):
+                with pytest.raises(logitx.SetAsideError, match="append"):
+                    site.flush(timeout_s=60)
+            cluster.run("exchange", "set", exchange, "--shards", 9, "--add-class", "c3")
+            drain(site)
+            assert [len(site.version(shard).receipts) for shard in (0, 8)] == [1, 1]

@@ -131,3 +131,8 @@ def parse_standing(body: Mapping[str, Any]) -> Standing:
     warnings = tuple(body.get("warnings") or ())
     mutes = tuple(Mute(m["class"], m["by"], m.get("until_generation")) for m in body.get("mutes") or ())
     return Standing(**{**known_fields(Standing, body), "weights": weights, "warnings": warnings, "mutes": mutes})
+
+
+def is_undone_growth(reason: object, histories: int) -> bool:
+    """A client sends only what fits. So after a restore, these refusals last only until the operator appends again."""
+    return reason in ("wrong_shape", "unknown_shard") and histories > 1

@@ -60,6 +60,7 @@ class ProxyError(SetupError):
 class SetAsideError(SetupError):
     """Uploads wait in the spool, because the site is `withdrawn` or its `fixed_model` is forbidden, as `reason` says.
 
+    They also wait if a restore has undone the appending of their classes or shards.
     They count if the operator changes that in time. Otherwise they end as `stale` or `superseded`.
     """
 

@@ -15,7 +15,7 @@ from typing import Any
 
 from . import _revisions as revisions
 from ._advice import Adviser
-from ._answers import SET_ASIDE, parse_standing
+from ._answers import SET_ASIDE, is_undone_growth, parse_standing
 from ._backlog import Backlog, Upload
 from ._blocked import BlockedShards
 from ._database import Turn
@@ -294,7 +294,7 @@ class Sender:
         try:
             answer = self._link.put(path, content, {"set": model["validation_set"]}, origin)
         except RefusedError as error:
-            if error.reason in SET_ASIDE:
+            if error.reason in SET_ASIDE or is_undone_growth(error.reason, self._spool.note("histories") or 0):
                 self._barred.add(model["id"])
                 return
             log.warning("revision %d was not scored on the validation set: %s", revision, error)

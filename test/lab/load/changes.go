@@ -52,7 +52,7 @@ func (l *Load) change(ctx context.Context) {
 	}
 	const modelEvery = 300 * time.Millisecond
 	for revision := uint64(1); revision == 1 || l.now() < l.w.Duration && pace.Sleep(ctx, modelEvery); revision++ {
-		if err := l.uploadAsNewcomers(ctx, revision); err != nil {
+		if err := l.uploadAsNewcomers(ctx, revision); err != nil && ctx.Err() == nil { // the checker counts what the drain cuts off
 			l.fail(err)
 			return
 		}

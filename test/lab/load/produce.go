@@ -119,7 +119,7 @@ func (s *site) spoil(u *upload) {
 		}
 	}
 	if u.Flaw, u.damage = history.Malformed, how; how == noSuchShard {
-		u.Shard += uint32(len(l.ranks))
+		u.Shard += l.header.Exchange.Shards // which counts those that are yet to be appended
 	}
 }
 
