@@ -1,8 +1,10 @@
 package copies
 
 import (
+	"context"
 	"slices"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/health"
 	"github.com/lanternway/logitx/internal/ledger/roster"
@@ -30,6 +32,20 @@ func (c *Copies) Blenders(group uint32) (ranked []*ledger.Member) {
 // mayBlend is true of a peer that is merely late with payloads, since its groups would have to be added up from nothing.
 func mayBlend(peer *health.Peer) bool {
 	return peer.Standing() < health.Quiet && !peer.SaysSlow() && !peer.SaysOutOfSync()
+}
+
+// WhileMayBlend gives a context that also ends once a peer has left the Blenders, as one does that is paused or cut off.
+func (c *Copies) WhileMayBlend(ctx context.Context, member *ledger.Member) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	peer := c.linkTo(member).health
+	go func() {
+		for pace.Sleep(ctx, health.Heartbeat) {
+			if !mayBlend(peer) {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // IsBlender says whether this node is the first of a group's Blenders.

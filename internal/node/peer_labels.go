@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/sched"
+	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/node/delegate"
+)
+
+const (
+	// keeperTimeout bounds the wait for a peer's labels where the payloads can be fetched instead.
+	keeperTimeout = time.Second
+	// blenderTimeout is longer, since this node would have to read the whole list from its disk.
+	blenderTimeout = 3 * time.Second
+)
+
+// askPeer has the labels made by the node that keeps the shard's sums, or by one that holds payloads which this node lacks.
+// It returns neither labels nor an error if they are to be made here.
+func (n *reader) askPeer(job *delegate.Job) (labels *blend.Labels, _ error) {
+	if n.divides(len(job.Uploads)) {
+		return n.askBlenders(job)
+	}
+	if keeper := n.copies.Keeper(job.Shard); keeper != nil {
+		ctx, cancel := context.WithTimeout(n.whileInContact(), keeperTimeout)
+		defer cancel()
+		labels, _ = n.ask(ctx, keeper, job) // the payloads can be fetched instead
+	}
+	return labels, nil
+}
+
+// askBlenders goes on to the next if one declines, fails or falls silent. It stops at this node.
+func (n *reader) askBlenders(job *delegate.Job) (*blend.Labels, error) {
+	// If all disks are behind, reading the whole list here would only put them further behind.
+	mustWait, timeout := !n.noDeadline && n.payloads.ReadersQueue(), blenderTimeout
+	if mustWait {
+		timeout = patience
+	}
+	ctx, cancel := context.WithTimeout(n.whileInContact(), timeout)
+	defer cancel()
+	for _, peer := range n.copies.Blenders(job.Shard) {
+		if peer == nil && n.declines(job) {
+			continue
+		}
+		if peer == nil || ctx.Err() != nil {
+			break
+		}
+		asking, stop := n.copies.WhileMayBlend(ctx, peer)
+		labels, err := n.ask(asking, peer, job)
+		stop()
+		if err == nil {
+			return labels, nil
+		}
+	}
+	if mustWait {
+		return nil, ctx.Err()
+	}
+	return nil, nil
+}
+
+// declines says whether another node should be tried first. The one that stood in while this node was away may have sums.
+func (n *readPath) declines(job *delegate.Job) bool {
+	return n.divides(len(job.Uploads)) && !n.cache.hasSums(shardKey{job.Exchange, job.Shard}.forGivenLists()) &&
+		(n.cold.sweeping.Load() || n.copies.Keeper(job.Shard) != nil)
+}
+
+func (n *reader) ask(ctx context.Context, peer *ledger.Member, job *delegate.Job) (*blend.Labels, error) {
+	n.releasePermit()
+	labels, err := n.delegates.Ask(ctx, peer.Name, peer.Peer, job)
+	if err := n.takePermit(); err != nil {
+		return nil, err
+	}
+	return labels, err
+}
+
+// blendForPeer is for a node that lacks the shard's payloads or sums. That node has admitted the read.
+func (n *readPath) blendForPeer(job *delegate.Job) (*blend.Labels, error) {
+	if n.declines(job) {
+		return nil, delegate.ErrDeclined
+	}
+	r := &reader{readPath: n}
+	if n.divides(len(job.Uploads)) { // most of this node's blends are then for peers, and must leave the receipts their share
+		r = n.patientReader(sched.Caller{Exchange: job.Exchange, Role: "peers"})
+	}
+	defer r.releasePermit()
+	return r.blendGiven(job)
+}
