@@ -81,6 +81,8 @@ A process may usually lock only 8 MB. The unit file raises that limit; without i
 
 ## After a reboot
 
+This is the first design. [The present one](store-larger-than-memory.md#after-a-reboot) has replaced its waiting and its memory.
+
 Payloads lie in the order of their arrival, so a cold shard costs an operation for each site. After 8,192 such reads a node begins a blend for each shard, and feeds them all from one pass over the disk.
 It keeps the sums, and not the labels: on an ordinary day every shard changes before the pass has ended. They take two fifths of the memory at most, and wait ten minutes for their readers.
 
@@ -100,7 +102,59 @@ Torture's seed 463346511 never finished, with reads open that no node held. Neit
 It was the panic that 29db563c mends: with that line taken out the seed hangs again, and with it the seed takes 30 s. A panic only closed the connection and went to a log that is off, so the clients tried for ever.
 A node now logs it as an error, and that fails any run of the lab.
 
-## What is left
+## What was left
 
 A read now takes about 470 µs here. We estimate the floor for a usual one, of 25 payloads, at 100 µs: 25 for fetching them from memory, 45 for two blends, and 30 for TLS and TCP. The rest seems to be mostly misses of the processor's caches and of its TLB,
 which cost about 2 µs for each payload here. A packed payload also takes about 3 µs to unpack, each time that it is used.
+
+## A second pass
+
+These runs had five shared cores. The workload is the headline with three tenths of its shards, uploads and readers, so each shard fares as at scale 1. The checker's own reads do not shrink,
+and are a quarter of the 12,000. Times are those of reads in the three nodes' profiles, for 114,000 uploads. Runs of one build differ by over a tenth.
+
+**Reads became about a fifth cheaper. The aim was far more, and was missed.**
+
+| workload | 9666c9b1, s | now, s |
+| --- | --- | --- |
+| the headline as above | 14.5 · 16.5 | 12.2 · 12.4 |
+| `small.toml` at a quarter, with lists of 150 to 200 | 10.8 | 7.9 |
+| 5 items a shard | 4.9 | 3.6 |
+| 5,000 items a shard | 13.1 | 9.7 |
+| 64 classes of 110 items | 11.1 | 8.7 |
+
+| change | its gain by itself |
+| --- | --- |
+| Both twins run in one goroutine, and subtract and add in one pass over the totals. | Reads fell from 14.5 to 12.1 s. |
+| A voice's compact values come from three tables, and not from a search of eight steps. | That kernel fell from 0.45 to 0.18 s. |
+| All the pages of a batch are asked for before the first is used. | `BenchmarkReadBatch` fell from 1.8 to 1.3 µs a payload. Nothing showed from end to end. |
+| Answers reuse their memory, and the blend's copy of the list is compared and not summed twice. | Neither showed from end to end. |
+| A batch of large payloads may take 2 MB. | With 5,000 items, reads fell from 11.3 to 9.7 s. |
+| New sums are kept only if they would have lasted since the shard's last read. | In a test, a student of more shards than fit found no sums before, and now finds those that fit. It was not timed. |
+| *Taken back:* prefetching the pointers to the table's pages of rows. | The search took 0.87 s for 0.91. The prefetches themselves stall, by our reading on misses of the TLB. |
+
+### How often a payload is used
+
+We counted 875,000 uses in that run, or 6.9 for each upload without the checker's last pass. Each use is one fetch, two CRCs, two additions and, if it is packed, one unpacking. Each copy is hashed once.
+A use costs 14 µs with its share of all else, against a floor of about 4: 1.3 to fetch and test, 1.2 to add twice, and 1.5 for the read's votes and its answer.
+
+| part | share of the reads' time |
+| --- | --- |
+| finding, fetching and testing payloads | 27% |
+| adding, twice | 21% |
+| the list, its checksums, and earlier versions | 13% |
+| sending | 10% |
+| preparing the blends | 8% |
+| voting, twice | 5% |
+| the barrier and the permits | 5% |
+
+No one function has over a tenth. Shards of 5 items still cost half as much for each read, so the rest is mostly waiting for memory, for each receipt and not for each byte.
+
+Adding each payload once, at one node, is now built [for cold stores](store-larger-than-memory.md). We did not turn it on for others, by arithmetic alone. On the headline a quarter of a shard comes and a quarter goes between
+two reads anywhere, so it would halve the uses, but the sums of 4,000 shards of eight pools are 4 GB, and two reads in three would send their list to a peer.
+In `small.toml` it would cut the uses to a fifth, but double the work on each list, and add a round trip. That is the next experiment.
+
+### Are the mappings worth it?
+
+They stay, on thin evidence. A payload takes 1.3 µs from a mapping and 4.7 from `pread`. In one pair of runs, reads and locking took 13.5 s with mappings and 16.3 without, which is 26% and 31% of the profiles.
+The nodes' whole time was 47.4 and 47.8 s, which is within the noise. The largest node had 1.5 GB resident against 0.4, and the difference is the page cache's own pages.
+We have not measured whether the address space's lock limits a node of many cores.
