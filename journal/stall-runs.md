@@ -72,3 +72,30 @@ The number of runs was fixed beforehand: two of the first command, and one of ea
 | `-compressible -rate 500 -seed 8104 -nodes 5 -faults claims-narrow,claims-large,claims-large-in,claims-large-out,claims-starved` | a615c55 | 130,444 | 1.28 s | no node was cut off | none |
 
 At 579844f, the new torture seeds 660100001 to 660100004 passed once each, with gaps of 1.9, 2.3, 2.1 and 0.7 s.
+
+## After the changes for light sites in a flood
+
+Three or four tests ran at once on five cores, with their data in memory. No mark was removed, since the best of them has only about a second to spare.
+
+| `TestOpenStallOf` | the longest gap of each run, in s |
+| --- | --- |
+| `AnElectionAmongStarvedNodes` | **3.19**, **3.03**, **3.79**, **3.11** |
+| `StarvedNodesWhoseLeaderLosesLargePackets` | 2.87 |
+| `AWipeAmongStarvedNodes` | 2.38, 2.52 |
+| `APowerCutAmongStarvedNodes` (7400110) | 1.80, 1.63 |
+| `ANarrowLinkThatEveryReceiptNeeds` (940041) | 2.00 |
+| `ANarrowLinkBesideAStarvedNode` | 1.79 |
+| `APowerCutBehindNarrowLinks` | 1.97 |
+| `LabelsBehindNarrowLinks` | 1.15 |
+| `ALeaderThatIsPausedAgainAndAgain` | 1.70 |
+| `ALeaderThatStutters` | 1.46 |
+| `AStarvedNodeThatIsCutOff` | 1.97 |
+| `ASatelliteSiteThroughTwoFreezes` | **3.15** |
+| `DisksThatAreAllSaturated` | 2.68 |
+| `ANodeWhoseNarrowLinkHasHealed` | 1.50 |
+| `ScoresOnFullDisks` | 1.23 |
+| `AFailureUnderOverload` | 1.83 |
+
+Two records of the first show where its time goes. A node has 0.15 cores, and needs 0.16 or more even for 120 uploads a second, in many small writes and wake-ups. The schedule offers 580.
+So before the fault an upload already takes 0.9 s. The leader gives up after 0.9 to 1.0 s, the election takes 0.3, a lookup 0.6, and the second try 0.4 to 0.8. That makes 3.1 to 3.6 s.
+This is a bound for the present cost of a commit, and not for the processor: without the lookup it would fit. One site also lost 0.9 s because a late answer of the old leader ended its search.

@@ -4,9 +4,9 @@ State: open.
 
 **How it showed.** Gaps of 3.2 to 6 s were seen with 634 sites. With 20,000 sites near the capacity of fifteen machines, [abandoned work](abandoned-work.md) saw up to 56 s.
 
-**Cause.** The first has not been traced. In the second, sites that wait dial again, and their handshakes take up to 40% of the nodes' processor time.
+**Cause.** In the first, what a site had in flight at the dead node must go again through a share that can be a fifth as large ([the trace](../light-sites-in-a-flood.md#through-a-kill-known-a10)). In the second, sites that wait dial again, and their handshakes take up to 40% of the nodes' processor time.
 
-**Fix.** None is aimed at it. Since [STALL-10](STALL-10-narrow-link-that-receipts-need.md), a Go site has less in flight at a crowded node, and so less to send again.
+**Fix.** Shares now vary less, since saturated disks no longer pass for a narrow link. Since [STALL-10](STALL-10-narrow-link-that-receipts-need.md), a Go site has less in flight at a crowded node, and so less to send again.
 Two more tries did not show it. On nine cores that ran nothing else, `workloads/overload-failover.toml` had a longest gap of 1.4 s at scale 0.16 on disks of 40 MB/s, and 1.6 s at scale 0.3 on disks of 20 MB/s.
 It does show with 9,000 sites on nodes of one core each, where a leader that was frozen for 2 s cost 8.1 s. [LOAD-2](LOAD-2-crowded-shards.md) has that run, and what its handshakes cost.
 
