@@ -693,3 +693,7 @@ No fault test's limit, workload or seed changed. The simulation's random run fir
 
 An independent check found that the generator's "no such shard" could name an appended shard, whose receipt then counted as a violation. It now lies past all that the run appends. Runs with no changes send what they did.
 `TestAConsortiumRunsByTheGuide` had no drain, so under the race detector on shared cores it cut off uploads a second after its load. It now waits up to two minutes, and still wants an answer to each.
+
+## Light sites in a flood
+
+`TestTheWindowWidensCautiouslyOnceAQueueForms` again wants the window to grow by one, as it did before the window became proportional. The tests of `admit` now free room through the stream that took it, with the same assertions.

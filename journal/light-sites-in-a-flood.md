@@ -51,13 +51,14 @@ Savings lost, probably because a burst of answers widens the site's window. Neit
 
 ## The runs with all five changes
 
-These are all of them, from 7ddcb265 on. The machine was busier than before: 634 equal sites no longer sustained 14,700 a second.
+These are from 7ddcb265 on. The machine was busier than before: 634 equal sites no longer sustained 14,700 a second.
 
 | case | aim | result |
 | --- | --- | --- |
 | the flood above | 90% of the peak; 1 s | 16,300 a second; hospitals **1.04 s**; reads 0.48 s |
 | the same, with the leader killed | a gap of 3 s | 2.4 s; hospitals 1.53 s |
 | `overload-failover.toml` on disks of 40 MB/s: three times the peak (two runs), and its test | a gap of 3 s | 2.1, 1.8 and 1.8 s; 9666c9b1 had 1.3 |
+| the same with uploads of 20 kB, disks of 60 MB/s, and nodes 40 ms apart | a gap of 3 s | **3.6 s**. A site gets four receipts a second, and an upload took up to 2.5 s before the kill |
 | `beside-a-flood.toml` beside `overload.toml` at scale 2 | 1 s | **1.18 and 1.16 s**; the flood's own light sites 0.84 and **1.02** |
 | the same with six hospitals at 150 a second, which begin before the flood; during it | 1 s | **1.19; 2.9 s**. 9666c9b1 had 7.1 for the second |
 | `greedy-readers.toml`, 7,900 uploads a second | 1 s | receipts 0.49 s; the light reader 0.50; until readable **1.29** |
@@ -66,7 +67,7 @@ These are all of them, from 7ddcb265 on. The machine was busier than before: 634
 | the same at 13,900, which two nodes cannot carry | 1.2; 1 s | **1.6; 2.5 s**, and the backlog lasted |
 
 The unchanged `large-shards.toml` had a p99 of 0.16 s at scale 4, before these changes.
-Just before 7ddcb265, pairs of `overload-failover.toml` that saturated their five cores had gaps of 2.1 to 4.3 s.
+Just before 7ddcb265, pairs of `overload-failover.toml` that saturated their five cores had gaps of 2.1 to 4.3 s, and 5.8 s with only the first two changes.
 
 Two misses have a known cause. A client that starts in a flood doubles its flight only once in 0.3 s, and cannot tell that the queue is not its own.
 And the benchmark follows uploads with a single reader's token, which among 200 greedy readers has an even share and needs twenty.

@@ -82,8 +82,8 @@ Three or four tests ran at once on five cores, with their data in memory. No mar
 | `AnElectionAmongStarvedNodes` | **3.19**, **3.03**, **3.79**, **3.11** |
 | `StarvedNodesWhoseLeaderLosesLargePackets` | 2.87 |
 | `AWipeAmongStarvedNodes` | 2.38, 2.52 |
-| `APowerCutAmongStarvedNodes` (7400110) | 1.80, 1.63 |
-| `ANarrowLinkThatEveryReceiptNeeds` (940041) | 2.00 |
+| `APowerCutAmongStarvedNodes` (7400110) | 1.80, 1.63, 1.8, 2.4, 2.2, 2.5 |
+| `ANarrowLinkThatEveryReceiptNeeds` (940041) | 2.00, 2.0, 2.0, 1.6, 2.0 |
 | `ANarrowLinkBesideAStarvedNode` | 1.79 |
 | `APowerCutBehindNarrowLinks` | 1.97 |
 | `LabelsBehindNarrowLinks` | 1.15 |
@@ -96,6 +96,18 @@ Three or four tests ran at once on five cores, with their data in memory. No mar
 | `ScoresOnFullDisks` | 1.23 |
 | `AFailureUnderOverload` | 1.83 |
 
-Two records of the first show where its time goes. A node has 0.15 cores, and needs 0.16 or more even for 120 uploads a second, in many small writes and wake-ups. The schedule offers 580.
+Two records of the first show where its time goes. A node has 0.15 cores, and with no limit it uses 0.16 even for 120 uploads a second, in many small writes and wake-ups. The schedule offers 580.
 So before the fault an upload already takes 0.9 s. The leader gives up after 0.9 to 1.0 s, the election takes 0.3, a lookup 0.6, and the second try 0.4 to 0.8. That makes 3.1 to 3.6 s.
 This is a bound for the present cost of a commit, and not for the processor: without the lookup it would fit. One site also lost 0.9 s because a late answer of the old leader ended its search.
+
+| workload | seed | longest gap, s |
+| --- | --- | --- |
+| `frozen.toml` | 4501 | 2.60 |
+| the same with nodes 60 ms apart, and 1,500 items of 5 classes | 4502 | 2.75 |
+| `silent-leader.toml` | 4501 | **3.13** |
+| the same with five nodes 50 ms apart, and 200 items of 27 classes | 4502 | **3.70** |
+| `silent-leader.toml` again | 4501 | 2.64 |
+| `slow-node.toml` at a fifth of its load and its limits | 4503 | 1.50 |
+
+The first four ran together and saturated their five cores. The last two ran together. In both long gaps a new leader was there within a second, and the site lost 0.6 to 0.8 s between two steps of its move. We did not find out why.
+Six new seeds of torture, from 450100001, passed.
