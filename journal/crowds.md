@@ -24,4 +24,9 @@ and advice to leave a node whose lists are cold. Those three have not been broug
 | the test itself, with all of this | It passed in 31 s, and the nodes used 74 s. Receipts still take up to 9 s there. |
 | `crowd.toml --scale 0.5 --duration 15s` | All 3,000 reads a second were answered. The median was 40 ms and the p99 1.8 s, so it was not sustained. |
 
+Later, with [a cheaper generator](generator.md) and other changes to reads, `crowd.toml` ran for 15 s on 32 quiet cores with its data in memory. Its p99 was 93 ms, against 220 ms before.
+On four shared cores, at a fifth of its uploads and reads, the median was 25 ms. In the run that we traced, all the long waits came in the first three seconds, in which every reader fetches 24 whole lists.
+With every class trimmed, moving the shards took 0.55 cores against 0.34, and the p99 was 2.7 s. A quarter of that time went to checksums of the sums.
+Four cores did not carry 20,000 sites and six generators even at 7% of the uploads: none was missed, but the p99 was 13 s.
+
 An earlier version's list still costs the whole shard, since it is rebuilt from every slot and sent whole. With zones, a node that does not own a shard still sends the whole list to an owner for each read.

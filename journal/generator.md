@@ -23,6 +23,11 @@ Sending the prefill from more sites at once took that from 34 s to 17. At a fift
 What remains is mostly the real client: system calls, TLS, and two SHA-256 and a block's copy for each change of a list. Each reader's first whole lists cost 0.5 µs a line,
 which for `crowd.toml` is 1.3 s of processor time in the first second, at any scale.
 
+## Memory
+
+The record stays in memory, so it still grows with the run. 60,000 uploads a second of one item each, from 64 sites and beside 2,000 reads, peaked at 3.8 GB after 150 s, with the record checked.
+Less the garbage, that is about 250 bytes an upload. Ten minutes should so take about 11 GB, which was not run. Writing shards out to a file would remove the growth, and was not built.
+
 ## Saying when it was the limit
 
 Its share of the cores says little while it shares them with the nodes. So it measures how late one of its own goroutines runs, 50 times a second, and how long reads wait for their turns.
