@@ -55,8 +55,10 @@ These are from 7ddcb265 on. The machine was busier than before: 634 equal sites 
 
 | case | aim | result |
 | --- | --- | --- |
-| the flood above | 90% of the peak; 1 s | 16,300 a second; hospitals **1.04 s**; reads 0.48 s |
-| the same, with the leader killed | a gap of 3 s | 2.4 s; hospitals 1.53 s |
+| the flood above | 90% of the peak; 1 s | 16,300, 22,900 and 27,300 a second; hospitals **1.04, 1.13** and 0.74 s; reads under 0.5 s |
+| 9666c9b1, in turn with the last two of those, which also had other work on uploads | | 22,300 and 16,600; 1.67 and 1.22 s |
+| `overload.toml` at scale 2 | the same | 13,200 a second; light sites 0.81 s. An hour earlier, 9666c9b1 had 15,400 and 1.00 at scale 2.4 |
+| the first flood, with the leader killed | a gap of 3 s | 2.4 and 1.9 s; hospitals 1.53 and 1.05 s |
 | `overload-failover.toml` on disks of 40 MB/s: three times the peak (two runs), and its test | a gap of 3 s | 2.1, 1.8 and 1.8 s; 9666c9b1 had 1.3 |
 | the same with uploads of 20 kB, disks of 60 MB/s, and nodes 40 ms apart | a gap of 3 s | **3.6 s**. A site gets four receipts a second, and an upload took up to 2.5 s before the kill |
 | `beside-a-flood.toml` beside `overload.toml` at scale 2 | 1 s | **1.18 and 1.16 s**; the flood's own light sites 0.84 and **1.02** |
@@ -66,6 +68,7 @@ These are from 7ddcb265 on. The machine was busier than before: 634 equal sites 
 | a kill; a clean reboot, at 9,100 a second, which two nodes can just carry | 1.2; 1 s | 0.56; 0.83 s, and the backlog was gone within 2 s |
 | the same at 13,900, which two nodes cannot carry | 1.2; 1 s | **1.6; 2.5 s**, and the backlog lasted |
 
+`overload.toml` shows a gap of over 5 s in both builds, at the sites that take 7 s to send one upload. We did not trace it.
 The unchanged `large-shards.toml` had a p99 of 0.16 s at scale 4, before these changes.
 Just before 7ddcb265, pairs of `overload-failover.toml` that saturated their five cores had gaps of 2.1 to 4.3 s, and 5.8 s with only the first two changes.
 

@@ -75,12 +75,12 @@ At 579844f, the new torture seeds 660100001 to 660100004 passed once each, with 
 
 ## After the changes for light sites in a flood
 
-Three or four tests ran at once on five cores, with their data in memory. No mark was removed, since the best of them has only about a second to spare.
+Three or four tests ran at once on five cores, with their data in memory. No mark was removed, since they have too few runs and too little to spare.
 
 | `TestOpenStallOf` | the longest gap of each run, in s |
 | --- | --- |
-| `AnElectionAmongStarvedNodes` | **3.19**, **3.03**, **3.79**, **3.11** |
-| `StarvedNodesWhoseLeaderLosesLargePackets` | 2.87 |
+| `AnElectionAmongStarvedNodes` | **3.19**, **3.03**, **3.79**, **3.11**, **3.29** |
+| `StarvedNodesWhoseLeaderLosesLargePackets` | 2.87, 1.83 |
 | `AWipeAmongStarvedNodes` | 2.38, 2.52 |
 | `APowerCutAmongStarvedNodes` (7400110) | 1.80, 1.63, 1.8, 2.4, 2.2, 2.5 |
 | `ANarrowLinkThatEveryReceiptNeeds` (940041) | 2.00, 2.0, 2.0, 1.6, 2.0 |
@@ -91,7 +91,7 @@ Three or four tests ran at once on five cores, with their data in memory. No mar
 | `ALeaderThatStutters` | 1.46 |
 | `AStarvedNodeThatIsCutOff` | 1.97 |
 | `ASatelliteSiteThroughTwoFreezes` | **3.15** |
-| `DisksThatAreAllSaturated` | 2.68 |
+| `DisksThatAreAllSaturated` | 2.68, 2.11 |
 | `ANodeWhoseNarrowLinkHasHealed` | 1.50 |
 | `ScoresOnFullDisks` | 1.23 |
 | `AFailureUnderOverload` | 1.83 |
