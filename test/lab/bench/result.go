@@ -107,7 +107,7 @@ func seconds(d time.Duration) Figure { return Figure(d.Seconds()) }
 
 func (r *run) summarise(m load.Measures) *Result {
 	w := r.w
-	perS := func(n int) Figure { return Figure(float64(n) / max(w.Duration.Seconds(), 1e-9)) }
+	perS := func(n int) Figure { return Figure(float64(n) / max(min(w.Duration, m.Elapsed).Seconds(), 1e-9)) }
 	gapS, gapAtS, gapSite := longestGap(m.Silences, withoutMajority(workload.Cluster{Nodes: r.admin.Nodes(), Zones: r.w.Cluster.Zones}, r.spans, r.start))
 	result := &Result{
 		Name: w.Name, Seed: w.Seed, Scale: r.Scale, Nodes: r.admin.Nodes(), DurationS: seconds(w.Duration), ElapsedS: seconds(m.Elapsed),

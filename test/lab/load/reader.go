@@ -53,7 +53,7 @@ func (r *reader) read(ctx context.Context) {
 	defer fetches.Wait()
 	for ; ; r.turn++ {
 		due, ok := dueAt(r.turn, r.rate, l.w.Duration, r.picker.random)
-		if !ok || !pace.Sleep(ctx, due-l.now()) && (r.site != nil || closedLoop) {
+		if !ok || !pace.Sleep(ctx, due-l.now()) && (r.site != nil || closedLoop || due > l.now()) {
 			return
 		}
 		select {
