@@ -110,7 +110,7 @@ which cost about 2 µs for each payload here. A packed payload also takes about 
 ## A second pass
 
 These runs had five shared cores. The workload is the headline with three tenths of its shards, uploads and readers, so each shard fares as at scale 1. The checker's own reads do not shrink,
-and are a quarter of the 12,000. Times are those of reads in the three nodes' profiles, for 114,000 uploads. Runs of one build differ by over a tenth.
+and are a quarter of the 12,000. Times are those of reads in the three nodes' profiles, and the other workloads ran for 8 or 10 s against its 15 s and 114,000 uploads. Other work on uploads landed in between. Runs of one build differ by over a tenth.
 
 **Reads became about a fifth cheaper. The aim was far more, and was missed.**
 
@@ -149,9 +149,9 @@ A use costs 14 µs with its share of all else, against a floor of about 4: 1.3 t
 
 No one function has over a tenth. Shards of 5 items still cost half as much for each read, so the rest is mostly waiting for memory, for each receipt and not for each byte.
 
-Adding each payload once, at one node, is now built [for cold stores](store-larger-than-memory.md). We did not turn it on for others, by arithmetic alone. On the headline a quarter of a shard comes and a quarter goes between
+Adding each payload once, at one node, is now built [for cold stores](store-larger-than-memory.md). It is off for others. By arithmetic, on the headline a quarter of a shard comes and a quarter goes between
 two reads anywhere, so it would halve the uses, but the sums of 4,000 shards of eight pools are 4 GB, and two reads in three would send their list to a peer.
-In `small.toml` it would cut the uses to a fifth, but double the work on each list, and add a round trip. That is the next experiment.
+In `small.toml` it would cut the uses to a fifth, but double the work on each list, and add a round trip. Forced on in one run of 10 s at a quarter, it took the nodes 29.3 s against 29.7, and the reads' p99 was 353 ms against 209.
 
 ### Are the mappings worth it?
 
