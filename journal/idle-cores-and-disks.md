@@ -64,3 +64,23 @@ Every blend of packed payloads gains from the first too.
 | garbage of 150% | The collector fell from 7.7 µs to 2.8, and page faults rose by 2.2. Whole runs took 55.3 s against 54.2 and 55.8, with 0.2 GB more. |
 | putting off the third copy | Not built again. It [once gained 15%, and caused stalls](bugs/STALL-1-deferred-copies.md). It gives nothing while a node is dead. |
 | one or two permits for reads on each core, in place of eight | Receipts were quicker in every pair of runs, since each step of a commit queues behind fewer reads. But reads fell behind sooner, and the whole wait was no shorter beyond the noise. |
+| putting off saves of the state while receipts are late; a wider opening after a score | In three runs of each, the first backlog drained no sooner beyond the noise. |
+| busy sites that gather their writes on idle nodes too | The nodes took 29.5, 33.1 and 34.5 s, against 30.6 to 30.8. |
+
+## Where that leaves the aims
+
+The first three rows are one run of 60 s each on the busy machine. This VM charges 27 µs an upload for memory that it has not touched lately, so that memory was filled and freed just before.
+An earlier build, without that step, failed the first row with a p99 of 32 s. Only the third row was checked, with no violation.
+
+| workload | counted a second | p99, s | µs an upload | aim |
+| --- | --- | --- | --- | --- |
+| `headline.toml` on nodes of two cores | 25,231 | 0.70 | 196 | met once |
+| `small.toml` | 21,561 | **1.7** | 214 | missed |
+| `small-failover.toml` | **18,097** | **19** | 227 | missed |
+
+- `small.toml` is late mostly after the three moments at which all sites are scored together. Their uploads wait for the scores, whose predictions also take a quarter of a second of the disk. With a seventh of the disk to spare, that backlog lasts four to six seconds.
+- In `small-failover.toml` two nodes keep up with the uploads if there are few readers, and not with all of them. Even then the election's backlog gave a p99 of 1.4 s in a run of 14 s.
+- The median of `day.toml` was 79.1 and 77.9 ms, beside 78.2 and 79.1 for 14aac4f5.
+
+On a quiet 32-core machine, with the other work of the same hours, the peak in memory rose from 67,000 a second to between 74,000 and 80,000. The reads' p99 there rose from 0.4 s to about 1 s. No rise has been shown on that machine's disk.
+The headline's median fell from 125 ms to 35, **and an upload's processor time rose from 315 µs to 350.** With idle cores a fifth of it goes to waking threads and putting them to sleep.
