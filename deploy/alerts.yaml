@@ -1,4 +1,4 @@
-# Prometheus rules for one cluster, scraped as job "logitx". docs/alerts.md says what to do about each.
+# Prometheus rules for one cluster, scraped as job "logitx". docs/troubleshooting.md says what to do about each.
 groups:
   - name: logitx
     rules:

@@ -1,4 +1,4 @@
-# One node, on its own host; docs/operations.md says how to use it.
+# One node, on its own host; docs/guides/install.md says how to use it.
 name: logitx
 services:
   node:

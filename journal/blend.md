@@ -8,7 +8,7 @@ Every node must give the same bytes for a version, about 700 times a second. The
 a second; most shards have a few dozen voices, nearly all of which change between two reads.
 
 ## Exact sums that can be undone
-The rule ([docs/consensus.md](../docs/consensus.md)) is two integer sums and one division, so a voice can be subtracted exactly.
+The rule ([docs/reference/consensus.md](../docs/reference/consensus.md)) is two integer sums and one division, so a voice can be subtracted exactly.
 Weights double with every half-life and would soon overflow, so the sums are kept with the oldest voice's power of two divided out. Moving
 to another version is: subtract what left, shift to the new base, add what came. In that order the shift is exact, and the sums always
 describe part of a real version, so the document's 64-bit bound holds for any number of generations. Voices outside that bound are

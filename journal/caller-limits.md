@@ -139,6 +139,6 @@ a flood keeps its requests open, so only honest newcomers would be left to close
 
 ## What is left
 
-[docs/security.md](../docs/security.md#limits-on-strangers-and-on-sites) lists what these limits do not stop. The 400 MB is for a node with a small state: a flood adds to whatever
+[docs/design/security.md](../docs/design/security.md#limits-on-strangers-and-on-sites) lists what these limits do not stop. The 400 MB is for a node with a small state: a flood adds to whatever
 the state and the cache of labels take. A node with 20,000 enrolled sites also lets strangers use the room that is kept for those sites' reconnection, about 1 GB by the estimates.
 We did not run several floods at once, nor floods with many valid tokens.

@@ -71,7 +71,7 @@ are a majority. On a record made by hand, the second zone's wipe was excused for
 `TestRandomFaultsWithZones` failed on new seeds because a zone's new voter was sound before it had its vote. That was fixed in the
 ledger (9653bd7), and the test was left alone. Since its first commit (2a87ad4) it gives a cluster 2 more simulated minutes to finish
 moving slices, for which no time is promised, and never loses both voters of a zone that is handing on its vote, which
-[the design](../docs/design.md#zones) lists as a limit. Runs without zones are as before.
+[the design](../docs/design/overview.md#zones) lists as a limit. Runs without zones are as before.
 
 ## Not reported, and kept
 
@@ -137,7 +137,7 @@ and every commit in between that took lines out of a new test.
   limit on gaps, and only the canary shows that the healed cluster goes on.
 - **A node that is restored together with its rollback marker, while its leader stays in office, stops with a panic in Raft**
   ("tocommit is out of range") and not with a diagnosis. The simulation shows that at its first seed, 2 s after the node was killed. It breaks
-  an [assumption of the fence](../docs/fence.md), and the node answered nothing, but no test covered it.
+  an [assumption of the fence](../docs/design/fence.md), and the node answered nothing, but no test covered it.
   The node now [fences itself and catches up](reading-ledger.md).
 
 ## The changes that came with calibration and the vote
@@ -319,7 +319,7 @@ These tests of the server changed with the rule and the warnings. None injects a
 | A clinic's pool, in the lab's checker and the transcript `pools` | The checker is stricter, since it accepts one pool where it could accept two. The transcript's revoked hospital tested a count that is gone. |
 | The pools that the crosscheck's probe expects (118f5d8) | The first expectation was wrong. By api.md, the clinics `a` and `b` are each a region of their own, and they are enrolled first. The new one is as exact, and the probe did not check pools before. |
 | Positives that may be lowered, and the crosscheck's hash of a list | Yes, apart from what the rule now allows. Every list that is hashed also has its lines recorded, and both checkers require that positives never change. |
-| `TestACrudeLiarMightAsWellBeAbsent` has a liar that reverses the truth, not one that uploads loud noise. Not reported. | **No.** The old rule set noise aside, and the new one often keeps it. `TestAVoiceOfLoudNoiseMightAsWellBeAbsent` has the old liar beside the new honest voices. It passes at e63aae4, **and was left failing.** It was then removed, because the new rule gives up that property on purpose: [security.md](../docs/security.md#what-a-lying-site-can-do) has the cost, and `TestAMinorityCannotMoveALabelFar` the bound that remains. On the synthetic task, one noisy hospital of 3, 4 or 8 now costs 0.014, 0.011 or 0.004 more AUROC than its absence, against at most 0.0004 before. |
+| `TestACrudeLiarMightAsWellBeAbsent` has a liar that reverses the truth, not one that uploads loud noise. Not reported. | **No.** The old rule set noise aside, and the new one often keeps it. `TestAVoiceOfLoudNoiseMightAsWellBeAbsent` has the old liar beside the new honest voices. It passes at e63aae4, **and was left failing.** It was then removed, because the new rule gives up that property on purpose: [security.md](../docs/design/security.md#what-a-lying-site-can-do) has the cost, and `TestAMinorityCannotMoveALabelFar` the bound that remains. On the synthetic task, one noisy hospital of 3, 4 or 8 now costs 0.014, 0.011 or 0.004 more AUROC than its absence, against at most 0.0004 before. |
 | The tests of the census, the blend's cache, its kernels and the order of a list. Not reported. | Yes. Their expectations follow the new voices, and are as exact. |
 | `TestSavingAndLoadingChangeNoOutcomeAndNoHash` no longer requires "one pool of clinics". Not reported. | That situation no longer exists. Its script has only two clinics, so no hospital yields in it, which is a gap. |
 

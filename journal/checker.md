@@ -37,7 +37,7 @@ nothing. Four faults are also planted in the record of a real run. [torture.md](
 real servers with a safeguard taken out.
 
 When the rule came to trim the clinics (LIAR-4) and to fit an offset alone in a rare class (LIAR-5), this checker and
-that of `crosscheck` were changed from docs/consensus.md alone, and then run against a server that had neither change.
+that of `crosscheck` were changed from docs/reference/consensus.md alone, and then run against a server that had neither change.
 Of the torture seeds 1 to 15, 12 broke the rule on labels, and all 12 that have a validation set broke the rule on
 calibrations. Three runs of `crosscheck local` (seeds 0, 1 and 3) each broke both. So the loads reach both parts of the rule as they are.
 Against the server with both changes, the same runs broke nothing.

@@ -3,7 +3,7 @@
 A node that is told that its machine is going down erases its rollback marker and leaves it with one other voter, which returns it
 to one later process. That process may vote once the marker matches its disk and a majority has confirmed that the node has not been back in between.
 
-[docs/fence.md](../docs/fence.md#a-clean-reboot) has the protocol. The figures here are our own, from a shared 32-core machine.
+[docs/design/fence.md](../docs/design/fence.md#depositing-the-marker) has the protocol. The figures here are our own, from a shared 32-core machine.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 The coordinator calibrates each model on the validation set, gives each hospital one voice and the clinics one or a few, and lets the voices outvote a liar.
 One site that is mistaken or lies crudely now costs about as much as if it had left, for roughly a quarter more processor time on the headline workload.
 
-[docs/consensus.md](../docs/consensus.md) is the rule itself. This page has the measurements of its arithmetic, made in memory.
+[docs/reference/consensus.md](../docs/reference/consensus.md) is the rule itself. This page has the measurements of its arithmetic, made in memory.
 [real-predictions.md](real-predictions.md) and [the learning study](learning-study.md) measure it through a running cluster.
 
 **The vote has since been changed,** because it threw away a minority that was right. The figures here are of the earlier vote, which judged distances in blocks of 100 items.
@@ -111,7 +111,7 @@ It leaves out pools of two to seven uploads, and gives voices at most 256 MiB, a
 
 ### A cluster
 
-[docs/performance.md](../docs/performance.md#the-cost-of-the-consensus-rule) has every run. On a machine without AVX-512, the headline rate held in all six runs, and the second sitting took 23% more processor time and 0.35 GB more
+[docs/performance.md](earlier-benchmarks.md#the-cost-of-the-consensus-rule) has every run. On a machine without AVX-512, the headline rate held in all six runs, and the second sitting took 23% more processor time and 0.35 GB more
 memory than an earlier commit. **`lanternway.toml` did not keep its p99 under a second at full rate.**
 
 Our wrong guess was to write only AVX-512 kernels, because the development machine had them. The machine that we measured on did not, and ran the vote in plain Go.

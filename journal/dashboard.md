@@ -11,7 +11,7 @@ rates vanished from the whole chart: each node remembered only its own, and an a
 
 ## The answers
 
-[docs/dashboard.md](../docs/dashboard.md) has the rules. Their thresholds are judgement and were not fitted to data.
+[docs/reference/dashboard.md](../docs/reference/dashboard.md) has the rules. Their thresholds are judgement and were not fitted to data.
 
 - The AUROC comes from validation predictions, so it is blind to bad uploads. Showing it alone would have repeated the mistake of "Healthy" with
   a better-looking number. The answer is therefore overruled when two hospitals are suspect, when labels have no vote, or when nobody uploads.

@@ -16,7 +16,7 @@ It used `test/crosscheck/`, with new scenes, and a few scripts on the drills' ri
 | 1. The log trusts a record whose sync had failed | B2, D1, D16, F1, OP3 | The storage under two nodes failed writes for a moment. They stopped, restarted, and took the failed record from the page cache. With the third node down they gave 50 receipts. After an orderly reboot both logs were "damaged", the cluster needed an override, and all 50 were gone. | 4 of 4 | held with no error (2), and with the cache emptied before the restart (2) |
 | 2. A deposited marker is accepted for an old disk | F4, D15, B2, B4, D5 | A node got SIGUSR2 with no reboot. Its disk was restored, and it was started once with no network. At its next start it got the deposit back, and served with a lagging node. Version 11 fell to 1, ten receipts were gone, and one id was given twice. | 5 of 5 | held without the extra start (2), and with a real reboot (1) |
 | 3. A failed sync of payloads keeps a node from starting | D16, F6, M5 | After the same passing error under a file of payloads, two nodes could not read that file until it was mounted anew, and the cluster stayed down. This may depend on the kernel, which was Linux 7.3 with ext4. | 3 of 3 | held with no error (1), and with a new mount (1) |
-| 4. A node that missed 256 elections is called diverged | G4, D15, D16 | A node with a good disk was down while the leader was restarted 262 times. It stopped for good, and the cluster began a new history. docs/agreement.md admits this, but the known issues do not. | 2 of 2 | held with 20 elections (1) |
+| 4. A node that missed 256 elections is called diverged | G4, D15, D16 | A node with a good disk was down while the leader was restarted 262 times. It stopped for good, and the cluster began a new history. docs/design/agreement.md admits this, but the known issues do not. | 2 of 2 | held with 20 elections (1) |
 
 ```sh
 sudo unshare -nm sh -c 'ip link set lo up; .venv/bin/python logsync.py DIR bug'   # 1; controls: no-error, remounted

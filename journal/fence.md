@@ -1,6 +1,6 @@
 # The fence
 
-[docs/fence.md](../docs/fence.md) has the protocol. This is how it came to be so. Figures are our own.
+[docs/design/fence.md](../docs/design/fence.md) has the protocol. This is how it came to be so. Figures are our own.
 
 ## The problem
 A node that returns with an old or empty disk votes like a good one. The research notes show that no protocol can both

@@ -44,7 +44,7 @@ A withdrawal [releases content and space at once](bugs/KNOWN-C9-withdrawal-erase
 
 - **`storm`** first ran its 200 clinics, their links and the timed bystander in one Python process, on cores that were about 90% busy. After 150 s only 726 of 1,600 uploads had an answer, and the bystander had waited 6.3 s.
   No node logged a warning. With the clinics in twenty processes, all 1,600 had their receipts within 25 s, and the bystander waited 0.23 s. We blame the one interpreter, but took no trace that proves it.
-- **`scrub`** first spoilt a new file that may still have been open for writing, and waited 60 s, where [the documents](../docs/damage.md#the-scrub) allow ten minutes or six hours. It now spoils a finished file, and the scrub found that in 12 s.
+- **`scrub`** first spoilt a new file that may still have been open for writing, and waited 60 s, where [the documents](../docs/design/overview.md#the-scrub) allow ten minutes or six hours. It now spoils a finished file, and the scrub found that in 12 s.
 
 ## Changes to the checker
 

@@ -133,7 +133,7 @@ version is fetched, and every node exports every live upload. Counts are over th
 | Refusals have the documented status and `final`; a response ends early only with one | every answer | 97,354,377 | held |
 
 **It can fail.** `go test ./test/crosscheck` plants 48 breaches in a real record, and each must be found under its rule's name.
-`-faults planted-rollback -rate 1000 -seed 707` rolls back and reboots all nodes, which [the fence cannot see](../docs/fence.md): on 5b4e251 that broke 21 rules.
+`-faults planted-rollback -rate 1000 -seed 707` rolls back and reboots all nodes, which [the fence cannot see](../docs/design/fence.md): on 5b4e251 that broke 21 rules.
 Run 15 broke two on e51fa92.
 
 ## Again, with a stricter rule on hanging up

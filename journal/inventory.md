@@ -110,7 +110,7 @@ The figures are the earlier ones, and were not measured again.
 
 | id | what it was | verdict | why |
 | --- | --- | --- | --- |
-| KNOWN-E1 | A hospital that sends loud noise costs 0.011 AUROC. | no promise | That ruins nothing, and C2 still bounds each label. It is above the 0.006 that S8 quotes for a crude lie, and docs/security.md gives both. |
+| KNOWN-E1 | A hospital that sends loud noise costs 0.011 AUROC. | no promise | That ruins nothing, and C2 still bounds each label. It is above the 0.006 that S8 quotes for a crude lie, and docs/design/security.md gives both. |
 | KNOWN-E2 | A hospital that knows the reference labels costs 0.17, and a clinic 0.091. | known issue, and an **unlisted bug** | LIAR-9 names only the hospital. |
 | KNOWN-E3 | A quiet, tuned hospital costs 0.019 and is seldom named. | **unlisted bug** | The cost is within S8, but R4 promises the name. |
 | KNOWN-E4 | A liar shed its warning by having a later model scored. | known issue | LIAR-2, partly fixed. |

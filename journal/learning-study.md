@@ -17,7 +17,7 @@ Clinics gain 0.19 AUROC, and add to the consensus only in a class that the hospi
 "What clinics add", "Mistakes and attacks" and "Broken sites" were run under [the present vote](minorities.md): 3,457,803 receipts in 170 runs on 8-core virtual machines, none lost or doubled.
 The other sections are from the vote before it. With eight hospitals and no fault the two agree within 0.001 in every row; with three, the student now has 0.845 where it had 0.847.
 
-All of those are from before the rule had trimming and offsets. Part of the study has been run again since, [with few turns](#under-trimming-and-offsets) and then [with two seeds](#the-present-rule-with-two-seeds). The README and docs/security.md quote the latter.
+All of those are from before the rule had trimming and offsets. Part of the study has been run again since, [with few turns](#under-trimming-and-offsets) and then [with two seeds](#the-present-rule-with-two-seeds). The README and docs/design/security.md quote the latter.
 
 [real-predictions.md](real-predictions.md) tests the rule on real models, which do not learn.
 
@@ -202,7 +202,7 @@ The other attacks, and the sections on broken sites, rounds, staleness and 634 s
 
 ## The present rule, with two seeds
 
-At commit 122d618 we ran the arms that the README and docs/security.md quote, with seeds 1 and 2: 709,062 receipts in 41 runs, none lost or doubled, and no upload unanswered.
+At commit 122d618 we ran the arms that the README and docs/design/security.md quote, with seeds 1 and 2: 709,062 receipts in 41 runs, none lost or doubled, and no upload unanswered.
 They are among those of `python -m network.study --parts clinics attacks broken --seeds 1 2`. They ran one after another on five cores of a busy machine, and the four without clinics side by side.
 **Sites did not get all of their turns in every run,** so a change under about 0.005 may be due to that. Two figures in a cell are the two seeds'. One arm had only the first.
 

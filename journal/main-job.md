@@ -28,4 +28,4 @@ On a busy 32-core machine, `logitx bench workloads/headline.toml --scale 0.2` co
 
 That commit is `0fb81e2`. On a 32-core machine with nothing else on it, `logitx bench workloads/headline.toml --find-max` gave it
 **20,538 a second** (scale 0.81, p99 800 ms; one search). Its 24 s probes held up to 34,218, so a short run flatters. At 22,800 it kept the
-limit in one full run of three. [docs/performance.md](../docs/performance.md#one-machine) has every run, beside a later commit's.
+limit in one full run of three. [docs/performance.md](earlier-benchmarks.md#one-machine) has every run, beside a later commit's.

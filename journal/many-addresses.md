@@ -53,4 +53,4 @@ An independent reading found that the first version was too quick to suspect. It
 and one handshake that a client abandoned made a new carrier suspect. Known addresses are now exempt, and it takes two hang-ups. We kept one connection that stays open as enough,
 since a flood of one silent connection at each address would otherwise take twice as long to be found out.
 
-[docs/security.md](../docs/security.md#limits-on-strangers-and-on-sites) says what is left open. The IPv6 rule has only a unit test, since loopback has one IPv6 address.
+[docs/design/security.md](../docs/design/security.md#limits-on-strangers-and-on-sites) says what is left open. The IPv6 rule has only a unit test, since loopback has one IPv6 address.

@@ -1,6 +1,6 @@
 # Measuring: the load, and the client that makes it
 
-All figures here are our own. [docs/workloads.md](../docs/workloads.md) defines what is reported; this is why.
+All figures here are our own. [docs/reference/workloads.md](../docs/reference/workloads.md) defines what is reported; this is why.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 The vote now drops a voice for not moving with the median, and no longer for being far from it; and in a class that the hospitals do not know, the clinics vote by region.
 A class that only clinics or two hospitals know is then published nearly as well as they know it, at the price of 0.0006 AUROC with no fault and of dearer attacks.
 
-[docs/consensus.md](../docs/consensus.md) is the rule. [consensus-rule.md](consensus-rule.md) has the vote that came before, and the calibration, which has not changed.
+[docs/reference/consensus.md](../docs/reference/consensus.md) is the rule. [consensus-rule.md](consensus-rule.md) has the vote that came before, and the calibration, which has not changed.
 
 ## The problem
 
@@ -75,7 +75,7 @@ with eight hospitals and 24 weak clinics unless the row says otherwise. *Informe
 | one of only three hospitals is crude | 29 | 33 | 33 |
 | one of only three hospitals is tuned | 118 | 137 | 97 |
 
-Where our liars do less harm than the prototype's, that shows only that they are weaker, so [security.md](../docs/security.md) says to expect the higher figure.
+Where our liars do less harm than the prototype's, that shows only that they are weaker, so [security.md](../docs/design/security.md) says to expect the higher figure.
 The cost of the 30 crude clinics in a weak class depends on how the weak sites are drawn. Six draws in NumPy gave 75 to 103, and the draw in `network.minorities` gives 110, in NumPy and through the cluster alike.
 
 Under trimming and offsets, at commit 1e9e935, `network.minorities` gave 19 for the 30 of 54 clinics, 110 for the weak class, and 34 and 101 for the three hospitals.

@@ -8,8 +8,8 @@ Four testers who had not written the code each took a part: the core with every 
 | part | what was run | new bugs |
 | --- | --- | --- |
 | the core | the runs below, 43 drills, and 355 random moves on disks with no space, inodes or descriptors | four outages: STALL-14 to STALL-17 |
-| the clients | six soaks with 25,600 receipts, 14 restores and 11 losses of all payloads; docs/clinic.md as a new user, but for installing the unit | nine, most of them wrong answers: SITE-91 to SITE-95, and SITE-100 to SITE-103 |
-| the operator's tools | the procedures of docs/operations.md with three nodes and with zones, but for the override after a power cut and "Lost uploads"; 70 overrides and 16 restores | three: OPS-6 to OPS-8 |
+| the clients | six soaks with 25,600 receipts, 14 restores and 11 losses of all payloads; docs/guides/clinic.md as a new user, but for installing the unit | nine, most of them wrong answers: SITE-91 to SITE-95, and SITE-100 to SITE-103 |
+| the operator's tools | the procedures of docs/troubleshooting.md with three nodes and with zones, but for the override after a power cut and "Lost uploads"; 70 overrides and 16 restores | three: OPS-6 to OPS-8 |
 | the reading | the changes since 122d618; 12 runs with 111,653 receipts and about 535 faults | none |
 
 Their leads gave four more: SITE-104 to SITE-106, and OPS-9. Further testers then attacked the fixes, and found eighteen regressions. Each was mended, or its fix taken back, as the bugs' files say.

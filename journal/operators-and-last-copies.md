@@ -56,7 +56,7 @@ every upload, although a rebooted node waits for all of them. It no longer does.
 
 ## Overrides in torture
 
-Half of the random schedules now end with [a disaster and an override](../docs/torture.md#disasters). We considered teaching the checker about histories, so that an override
+Half of the random schedules now end with [a disaster and an override](../test/lab/torture/README.md#disasters). We considered teaching the checker about histories, so that an override
 could fall in the middle of the load. Nearly every rule would then need an exception for what the override may have given up, which would weaken the rules for all other runs.
 Playing the disaster last leaves the checker as it is, and leaves every seed its faults. It misses what clients do across a change of history, which the clients' own tests cover.
 

@@ -54,7 +54,7 @@ With 2 cores and 38,000 offered a second, the gap was 2.4 s on the shared machin
 
 - **Slowness that is not a queue.** If answers take over half a second for another reason, such as a starved machine or slow syncs on a majority, the room and the windows shrink although that
   cannot help. The last row of the first table shows the price. A site that sends much then waits in its own queue. A node could tell its clients whether they are waiting for room.
-- **Two cores** missed the 3 s in one of two runs under overload, and we did not find out why. [Later runs](../docs/performance.md#a-slow-node) kept within it. Nothing gives the ledger's goroutines priority over the others.
+- **Two cores** missed the 3 s in one of two runs under overload, and we did not find out why. [Later runs](earlier-benchmarks.md#a-slow-node) kept within it. Nothing gives the ledger's goroutines priority over the others.
 - **The gap counts final answers, and not only receipts.** After about 18 s of this workload a backlog is stale. The Go client sends those uploads all the same, and one site had only
   `stale` refusals for 16 s. The Python client settles stale uploads by lookups, 128 at a time.
 - **Missing copies** stay missing while every disk is saturated: the repair lag reached 20 s, against 15 s before.

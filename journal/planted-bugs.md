@@ -43,7 +43,7 @@ Two of the first 24 bugs survived the tests that we expected to catch them, and 
 Only sites with a perfect link were judged, and a realistic workload has none. There were two ways to take a link out of a wait.
 One is to excuse all the time in which the simulated link carried anything. But a site whose node has stalled keeps its link busy by
 asking the other nodes, so the stall would excuse itself. We chose a fixed allowance, computed from the link's speed and round trip,
-plus the times in which the link was recovering a lost packet ([the definition](../docs/workloads.md#what-a-link-explains)).
+plus the times in which the link was recovering a lost packet ([the definition](../docs/reference/workloads.md#what-a-link-explains)).
 Its weakness is that a satellite site with a full window is allowed several seconds, so a workload with only such sites gives a blunt figure.
 
 The five sequential readers of headline.toml used to start at the same shard, and so shared the work of blending. They now start

@@ -4,7 +4,7 @@ Nodes unpack uploads with a decoder made for what clients send, and add and divi
 their processor time under `lanternway.toml` and almost none under `headline.toml`, and it does not shorten the hospitals' wait, which begins with a slow disk.
 
 The aim of 21 CPU-seconds for 100,000 uploads is **not met**: `headline.toml` takes 31, with its data in memory.
-[docs/performance.md](../docs/performance.md#less-processor-time) has the runs on a quiet machine. There was time for only one of each.
+[docs/performance.md](earlier-benchmarks.md#less-processor-time) has the runs on a quiet machine. There was time for only one of each.
 
 ## Why hospitals wait longest
 

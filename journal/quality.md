@@ -4,7 +4,7 @@ The leader samples each site's uploads, and warns about a site whose uploads are
 validation predictions are from theirs. The ledger keeps the predictions, the warnings and the trend of the AUROC, so that
 every node gives the same answer and none of it is lost with a node.
 
-[docs/quality.md](../docs/quality.md) is the operator's guide. Every figure here was measured on a shared 32-core machine that was
+[docs/guides/quality.md](../docs/guides/quality.md) is the operator's guide. Every figure here was measured on a shared 32-core machine that was
 heavily loaded by other work, unless it is marked as an earlier experiment.
 
 ## The problem

@@ -20,7 +20,7 @@ Each test was seen to fail before its fix. The first four are in the seeded simu
 
 **1. A founder could serve alone for ever, beside the cluster that it had grown into.** Found a cluster with one node and grow it to three.
 Give the founder back its first disk and its marker. It is then its own majority, and takes the real members for strangers, whose logs were
-never compared. They reached it ten times a second, and it never stopped, although docs/fence.md says that forks are found when they meet.
+never compared. They reached it ten times a second, and it never stopped, although docs/design/fence.md says that forks are found when they meet.
 Nothing is committed without a sole voter, so any node that has committed more proves its disk to be old. It now stops at the first such message.
 Test: `TestAFounderThatGoesOnAloneStopsWhenItHearsTheClusterThatItHadGrownInto`.
 

@@ -3,7 +3,7 @@
 Nodes compare a hash of their logs on every message, and a hash of their states at every step of the ledger's clock.
 A node that differs from a majority stops, and keeps its disk untouched.
 
-[docs/agreement.md](../docs/agreement.md) has the mechanism. This is how it came to be so. The figures were measured on a shared
+[docs/design/agreement.md](../docs/design/agreement.md) has the mechanism. This is how it came to be so. The figures were measured on a shared
 32-core machine whose load average was between 70 and 100 at the time, so they are upper bounds.
 
 ## The problem

@@ -9,7 +9,7 @@ The rollback marker was a node's only evidence about its disk. That left three b
 - After a power cut beside a dead node, two good nodes waited for good ([OUT-3](bugs/OUT-3-power-cut-beside-a-dead-node.md)). The only way on was an override.
 
 A review pointed out that the argument for "impossible" needs a restore that leaves no trace, and that the tests themselves copied files, which leaves one.
-It also found that three nodes which had all returned waited for as long as one link was down. [docs/fence.md](../docs/fence.md) has the rules that came of it.
+It also found that three nodes which had all returned waited for as long as one link was down. [docs/design/fence.md](../docs/design/fence.md) has the rules that came of it.
 
 ## The default
 

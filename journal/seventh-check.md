@@ -56,7 +56,7 @@ We made a fresh clone with empty caches of Go and pip, and used two cores. At 48
 
 - **"Try it"** gave a receipt and a version, with node1 killed. Its blocks were taken from the README as they stand. `logitx status`, run at once after the kill, said that a leader was being elected.
 - **`make demo`** took 120 s once its packages were installed. None of its 7,690 receipts was lost or doubled, and the lying hospital was named.
-- **docs/clinic.md** worked from the wheel and the credentials to 51 receipts and `triage.onnx`, with 40 cases and 25,500 small images from a web server. There was no systemd, so in step 6 we ran the unit's command by hand.
+- **docs/guides/clinic.md** worked from the wheel and the credentials to 51 receipts and `triage.onnx`, with 40 cases and 25,500 small images from a web server. There was no systemd, so in step 6 we ran the unit's command by hand.
 
 All three worked again in a second fresh clone, at ff6a2a0. The demo then took 117 s, and none of its 9,375 receipts was lost or doubled.
 
@@ -79,7 +79,7 @@ The third change below let the generation jump between a new history's first ver
    After the new faults it now takes the lowest generation that this read or any new version shows, with the same bounds. The record of m3 was judged again, and the run was not repeated.
 4. **`ended`** is now held against the subject's `serialNumber`. In the first play the site that was to be deceived never met the thief, so that site now has only old addresses, and the drill requires that it was heard.
 5. **Steps** exist only on `GET X/labels`, and we had asked another route. They are now read through the Python client.
-6. **An unreadable file of payloads** was deleted within 2 s, while the peers had all its uploads. We had forbidden that, but [the documents](../docs/damage.md#a-sector-that-never-reads-again) allow it once new copies are synced. The drill now makes the last copies unreadable, and requires that they stay and that nothing is declared lost. It also looked for a kind of file that a small state does not have.
+6. **An unreadable file of payloads** was deleted within 2 s, while the peers had all its uploads. We had forbidden that, but [the documents](../docs/troubleshooting.md#a-sector-that-never-reads-again) allow it once new copies are synced. The drill now makes the last copies unreadable, and requires that they stay and that nothing is declared lost. It also looked for a kind of file that a small state does not have.
 7. **The agent's warning** says "too old", where we had looked for "stale".
 8. **A second override** (pz, g2). With `-restores`, the old override followed the new ones, and so went on from a later history, while the judge held it against the first. Thousands of its answers were called wrong.
    With that one history taken out, both records broke no rule. Those two overrides are therefore not judged. A run no longer makes that override after the new ones, and no rule changed. Run h1 has the same mix.

@@ -1,7 +1,7 @@
 # Slow nodes
 
 A dead node was left within a second or two. A slow, frozen or half-deaf one answered just often enough to keep the lead and its sites, and nine
-mechanisms each held an opinion of it. Each node now keeps one table of measurements, and one judge reads it ([the design](../docs/design.md#health)).
+mechanisms each held an opinion of it. Each node now keeps one table of measurements, and one judge reads it ([the design](../docs/design/overview.md#health)).
 Its verdict is only advice: no node refuses what it could serve. [What is left](#what-is-left) says where a slow node is still worse than a dead one.
 
 ## Why it was taken out
@@ -40,7 +40,7 @@ On a shared 32-core machine, one run each. These are longest gaps in seconds; `f
 Seed 940041 went from 8.1 s to 5.1–6.4 with a budget for reads and a smaller room, to 1.9–3.5 once a site's window stayed near what it used,
 and to 1.4–2.4 once a needed node gave no advice.
 
-[performance.md](../docs/performance.md#a-slow-node) has the runs on separate machines.
+[performance.md](earlier-benchmarks.md#a-slow-node) has the runs on separate machines.
 
 | check | result |
 | --- | --- |

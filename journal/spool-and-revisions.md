@@ -56,7 +56,7 @@ No search of receipts can mend the first, since the model left none. Nor can the
 unsent model before it. The box's clock could, but small boards have none. A route that searched by tag would have saved the requests,
 mended neither case, and read all of a site's archive.
 
-**So the cluster numbers the models** ([the rules](../docs/api.md#models)), those never sent too. It costs an entry in the ledger for each
+**So the cluster numbers the models** ([the rules](../docs/reference/api.md#models)), those never sent too. It costs an entry in the ledger for each
 model, and no round trip: the answer carries the standing, which the client asked for at that point anyway. A wiped box with one upload,
 behind 256 kbit/s and 600 ms, from opening to the receipt (one run each, through `lab.cluster.Link`):
 

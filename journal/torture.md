@@ -1,6 +1,6 @@
 # Torture
 
-[docs/torture.md](../docs/torture.md) says what a schedule does. All figures here are our own, from a 32-core machine
+[test/lab/torture/README.md](../test/lab/torture/README.md) says what a schedule does. All figures here are our own, from a 32-core machine
 that was shared with other work (load average 50 to 240), with node data in `/dev/shm`.
 
 ## Choices
@@ -122,3 +122,8 @@ The second batch had 2,125 faults and 2.8 million receipts, and inflicted 91 cla
 
 210 new seeds, from 192863004 and one other start, broke no rule of safety. Seed 192863015 failed to recover: all reads failed on every node for 7 s, with a scrub that gives up after 2 s, so every state had a bad file and none could repair another.
 It fails in the same way at 14aac4f5, three times of three.
+
+## Seeds that have failed
+
+The seeds 6100170, 220106007, 220106606, 330108601, 330109013 and 330109104 have failed by a gap or by late labels, as have 940041, 7400110, 550100003 and 550100018. The pages on [narrow links](bugs/STALL-10-narrow-link-that-receipts-need.md), [labels](bugs/STALL-3-reads-on-a-narrow-link.md) and [starved nodes](bugs/STALL-11-starved-majority.md) say which still do.
+Seed 192863015 fails because it leaves [every node with a bad file](../docs/design/overview.md#damage) in its state.

@@ -3,7 +3,7 @@
 A node takes only a checksum mismatch for damage, and sets damaged files aside; after any other error it changes nothing and tries again.
 Damage that it finds while running is mended in place, from memory or from a peer, so that the node never gives up its vote for it.
 
-[damage.md](../docs/damage.md) says what a node does. This is why.
+[damage.md](../docs/troubleshooting.md#damaged-files) says what a node does. This is why.
 
 ## The problem
 

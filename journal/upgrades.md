@@ -9,7 +9,7 @@ The pinned hashes did not notice, since they pin the encoding and not what comma
 
 ## What was chosen
 
-The ledger holds a level, and every changed rule depends on it. [docs/agreement.md](../docs/agreement.md#levels) has the protocol.
+The ledger holds a level, and every changed rule depends on it. [docs/design/agreement.md](../docs/design/agreement.md#levels) has the protocol.
 
 | question | options | choice, and why |
 | --- | --- | --- |

@@ -17,7 +17,7 @@ These were weighed by reasoning; only the last was built.
 | **The step that issues the receipt also makes the version; labels are a cache** | The apply loop never touches a payload. A crash can lose only the cache. |
 
 The cost of the last is that a reader can subtract two successive versions and learn one site's upload
-([security.md](../docs/security.md)).
+([security.md](../docs/design/security.md)).
 
 ## What followed from it
 - **A receipt is named by its version.** Each accepted upload makes one version, so (exchange, shard, version) is unique,

@@ -24,7 +24,7 @@ func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "bench FILE", Short: "Run a workload against real nodes, measure it, and check every answer",
 		Long: `Run a workload file against real node processes, record what every client sent and got, and check that
-record against the four promises. docs/workloads.md describes the file and every figure of the result.
+record against the four promises. docs/reference/workloads.md describes the file and every figure of the result.
 
 The nodes keep their data under TMPDIR, and it is removed afterwards. The exit status is 1 on any violation.`,
 		Example: `  logitx bench workloads/headline.toml --scale 0.2

@@ -20,7 +20,7 @@ func checkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "check FILE...", Short: "Check a recorded run against the four promises",
 		Long: `Check the record that "logitx bench --history FILE" kept against the four promises. It needs no cluster.
-If several machines made the load, give all their records. docs/history.md has the format and the rules.
+If several machines made the load, give all their records. test/lab/check/README.md has the rules.
 
 The exit status is 1 on any violation.`,
 		Example: "  logitx bench workloads/failover.toml --history run.zst\n  logitx check run.zst",

@@ -25,7 +25,7 @@ func tortureCommand() *cobra.Command {
 		Long: `Play seeded schedules of faults on local clusters of 3 and 5 nodes, or of zones, under load. Each takes about 25 s.
 The clients' record is checked against the four promises, and once the faults are lifted the cluster must
 become whole and make progress, unaided. What status says that the cluster can survive is inflicted on it.
-docs/torture.md has the faults and the scenarios.
+test/lab/torture/README.md has the faults and the scenarios.
 
 A failure's schedule, record and logs are kept. The exit status is 1 if there is one.`,
 		Example: "  logitx torture --runs 200\n  logitx torture --seed 1234 --runs 8 --repeat\n  logitx torture --only fence --runs 16",

@@ -88,7 +88,7 @@ func auditLoadCommand() *cobra.Command {
 in any order. A blank cell means that the label is not known, and leaves any earlier one as it is, so the labels can come in parts.
 
 The cluster then checks every live upload against them. A site that shows too little skill in a class is muted there
-for a generation, and for four times as long each further time. docs/quality.md says what that costs honest sites.`,
+for a generation, and for four times as long each further time. docs/guides/quality.md says what that costs honest sites.`,
 		Example: "  logitx exchange audit load xray audit.csv --manifest reference",
 	}
 	folder := cmd.Flags().String("manifest", "", manifestHelp)

@@ -104,7 +104,7 @@ func repeatFrame(d desk, site *client.Client, next []byte, start <-chan struct{}
 	return open
 }
 
-// Revoking is the remedy that docs/security.md gives against a site that misbehaves. It must end what the site has open.
+// Revoking is the remedy that docs/design/security.md gives against a site that misbehaves. It must end what the site has open.
 func TestRevokingASiteEndsItsOpenUploadRequests(t *testing.T) {
 	sound := func(site *client.Client) []byte { return frame(site, 1, 2, 500) }
 	malformed := func(*client.Client) []byte { return costlyFrame(14, 500) }

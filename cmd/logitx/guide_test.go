@@ -46,7 +46,7 @@ count = 2
 rate = 20.0
 `
 
-// TestAConsortiumRunsByTheGuide follows docs/operations.md from the set-up to a restore.
+// TestAConsortiumRunsByTheGuide follows the operator's guides in docs/guides from the set-up to a restore.
 func TestAConsortiumRunsByTheGuide(t *testing.T) {
 	old := newDesk(t)
 	hosts := ""

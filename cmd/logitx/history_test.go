@@ -29,7 +29,7 @@ func (d desk) backedUpAndGone() (host string) {
 	return host
 }
 
-// docs/operations.md: "No receipt id or version number is used again, even if you restore the same backup twice."
+// docs/guides/backups.md: "No receipt id or version number is used again, even if you restore the same backup twice."
 // The second time, the operator takes the node's file from the directory that "logitx restore" wrote, as the first time.
 func TestRestoringTwiceFromOneSetUpDirectoryUsesNoReceiptIDAgain(t *testing.T) {
 	old := newDesk(t)

@@ -101,7 +101,7 @@ func TestOfTwoRivalOverridesTheLaterOneGoesOn(t *testing.T) {
 	}
 }
 
-// One disk of three is old, and docs/operations.md allows putting it back: the image covers no marker, and the other two keep their disks.
+// One disk of three is old, and docs/troubleshooting.md allows putting it back: the image covers no marker, and the other two keep their disks.
 func TestTheSurvivorOfAnOverrideDoesNotAnswerFromADiskFromBeforeTheOthersRejoined(t *testing.T) {
 	d := newDesk(t)
 	nodes := d.foundThree()

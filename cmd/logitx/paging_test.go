@@ -33,11 +33,11 @@ func TestStatusCheckFailsWhenTheClusterNeedsSomeone(t *testing.T) {
 }
 
 func TestTheGuideSaysWhatToDoAboutEachAlert(t *testing.T) {
-	guide := string(must(os.ReadFile("../../docs/alerts.md")))
+	guide := string(must(os.ReadFile("../../docs/troubleshooting.md")))
 	alerts := regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(string(must(os.ReadFile("../../deploy/alerts.yaml"))), -1)
 	for _, alert := range alerts {
 		if !strings.Contains(guide, "\n| `"+alert[1]+"` | ") {
-			t.Errorf("docs/alerts.md has no line for %s", alert[1])
+			t.Errorf("docs/troubleshooting.md has no line for %s", alert[1])
 		}
 	}
 	if lines := strings.Count(guide, "\n| `Logitx"); lines != len(alerts) {

@@ -24,7 +24,7 @@ func exchangeQualityCommand() *cobra.Command {
 		Long: `Show the consensus's AUROC on the validation set beside the best single site's, how it has moved over the generations,
 which classes the audit protects, and each site's mutes and warnings.
 A warning appears within about 10 s of the uploads that earn it, and goes once they have been replaced.
-The AUROC cannot see a fault that is only in a site's uploads, so read the warnings too. docs/quality.md says what to do about each.`,
+The AUROC cannot see a fault that is only in a site's uploads, so read the warnings too. docs/guides/quality.md says what to do about each.`,
 		Example: "  logitx exchange quality xray\n  logitx exchange quality xray --json",
 	}
 	asJSON := jsonFlag(cmd)

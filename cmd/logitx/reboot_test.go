@@ -86,7 +86,7 @@ func TestACleanRebootBesideADeadNodeIsNoOutage(t *testing.T) {
 	d.upload(site, 0, 2, 1)
 }
 
-// These two follow "Reboots and the rollback marker" in docs/operations.md.
+// These two follow "Reboots and the rollback marker" in docs/guides/install.md.
 
 func TestRemovingADeadNodeLetsTheOthersLosePower(t *testing.T) {
 	d := newDesk(t)

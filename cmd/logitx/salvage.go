@@ -28,7 +28,7 @@ Run it on the host of a node that has diverged, or that an override has left beh
 credentials. Unless the node has stopped itself for good, stop it first.
 
 It changes nothing. It works on a copy of the node's ledger and state in the scratch directory, which needs
-room for both unless it is on the same file system. docs/operations.md says what to do with the list.`,
+room for both unless it is on the same file system. docs/troubleshooting.md says what to do with the list.`,
 		Example: "  logitx node salvage --config /etc/logitx/node.json --credentials admin.json",
 	}
 	path := configFlag(cmd)

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternway/logitx/internal/config"
 )
 
-// TestSetUpByHand follows docs/operations.md.
+// TestSetUpByHand follows docs/guides/install.md.
 func TestSetUpByHand(t *testing.T) {
 	d := newDesk(t)
 	addresses, hosts := must(local.Addresses(3)), ""

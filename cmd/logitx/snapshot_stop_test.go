@@ -13,7 +13,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
-// docs/operations.md, "A clean reboot": the process ends at most 3 s later than usual, and leaves its marker with another node.
+// docs/guides/operations.md, "A clean reboot": the process ends at most 3 s later than usual, and leaves its marker with another node.
 func TestANodeThatIsTakingASnapshotStopsWhenItIsTold(t *testing.T) {
 	d := anotherDesk(t)
 	c := cluster.StartTest(t, cluster.Options{Nodes: 3, KeepLogBytes: 64 << 10, Plan: []cluster.Fault{{Do: cluster.Throttle}}})

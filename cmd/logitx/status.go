@@ -32,7 +32,7 @@ and of nodes whose certificates these credentials do not trust.
 A failure that raises no error, such as a hung disk, shows within about 3 s.
 The exit status is 1 if none answers, or with --wait, if the cluster is not healthy in time.
 With --check it is also 1 if the cluster is not healthy, an exchange or a region is silent, or the last backup is over 36 hours old.
-docs/operations.md says what to do about each thing that it can report.`,
+docs/troubleshooting.md says what to do about each thing that it can report.`,
 	}
 	asJSON := jsonFlag(cmd)
 	wait := cmd.Flags().Bool("wait", false, "wait until the cluster is healthy, for at most --timeout")

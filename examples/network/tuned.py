@@ -1,4 +1,4 @@
-"""Liars that have read docs/consensus.md, see every other upload, and lie as much as the vote lets through.
+"""Liars that have read docs/reference/consensus.md, see every other upload, and lie as much as the vote lets through.
 
 The vote drops a voice that does not move with the median, and clamps the rest to five eighths of a logit. So the best
 lie pushes every item beyond the clamp. Where that push happens to go the way of the median's own departure from its

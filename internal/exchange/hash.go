@@ -11,7 +11,7 @@ import (
 )
 
 // Everything in this file is part of the definition of the state hash, which nodes of different releases compare.
-// docs/agreement.md has that definition, and TestTheStateHashIsTheSameInEveryRelease pins it.
+// test/compat/README.md has that definition, and TestTheStateHashIsTheSameInEveryRelease pins it.
 
 const (
 	// portionBytes is how much of the state one check encodes before it stops. At four checks a second, a pass over

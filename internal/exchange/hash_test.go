@@ -60,7 +60,7 @@ func passOver(s *State) (checks int) {
 }
 
 // Nodes of different releases compare these numbers. If this test fails, a rolling upgrade would stop the nodes as
-// diverged: do not update the numbers, but keep the old encoding. docs/agreement.md says how.
+// diverged: do not update the numbers, but keep the old encoding. test/compat/README.md says how.
 func TestTheStateHashIsTheSameInEveryRelease(t *testing.T) {
 	small := hashedState(2, 3)
 	large := hashedState(700, 3) // a portion ends in the middle of a shard

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// twin is the rules of docs/api.md and docs/consensus.md for one shard, written the obvious way:
+// twin is the rules of docs/reference/api.md and docs/reference/consensus.md for one shard, written the obvious way:
 // it keeps every receipt and every list for ever.
 type twin struct {
 	receipts []twinReceipt

@@ -19,7 +19,7 @@ import (
 // running only to tell `logitx status` and the monitoring why, which a process that had exited could not do.
 func runOutvoted(ctx context.Context, cfg *config.Node, env Env, outvoted *ledger.Outvoted) error {
 	why := outvoted.Why + ". It has stopped, and keeps its disk as it is, which may hold receipts that the other nodes lack, " +
-		"and the last copies of uploads. `logitx node salvage` lists the receipts. Do not empty its disk; see \"When replicas differ\" in docs/operations.md"
+		"and the last copies of uploads. `logitx node salvage` lists the receipts. Do not empty its disk; see \"When replicas differ\" in docs/troubleshooting.md"
 	env.Log.Error("this node has diverged, and answers nothing until an operator acts", "why", why)
 
 	peerTLS, err := cfg.PeerTLS()

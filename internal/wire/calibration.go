@@ -26,7 +26,7 @@ const MaxCalibrations = 256
 // MediaCalibrations is the binary form of Calibrations.
 const MediaCalibrations = "application/vnd.logitx.calibrations"
 
-// Calibration is the map that the consensus applies to one model's values, as docs/consensus.md defines it.
+// Calibration is the map that the consensus applies to one model's values, as docs/reference/consensus.md defines it.
 // It is shared between readers and never modified. The zero Calibration is the identity.
 type Calibration struct {
 	ID CalibrationID

@@ -29,7 +29,7 @@ type SiteTotals struct {
 	IdleS *float64 `json:"idle_s,omitempty"`
 }
 
-// SiteState is a problem that a site has, or how it is if it has none. docs/dashboard.md explains each.
+// SiteState is a problem that a site has, or how it is if it has none. docs/reference/dashboard.md explains each.
 type SiteState string
 
 // SharedProblem counts the sites that have a problem, and has the first few of them.

@@ -1,4 +1,4 @@
-// Package wire holds the formats that clients and nodes exchange, as docs/api.md
+// Package wire holds the formats that clients and nodes exchange, as docs/reference/api.md
 // describes them. It knows no rules and imports nothing else of the project.
 package wire
 

@@ -34,7 +34,7 @@ type Backup struct {
 	Uploads int `json:"uploads"`
 }
 
-// The kinds of part in an export or a backup. docs/api.md has their layout.
+// The kinds of part in an export or a backup. docs/reference/api.md has their layout.
 const (
 	PartVersion      = 'v'
 	PartUpload       = 'u'

@@ -1,7 +1,7 @@
 package wire
 
 // Quality says how good an exchange's consensus is, and which sites need attention. Only administrators may see it,
-// because its figures depend on the validation labels. docs/quality.md explains each of them.
+// because its figures depend on the validation labels. docs/guides/quality.md explains each of them.
 // A figure that cannot be had, such as an AUROC without a validation set, is null.
 type Quality struct {
 	Generation

@@ -13,7 +13,7 @@ import (
 // Reason is the stable name of a refusal.
 type Reason string
 
-// The reasons; docs/api.md explains each.
+// The reasons; docs/reference/api.md explains each.
 const (
 	Stale            Reason = "stale"
 	Superseded       Reason = "superseded"

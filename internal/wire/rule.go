@@ -1,6 +1,6 @@
 package wire
 
-// Rule numbers the variants of the rule in docs/consensus.md. Labels are worked out when they are read, so each version
+// Rule numbers the variants of the rule in docs/reference/consensus.md. Labels are worked out when they are read, so each version
 // keeps the rule with which it was published, and every release carries out all of them.
 type Rule uint8
 

@@ -9,7 +9,7 @@ import (
 //
 // A node cannot send labels as a difference, since it has forgotten the ones that a clinic fetched hours ago. So it
 // sends sums over the new ones: an invertible Bloom lookup table. The clinic subtracts the same sums over its own, and
-// reads off the few values that differ. docs/api.md has the definition.
+// reads off the few values that differ. docs/reference/api.md has the definition.
 const SketchedLabels LabelForm = 3
 
 const (

@@ -33,7 +33,7 @@ type ClassSupport struct {
 // SupportBytes is the size of one version's support before it is compressed.
 func SupportBytes(classes int) int { return 8 + 3*classes }
 
-// EncodeSupport gives the form in docs/api.md. Counts stop at 255.
+// EncodeSupport gives the form in docs/reference/api.md. Counts stop at 255.
 func EncodeSupport(classes int, versions []Support) []byte {
 	plain := make([]byte, 0, len(versions)*SupportBytes(classes))
 	for _, v := range versions {

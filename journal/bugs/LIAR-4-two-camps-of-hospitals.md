@@ -6,7 +6,7 @@ State: partly fixed.
 
 **Cause.** The two camps of hospitals lie logits apart, and the ninth voice chooses between them for each item.
 
-**Fix.** A class with one to four cases now gets [an offset alone](../../docs/consensus.md#calibration-and-loss), which brings the camps together. Through a cluster, hernia has 0.773 with the liar and without it.
+**Fix.** A class with one to four cases now gets [an offset alone](../../docs/reference/consensus.md#calibration-and-loss), which brings the camps together. Through a cluster, hernia has 0.773 with the liar and without it.
 
 A class with no case stays exposed, and so does every class of an exchange with no validation set. We found no mend for that. Moving each voice to the median of the voices' means lets a tuned liar choose the camp for each shard instead of each item, and raised the error of the probabilities from 7 to 18 points. If hospitals shift one by one, any rule's level must jump somewhere, and there one site decides.
 The warning `class_uncalibrated` names each class with under five cases in which the middle half of the hospitals span more than 3 logits, after any offset. Without a validation set, the hospitals get the warning `offset`.

@@ -6,7 +6,7 @@ State: partly fixed.
 
 **Cause.** The clinics of a region are one voice, which is a plain mean of probabilities, and two voices give no vote.
 
-**Fix.** Where under three voices but at least three clinics are skilled, each clinic's value is [clamped between the second lowest and the second highest](../../docs/consensus.md#trim-the-clinics-if-few-voices-are-skilled) of the clinics that answer. Through a cluster, edema now has 0.826 with the liar and 0.825 without it.
+**Fix.** Where under three voices but at least three clinics are skilled, each clinic's value is [clamped between the second lowest and the second highest](../../docs/reference/consensus.md#trim-the-clinics-if-few-voices-are-skilled) of the clinics that answer. Through a cluster, edema now has 0.826 with the liar and 0.825 without it.
 In nine casts of real models, each with and without its liar, the cluster's AUROC in every class equalled that of a NumPy copy of the rule. Both checkers were changed from the page alone by somebody else, and found no difference in 15 runs of torture and three of the cross-check.
 
 Making each clinic a voice would have let one region capture classes that are safe. Trimming stops one clinic, and not two that lie alike. In the NumPy copy one clinic still took a class to 0.53 where the other clinics were weak, and to 0.58 where eleven weak regions stood beside the one that knew it. The operator is still warned of too few voices.

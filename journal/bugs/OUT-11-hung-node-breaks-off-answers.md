@@ -7,7 +7,7 @@ A client takes that for an unknown outcome and sends them again, and the other n
 
 **Cause.** Most likely the node's port was full, and it closed connections on which sites were awaiting answers. We have reproduced that with a smaller port, but the two runs themselves were not traced.
 
-1. While the disk hangs, requests pile up, and some sites of the check open more than the 16 connections that a token protects. [The API's guide](../../docs/api.md) warns that the rest may be closed.
+1. While the disk hangs, requests pile up, and some sites of the check open more than the 16 connections that a token protects. [The API's guide](../../docs/reference/api.md) warns that the rest may be closed.
 2. A full port closed a connection of the largest group, whether it was idle or in the middle of a request. The surplus connections of one token are such a group.
 3. A slow node sends the header of its response at once, so the client sees an answer that breaks off. The check would have sent the request again if a kept connection had closed with no byte of an answer.
 

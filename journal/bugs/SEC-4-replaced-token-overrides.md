@@ -10,7 +10,7 @@ Once the cut healed, the other two nodes refused everything, and the third serve
 **Fix.** A confirmed override also needs a proof that the caller has that very node's file: an HMAC of the token's hash under the node's own key.
 `logitx node override` finds the file beside the credentials, where `init` and `restore` write it, or takes it from `--config`. The node's file was chosen over
 `authority.json` because that is kept offline and may be lost, while a node that runs always has its file. Whoever has the file can act as the node anyway.
-A node that is cut off still shows the old token its status, activity, metrics and the dry run, since it cannot know better; docs/security.md now says so.
+A node that is cut off still shows the old token its status, activity, metrics and the dry run, since it cannot know better; docs/design/security.md now says so.
 
 **Cost.** `POST /v1/override` has a new field, `proof`, without which `confirm` is refused as `forbidden`.
 

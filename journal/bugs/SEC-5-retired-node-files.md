@@ -25,7 +25,7 @@ The attack also found that a survivor's public certificate did not get its new n
 In the other it is still a member, and is the only one that the node can reach. The node has the same disk and file in both, and is sent the same bytes, since the thief has all of that machine's keys. So it acts alike in both.
 In the second it must work with that machine, because the two are a majority of three and the fourth promise says that they serve. So it does in the first. The same holds for a site whose only reachable node is that machine.
 Certificates that lapse unless a majority renews them would bound the time, but not close the gap. They would also need the authority's key on the nodes, and would keep a cluster that had been down for that long from resuming by itself.
-So the word must be carried: the commands write it into the nodes' files, and docs/security.md asks for those to be copied out.
+So the word must be carried: the commands write it into the nodes' files, and docs/design/security.md asks for those to be copied out.
 
 **The authority's word.** The word of two nodes left gaps. A client that could reach only one node got no second word, and the files of two removed machines could accuse the members. `logitx` kept nothing between commands.
 So `node remove` and `node replace` now put the list into the nodes' public certificates, which the authority signs and every handshake checks. One node is then enough.

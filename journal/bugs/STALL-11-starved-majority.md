@@ -38,4 +38,4 @@ and limited their reads to 180 to 1,300 kB/s, and once to 71. The later the rece
 `TestOpenStallOfAWipeAmongStarvedNodes` plays 550100018, and is expected to fail at times. `TestOpenStallOfAPowerCutAmongStarvedNodes` has too little slack, and may fail too.
 `TestAStarvedLeaderInspectsSeldomButNeverStops` changed with the rests: it now tells the leader how long each round took. It has its old limit of five or six rounds a minute for rounds of a second, and has a new case for rounds of 10 ms.
 
-**Independent check.** It pointed out the cost to the warnings, which docs/quality.md now states, and that the node itself is unchanged against readers.
+**Independent check.** It pointed out the cost to the warnings, which docs/guides/quality.md now states, and that the node itself is unchanged against readers.

@@ -3,7 +3,7 @@
 Each site submits a shard every second or so. The leader is frozen for a while, and later held to a sliver of a core.
 With five nodes or more, the leader and another node then freeze one after the other.
 A gap is the longest that a site went without a receipt while it was owed one, less what its link explains, as
-docs/workloads.md defines that.
+docs/reference/workloads.md defines that.
 """
 
 from __future__ import annotations

@@ -34,7 +34,7 @@ def assert_holds(
     version = reader.version(shard)
     assert (version.number, len(version.receipts)) == (number, 1)
     logits = predictions(reader.exchange, seed, shard)
-    if calibration:  # step 2 of docs/consensus.md, which works in eighths of a logit
+    if calibration:  # step 2 of docs/reference/consensus.md, which works in eighths of a logit
         logits = ((8 * logits * calibration.scale + 8) // 16 + calibration.offset) / 8
     expected = 1 / (1 + np.exp(-logits))
     np.testing.assert_allclose(version.probabilities, expected, atol=1e-5)

@@ -412,7 +412,7 @@ def test_the_clinics_guide_leads_to_a_receipt(clinic: Clinic, server: WebServer)
         files.write_dicom(home / f"images/{number}.dcm", rng.random((20, 30)))
         rows.append(f"images/{number}.dcm,{number // 2},{number % 2},{rng.choice(['', '0', '1'])}")
     (home / "cases.csv").write_text("\n".join(rows))
-    guide = (Path(__file__).parents[2] / "docs/clinic.md").read_text()
+    guide = (Path(__file__).parents[2] / "docs/guides/clinic.md").read_text()
     typed = [line.split()[1:] for line in guide.splitlines() if line.startswith("logitx-site ")]
     printed = "".join(agents.command(home, *arguments) for arguments in typed)
     assert "All is ready" in printed

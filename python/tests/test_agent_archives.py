@@ -213,7 +213,7 @@ def trickle(how: str, is_over: threading.Event) -> Callable[[socket.socket], Non
 def test_a_server_that_trickles_does_not_keep_the_shards_that_are_here_from_being_uploaded(
     cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: str
 ) -> None:
-    """docs/agent.md: "After five minutes `run` goes on with what it has". Here a minute takes 0.4 s."""
+    """docs/reference/agent.md: "After five minutes `run` goes on with what it has". Here a minute takes 0.4 s."""
     monkeypatch.setattr(member, "_FETCHING_S", 2.0)
     monkeypatch.setattr(downloads, "_SILENCE_S", 1.0)
     is_over = threading.Event()

@@ -24,7 +24,7 @@ from lab.webserver import WebServer
 
 
 def set_up_learner(clinic: Clinic, labels: np.typing.NDArray[np.int64]) -> None:
-    """Gives the clinic cases and a backbone, and sets it up as docs/clinic.md says."""
+    """Gives the clinic cases and a backbone, and sets it up as docs/guides/clinic.md says."""
     rng, folder = np.random.default_rng(3), clinic.folder
     paths = [
         files.write_png(folder / f"own/{n}.png", (rng.random((8, 8)) + row[0]) / 2) for n, row in enumerate(labels)
@@ -123,7 +123,7 @@ def test_upload_false_holds_back_what_is_already_spooled(cluster: Cluster, tmp_p
 
 
 def test_the_guides_clinic_does_not_publish_how_many_cases_it_has(cluster: Cluster, tmp_path: Path) -> None:
-    """docs/clinic.md: "It sends only its model's opinion of a shared set of reference images"."""
+    """docs/guides/clinic.md: "It sends only its model's opinion of a shared set of reference images"."""
     clinic = make_clinic(cluster, tmp_path)
     labels = np.stack([np.arange(60) % 2, np.zeros(60, int)], axis=1)
     labels[1, 1] = 1  # one patient has the rare disease c1

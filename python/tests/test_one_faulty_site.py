@@ -27,7 +27,7 @@ FIRST_ROW, ITEMS, CLASSES = 2000, 500, 14
 COMMON, RAREST = 2, 13
 HOSPITALS = {f"hospital-{i}": "" for i in range(8)}
 MOST_LOSS = 0.05
-"""Of AUROC in one class. docs/security.md gives 0.001 for a crude clinic and 0.006 for a crude hospital."""
+"""Of AUROC in one class. docs/design/security.md gives 0.001 for a crude clinic and 0.006 for a crude hospital."""
 AUDITED_PER_SHARD = 100
 """These networks have few shards, so each needs more than the usual four."""
 PATIENCE_S = 40

@@ -3,7 +3,7 @@
 // The encoding depends on what a value holds and on the names of its fields. It does not depend on the order of the
 // fields, on the width of a number, on how structs are embedded, or on fields that are empty. A later release can
 // therefore add a field without changing any hash, until a command gives that field a value. Every saved field is
-// encoded without being listed anywhere, so none can be forgotten. docs/agreement.md has the definition.
+// encoded without being listed anywhere, so none can be forgotten. test/compat/README.md has the definition.
 //
 // To rename a field and keep its hash, give it the tag `hash:"OldName"`. Fields that are unexported or tagged
 // `json:"-"` are never saved, and are left out.

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// These bytes were worked out by hand from docs/agreement.md. If they change, nodes of two releases stop each other.
+// These bytes were worked out by hand from test/compat/README.md. If they change, nodes of two releases stop each other.
 func TestTheEncodingIsTheDocumentedOne(t *testing.T) {
 	type inner struct{ N uint8 }
 	for want, v := range map[string]any{

@@ -155,7 +155,7 @@ func (v *visit) marker(ctx context.Context) {
 		if n.Name == status.Node && n.RollbackMarker == wire.MarkerInMemory && !n.TrustsDisk && len(status.Nodes) > 1 {
 			v.findings = append(v.findings, Finding{Step: Marker, OK: true,
 				Says: "its rollback marker is in memory, so if it crashes or loses power while another node is dead, the cluster may stop until that one is back or you run \"logitx node vouch\"",
-				Next: "keep the marker on a second device, as docs/operations.md says, and remove a dead node early"})
+				Next: "keep the marker on a second device, as docs/guides/install.md says, and remove a dead node early"})
 		}
 	}
 }

@@ -22,7 +22,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The files of an export. docs/operations.md describes them.
+// The files of an export. docs/guides/backups.md describes them.
 const (
 	ManifestFile      = "manifest.json"
 	ProbabilitiesFile = "probabilities.npy"

@@ -1,4 +1,4 @@
-// Package blend turns the uploads of a version into its soft labels, by the rule in docs/consensus.md.
+// Package blend turns the uploads of a version into its soft labels, by the rule in docs/reference/consensus.md.
 // All arithmetic is on exact integers, so the labels are the same bytes however they were reached.
 //
 // The work has three stages. The list alone says which uploads form each voice (list.go, voices.go). The payloads are then

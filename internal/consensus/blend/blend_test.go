@@ -191,7 +191,7 @@ func TestTheWorkedExample(t *testing.T) {
 	}
 	uploads[1].Calibration = &wire.Calibration{Scale: []uint8{8}, Offset: []int8{-20}}
 	if got, want := w.blend(t, uploads), []uint16{6496, 50673}; !slices.Equal(got, want) {
-		t.Errorf("got %v, but docs/consensus.md says %v", got, want)
+		t.Errorf("got %v, but docs/reference/consensus.md says %v", got, want)
 	}
 }
 

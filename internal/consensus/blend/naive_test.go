@@ -12,7 +12,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// This file follows docs/consensus.md step by step, in big integers and with tables made from their formulas.
+// This file follows docs/reference/consensus.md step by step, in big integers and with tables made from their formulas.
 
 var naiveS = sync.OnceValue(func() (table [256]int) {
 	for i := range table {

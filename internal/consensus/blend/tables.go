@@ -2,10 +2,10 @@ package blend
 
 import "sync"
 
-// decayTable is D of docs/consensus.md.
+// decayTable is D of docs/reference/consensus.md.
 var decayTable = [16]uint32{64, 67, 70, 73, 76, 79, 83, 87, 91, 95, 99, 103, 108, 112, 117, 123}
 
-// sigmoid is S of docs/consensus.md: the probability of value z is sigmoid[z+128] / 65535.
+// sigmoid is S of docs/reference/consensus.md: the probability of value z is sigmoid[z+128] / 65535.
 var sigmoid = [256]uint16{
 	0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0,
 	0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0,

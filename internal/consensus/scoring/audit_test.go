@@ -8,7 +8,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The figures are those of docs/consensus.md, which come from a NumPy prototype.
+// The figures are those of docs/reference/consensus.md, which come from a NumPy prototype.
 func TestTheWorkedEntries(t *testing.T) {
 	for want, values := range map[int32][]int8{94900: {-30, -22, -10, -26}, -1880685: {-30, 127, -128, -26}} {
 		entry := Entry{Guess: -25, Claim: Claim(930), Scale: wire.IdentityScale}

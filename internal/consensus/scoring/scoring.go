@@ -1,5 +1,5 @@
 // Package scoring calibrates a model on the validation set, and decides how much weight its skill earns,
-// by the rule in docs/consensus.md. All arithmetic is on exact integers.
+// by the rule in docs/reference/consensus.md. All arithmetic is on exact integers.
 package scoring
 
 import (

@@ -27,7 +27,7 @@ func TestTableFollowsItsFormula(t *testing.T) {
 	}
 }
 
-// exhaustiveFit tries every calibration in the order in which docs/consensus.md breaks ties.
+// exhaustiveFit tries every calibration in the order in which docs/reference/consensus.md breaks ties.
 func exhaustiveFit(labels, values []byte) (bestScale uint8, bestOffset int8, bestCost uint64) {
 	least := int64(math.MaxInt64)
 	for scale := 2; scale <= 32; scale++ {

@@ -1,6 +1,6 @@
 package scoring
 
-// softplus is L of docs/consensus.md: softplus[z+128] is the log loss, in 65536ths of a nat, of giving the value z
+// softplus is L of docs/reference/consensus.md: softplus[z+128] is the log loss, in 65536ths of a nat, of giving the value z
 // to a negative case. It is written out because floating point may round differently on another processor.
 var softplus = [256]uint32{
 	0, 0, 0, 0, 0, 0, 0, 0,

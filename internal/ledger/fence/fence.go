@@ -1,5 +1,5 @@
 // Package fence decides what a node may do in Raft while its disk may be older than
-// the promises it has made. It only withholds messages; docs/fence.md argues why
+// the promises it has made. It only withholds messages; docs/design/fence.md argues why
 // that is enough. There is no I/O and no clock in it.
 package fence
 

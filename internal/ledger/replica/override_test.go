@@ -75,7 +75,7 @@ func waitOutTheStart(r *Replica) {
 	}
 }
 
-// docs/fence.md: an override "refuses while it can see a serving majority, or a node with a newer log".
+// docs/design/fence.md: an override "refuses while it can see a serving majority, or a node with a newer log".
 func TestAnOverrideIsRefusedBesideAServingNodeWithANewerLog(t *testing.T) {
 	r := startWith("c", 2, Divergence{})
 	waitOutTheStart(r)

@@ -29,7 +29,7 @@ const (
 	mutedShardsPerReport = 1 << 15
 )
 
-// An audit keeps the balance of each site and class in one exchange: see "The audit" in docs/consensus.md.
+// An audit keeps the balance of each site and class in one exchange: see "The audit" in docs/reference/consensus.md.
 //
 // It goes round the shards, and reads the uploads that it has not read yet. An upload that has been replaced counts
 // until its successor has been read. None of this is saved, so a new leader reads all live uploads again.

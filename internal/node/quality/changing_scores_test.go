@@ -26,7 +26,7 @@ func replaceValidation(n *network) {
 	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
 }
 
-// docs/quality.md: "The warning goes once the site's faulty uploads have been replaced or have expired, and not before".
+// docs/guides/quality.md: "The warning goes once the site's faulty uploads have been replaced or have expired, and not before".
 func TestAWarningStaysWhileTheUploadsThatEarnedItAreLive(t *testing.T) {
 	task := usualTask()
 	honest := task.Honest(50, 0.6)
@@ -110,7 +110,7 @@ func TestPredictionsForANewValidationSetDoNotClearOldUploads(t *testing.T) {
 	n.want(warnings{"hospital": disagrees})
 }
 
-// docs/quality.md: "A fault that is in all of its new uploads is reported within 10 s". A hospital that trains all the
+// docs/guides/quality.md: "A fault that is in all of its new uploads is reported within 10 s". A hospital that trains all the
 // time nearly always inherits its score. The subtests in which the others do not inherit are the control.
 func TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit(t *testing.T) {
 	task := usualTask()
@@ -142,7 +142,7 @@ func TestAScoredSiteWithAFaultIsNamedWhileTheOtherHospitalsInherit(t *testing.T)
 	}
 }
 
-// docs/api.md, of a request for a score: "A positives code of 0 says that the model abstains from the class [...];
+// docs/reference/api.md, of a request for a score: "A positives code of 0 says that the model abstains from the class [...];
 // any other code says only that it answers."
 func TestTheAUROCDoesNotDependOnTheCodeWithWhichAModelSaysThatItAnswers(t *testing.T) {
 	measured := func(code byte) float64 {
@@ -176,8 +176,8 @@ func TestTheAUROCDoesNotDependOnTheCodeWithWhichAModelSaysThatItAnswers(t *testi
 	}
 }
 
-// docs/quality.md gives class_yielded when "at least half of the hospitals that answer a class yield it", and
-// docs/consensus.md has a frozen score go on yielding.
+// docs/guides/quality.md gives class_yielded when "at least half of the hospitals that answer a class yield it", and
+// docs/reference/consensus.md has a frozen score go on yielding.
 func TestAYieldedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	n.publishEach("c", 8, func(i uint64) qualitytest.Model { return n.Honest(100+i, 0.6) })

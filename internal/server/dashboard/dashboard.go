@@ -1,4 +1,4 @@
-// Package dashboard serves the page that docs/dashboard.md describes. The files hold no data: the page logs in with an
+// Package dashboard serves the page that docs/reference/dashboard.md describes. The files hold no data: the page logs in with an
 // administrator's token and uses the ordinary API, so there is no cookie to steal or to forge requests with.
 package dashboard
 

@@ -74,7 +74,7 @@ class SetAsideError(SetupError):
 
 
 class RefusedError(LogitxError):
-    """The cluster said no to a request, and waiting will not help; `reason` is one of those in docs/api.md."""
+    """The cluster said no to a request, and waiting will not help; `reason` is explained in docs/reference/api.md."""
 
     def __init__(self, problem: Mapping[str, Any]) -> None:
         super().__init__(problem)

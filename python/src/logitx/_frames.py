@@ -1,4 +1,4 @@
-"""The binary form of an upload, as in docs/api.md, and the checksums of what a site keeps."""
+"""The binary form of an upload, as in docs/reference/api.md, and the checksums of what a site keeps."""
 
 import hashlib
 import json

@@ -1,4 +1,4 @@
-"""Fetching labels of which few have changed, as in "Sketches" in docs/api.md."""
+"""Fetching labels of which few have changed, as in "Sketches" in docs/reference/api.md."""
 
 from __future__ import annotations
 

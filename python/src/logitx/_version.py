@@ -80,7 +80,7 @@ class Version:
     """Items x classes; NaN for a class that no site has a voice in."""
     receipts: list[Listed] = field(repr=False)
     rule: int = 0
-    """Which variant of the consensus rule made the labels: see docs/consensus.md."""
+    """Which variant of the consensus rule made the labels: see docs/reference/consensus.md."""
 
 
 @dataclass(frozen=True)

@@ -1,4 +1,4 @@
-// Package api is a client written from docs/api.md and docs/openapi.yaml. It never retries.
+// Package api is a client written from docs/reference/api.md and docs/openapi.yaml. It never retries.
 package api
 
 import (

@@ -19,7 +19,7 @@ var claimScenes = map[string]func(*scene){
 }
 
 const (
-	// noticed is the longest that docs/operations.md gives the status to notice any trouble.
+	// noticed is the longest that docs/troubleshooting.md gives the status to notice any trouble.
 	noticed = 3 * time.Second
 	// A zone that is on its way back must lead to a claim within this time, which is ours.
 	returnLimit = 60 * time.Second

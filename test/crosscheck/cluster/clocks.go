@@ -26,7 +26,7 @@ var clockScenes = map[string]func(*scene){
 	"clock-reboot": func(s *scene) { s.skewed(s.cleanRebootBesideDead) },
 }
 
-// skews are all within the days that docs/operations.md allows a clock to be wrong by.
+// skews are all within the days that docs/guides/install.md allows a clock to be wrong by.
 var skews = []time.Duration{-47 * time.Hour, -time.Hour, -20 * time.Second, 20 * time.Second, time.Hour, 47 * time.Hour}
 
 // clockJumps moves every clock again and again. That excuses nothing.

@@ -29,7 +29,7 @@ func (c *Cluster) override(ctx context.Context, node int) error {
 	}
 }
 
-// Restore follows "Restore" in docs/operations.md, on the same hosts. A cluster of 3 or 5 gains or loses zones by it.
+// Restore follows "Restore" in docs/guides/backups.md, on the same hosts. A cluster of 3 or 5 gains or loses zones by it.
 func (c *Cluster) Restore(ctx context.Context, backup string) error {
 	c.kill(c.all())
 	c.inflict(c.all(), wipeReboot)

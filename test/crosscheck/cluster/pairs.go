@@ -167,7 +167,7 @@ func (s *scene) depositBeside(holdBack slowness) {
 	})
 }
 
-// powerCutBesideDead asks for progress with every majority, as the brief does and docs/fence.md does not.
+// powerCutBesideDead asks for progress with every majority, as the brief does and docs/design/fence.md does not.
 func (s *scene) powerCutBesideDead() {
 	s.killed(s.victims, func() {
 		s.hold(record.Fault{Down: s.victims}, short/2)

@@ -181,7 +181,7 @@ func (s *scene) storm() {
 	})
 }
 
-// plantedRollback does what docs/fence.md says that the fence cannot see. Receipts are lost, and the judge must say so.
+// plantedRollback does what docs/design/fence.md says that the fence cannot see. Receipts are lost, and the judge must say so.
 func (s *scene) plantedRollback() {
 	s.during(record.Fault{Down: s.all(), NoMajority: true}, func() {
 		s.copyDisks(s.all())

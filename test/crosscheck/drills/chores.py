@@ -1,4 +1,4 @@
-"""Small promises of docs/operations.md and docs/security.md, one at a time, beside a site that uploads."""
+"""Small promises of the operator's guides and docs/design/security.md, in turn, beside a site that uploads."""
 
 import json
 import shutil

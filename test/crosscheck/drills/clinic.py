@@ -1,4 +1,4 @@
-"""The site agent, as docs/clinic.md and docs/agent.md describe it."""
+"""The site agent, as docs/guides/clinic.md and docs/reference/agent.md describe it."""
 
 import re
 import shutil

@@ -146,7 +146,7 @@ def parse_list(body):
 
 
 def rebuild_list(held, changes):
-    """Applies changes as docs/api.md says, and gives the list and whether it has the stated digest."""
+    """Applies changes as docs/reference/api.md says, and gives the list and whether it has the stated digest."""
     base, digest, count = struct.unpack_from("<Q32sI", changes)
     places, at = dict(held) if base else {}, 44
     for _ in range(count):

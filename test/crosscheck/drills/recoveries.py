@@ -1,4 +1,4 @@
-"""The recoveries of docs/operations.md, followed to the letter under load. Each can be played with zones too."""
+"""The recoveries of docs/troubleshooting.md, followed to the letter under load. Each can be played with zones too."""
 
 import json
 import re

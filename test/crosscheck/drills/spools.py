@@ -1,4 +1,4 @@
-"""The promises of docs/python.md, one at a time, and what a site may be told."""
+"""The promises of docs/guides/python.md, one at a time, and what a site may be told."""
 
 import base64
 import json

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/logitx/test/crosscheck/rule"
 )
 
-// checkModels follows "Models" in docs/api.md. A site asks about a new model only once its last has been numbered,
+// checkModels follows "Models" in docs/reference/api.md. A site asks about a new model only once its last has been numbered,
 // and uses no other revisions, so there is one right answer.
 func (h *history) checkModels() {
 	first, highest := map[record.Upload]*record.Op{}, map[int]int{}

@@ -160,7 +160,7 @@ func (v *Verdict) checkUnderWay(f record.Fault, ops []*record.Op) {
 	}
 }
 
-// noticeS is how long docs/operations.md gives the status to notice a slow node.
+// noticeS is how long docs/troubleshooting.md gives the status to notice a slow node.
 const noticeS = 3.0
 
 // checkSlow looks at what the other nodes' status says while the largest minority is slow.

@@ -9,7 +9,7 @@ import (
 // retentionSlackS is how much longer than it must the cluster may keep a payload or a row, on its own clock.
 const retentionSlackS = 3
 
-// mayBeOverQuota says whether an upload can have taken its site past the quota, by the charges of docs/api.md.
+// mayBeOverQuota says whether an upload can have taken its site past the quota, by the charges of docs/reference/api.md.
 // It counts every receipt that can have been issued by then, less what the cluster had surely let go of.
 func (h *history) mayBeOverQuota(op *record.Op) bool {
 	payloadBytes, rowBytes := 4+h.x.Classes*(1+h.x.Items)+160, 84+(3*h.x.Classes+1)/2

@@ -7,7 +7,7 @@ type form struct {
 	final  bool
 }
 
-// forms is the table of refusals in docs/api.md, as far as the load can meet them.
+// forms is the table of refusals in docs/reference/api.md, as far as the load can meet them.
 var forms = map[string]form{
 	"": {}, record.Silent: {}, record.NotModified: {},
 	"stale": {409, true}, "superseded": {409, true}, "conflict": {409, true}, "withdrawn": {403, false}, "too_old": {410, true},

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternway/logitx/test/crosscheck/record"
 )
 
-// replay takes each shard through "Which receipts a version lists" in docs/consensus.md, as far as that explains it.
+// replay takes each shard through "Which receipts a version lists" in docs/reference/consensus.md, as far as that explains it.
 func (h *history) replay() {
 	for i := range h.shards {
 		s := &h.shards[i]

@@ -18,7 +18,7 @@ const (
 
 	// longHorizonS is longer than any run.
 	longHorizonS = 86400
-	// These are from "Scores" in docs/api.md.
+	// These are from "Scores" in docs/reference/api.md.
 	scoresPerGeneration, scoresKept = 3, 8
 )
 
@@ -232,7 +232,7 @@ func (h *history) checkCalibrationsKept() {
 	}
 }
 
-// checkScores holds the answers to predictions against "Scores" in docs/api.md.
+// checkScores holds the answers to predictions against "Scores" in docs/reference/api.md.
 func (h *history) checkScores() {
 	scores := h.scoresBySite()
 	type turn struct{ site, generation int }

@@ -2,7 +2,7 @@ package probe
 
 import "github.com/lanternway/logitx/test/crosscheck/api"
 
-// The charges of docs/api.md, for the shape of a trial's uploads.
+// The charges of docs/reference/api.md, for the shape of a trial's uploads.
 const (
 	payloadBytes = 4 + classes + classes*items + 160
 	rowBytes     = 84 + (3*classes+1)/2

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternway/logitx/test/crosscheck/rule"
 )
 
-// ruleProbes try the edges of docs/consensus.md. None of them has a time limit.
+// ruleProbes try the edges of docs/reference/consensus.md. None of them has a time limit.
 var ruleProbes = map[string]func(*trial){
 	"calibrations and weights are exactly as written":       exactScores,
 	"clinics are trimmed exactly where it is written":       everyCompany(false),

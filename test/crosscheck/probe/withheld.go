@@ -6,7 +6,7 @@ import (
 	"github.com/lanternway/logitx/test/crosscheck/api"
 )
 
-// withheldLists holds each role's list against the administrator's, by "What a list withholds" in docs/api.md.
+// withheldLists holds each role's list against the administrator's, by "What a list withholds" in docs/reference/api.md.
 func withheldLists(t *trial) {
 	t.create(nil)
 	t.send(t.a, frame(0, 1, 1))

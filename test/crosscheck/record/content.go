@@ -82,7 +82,7 @@ func (x Exchange) IsHospital(site int) bool { return site%2 == 0 && site/2 < x.H
 // Region is a site's. There are more regions than pools.
 func Region(site int) int { return site * 7 % 19 }
 
-// poolAndGroup follows "What a receipt fixes" in docs/api.md.
+// poolAndGroup follows "What a receipt fixes" in docs/reference/api.md.
 func (x Exchange) poolAndGroup(site int) (pool, group int) {
 	if x.IsHospital(site) {
 		return 0, site / 2 % 16

@@ -1,4 +1,4 @@
-// Package rule is docs/consensus.md as a program, written for plainness and not for speed.
+// Package rule is docs/reference/consensus.md as a program, written for plainness and not for speed.
 package rule
 
 import (
@@ -311,7 +311,7 @@ func nearest(label int) int {
 	return best
 }
 
-// Raise puts a revision above another, as in "Models" in docs/api.md.
+// Raise puts a revision above another, as in "Models" in docs/reference/api.md.
 func Raise(revision, above int) int {
 	if revision > above {
 		return revision

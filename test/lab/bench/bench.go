@@ -1,5 +1,5 @@
 // Package bench runs a workload from start to verdict: it starts a cluster, plays the load and the faults,
-// checks the clients' record, and reports. docs/workloads.md defines every figure.
+// checks the clients' record, and reports. docs/reference/workloads.md defines every figure.
 package bench
 
 import (

@@ -25,7 +25,7 @@ func (f Figure) MarshalJSON() ([]byte, error) {
 	return strconv.AppendFloat(nil, math.Round(float64(f)*1000)/1000, 'f', -1, 64), nil
 }
 
-// Result is what a run found. docs/workloads.md defines each field.
+// Result is what a run found. docs/reference/workloads.md defines each field.
 type Result struct {
 	Name      string  `json:"name"`
 	Seed      int64   `json:"seed"`

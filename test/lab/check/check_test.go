@@ -246,14 +246,14 @@ func TestOutages(t *testing.T) {
 }
 
 func TestTablesAreTheDocumentedOnes(t *testing.T) {
-	doc, err := os.ReadFile("../../../docs/consensus.md")
+	doc, err := os.ReadFile("../../../docs/reference/consensus.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	words := strings.Join(strings.Fields(string(doc)), " ")
 	for _, table := range [][]uint64{decay[:], slices.Concat(sigmoid[128:], sigmoid[:128])} {
 		if printed := strings.Trim(fmt.Sprint(table), "[]"); !strings.Contains(words, printed) {
-			t.Errorf("docs/consensus.md does not have %s", printed)
+			t.Errorf("docs/reference/consensus.md does not have %s", printed)
 		}
 	}
 	// 0 and 65535 are each the label of many values; 31745 is midway between those of -1 and 0.

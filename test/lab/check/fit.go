@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The constants of "Calibration and loss" in docs/consensus.md.
+// The constants of "Calibration and loss" in docs/reference/consensus.md.
 const (
 	lowestScale, identityScale, highestScale = 2, 16, 32
 	scalePenalty                             = 2560

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/history"
 )
 
-// The tables of docs/consensus.md, from their formulas. A test compares them with the printed ones.
+// The tables of docs/reference/consensus.md, from their formulas. A test compares them with the printed ones.
 var (
 	// sigmoid is S, indexed by the value's byte.
 	sigmoid = func() (s [256]uint64) {

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/history"
 )
 
-// The constants of "What a receipt fixes" in docs/api.md. The caps and oneCase are positives codes.
+// The constants of "What a receipt fixes" in docs/reference/api.md. The caps and oneCase are positives codes.
 const (
 	hospitalCap, clinicCap = 7, 4
 	oneCase                = 1

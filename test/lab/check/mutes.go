@@ -29,7 +29,7 @@ func (c *run) allowMutes(site uint32, want, listed []byte) {
 
 func (c *run) mayBeMuted(u *upload) bool { return len(c.mutes[u.Site]) > 0 }
 
-// followMutes holds a version's line for an upload against "Mutes" in docs/consensus.md, and makes it the upload's line.
+// followMutes holds a version's line for an upload against "Mutes" in docs/reference/consensus.md, and makes it the upload's line.
 // The versions must come in rising order. It reports whether the line differs from the one before.
 func (s *shard) followMutes(v *version, u *upload, index uint32) (changed bool) {
 	before, _ := s.WeightsOf(u.entry-1, s.shape.Classes)

@@ -125,7 +125,7 @@ func (c *run) checkQuotas(shards []findings, total *findings) {
 }
 
 // mostNeeded is the most that a site can have been using at a refusal, with the refused upload added.
-// The charges are those of docs/api.md.
+// The charges are those of docs/reference/api.md.
 func (c *run) mostNeeded(site *siteCosts, r quotaRefusal) uint64 {
 	call := &r.Call
 	payloadBytes := c.shape.ContentBytes() + 160

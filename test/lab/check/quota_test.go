@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/history"
 )
 
-// overQuota is the rule of docs/api.md. A model with no quota never refuses.
+// overQuota is the rule of docs/reference/api.md. A model with no quota never refuses.
 func (m *model) overQuota(u history.Upload) bool {
 	if m.quotaBytes == 0 {
 		return false

@@ -8,7 +8,7 @@ import (
 
 // Violation is a broken promise, and what shows it.
 type Violation struct {
-	// Promise is "P1" to "P4"; "API" for an answer that docs/api.md rules out, "record" for a record that cannot be judged.
+	// Promise is "P1" to "P4"; "API" for an answer that docs/reference/api.md rules out, "record" for a record that cannot be judged.
 	Promise  string `json:"promise"`
 	Rule     string `json:"rule"`
 	Evidence string `json:"evidence"`
@@ -18,7 +18,7 @@ func (v Violation) String() string { return fmt.Sprintf("%s %s: %s", v.Promise, 
 
 type rule struct{ promise, name string }
 
-// The rules; docs/history.md explains each.
+// The rules; test/lab/check/README.md explains each.
 var (
 	ruleSameReceipt   = rule{"P1", "same-receipt"}
 	ruleUniqueReceipt = rule{"P1", "unique-receipt"}

@@ -13,7 +13,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/history"
 )
 
-// The constants of "Scores" and "Quotas" in docs/api.md.
+// The constants of "Scores" and "Quotas" in docs/reference/api.md.
 const (
 	scoresPerGeneration = 3
 	scoresKept          = 8

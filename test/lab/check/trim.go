@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// fewestToTrim is how many clinics must be skilled for "Trim the clinics if few voices are skilled" in docs/consensus.md.
+// fewestToTrim is how many clinics must be skilled for "Trim the clinics if few voices are skilled" in docs/reference/consensus.md.
 const fewestToTrim = 3
 
 // A trimmer works out the clinics' voices of a trimmed class. Running sums cannot give those, since every clinic

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/history"
 )
 
-// The comment on each case has the means that docs/consensus.md leads to. A hospital's pool is 0.
+// The comment on each case has the means that docs/reference/consensus.md leads to. A hospital's pool is 0.
 func TestTrimming(t *testing.T) {
 	type site struct {
 		pool, positivesCode, quality byte

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// The constants of step 5 in docs/consensus.md.
+// The constants of step 5 in docs/reference/consensus.md.
 const (
 	fewestVoters = 3
 	clampWithin  = 5

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// These are the voices of the worked example in docs/consensus.md.
+// These are the voices of the worked example in docs/reference/consensus.md.
 func TestTheWorkedVote(t *testing.T) {
 	voiceSaying := func(weight uint64, first, second int) voter {
 		says := append([]byte{byte(first + 128), byte(second + 128)}, make([]byte, wordBytes)...)

@@ -6,7 +6,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/history"
 )
 
-// The constants of "A blind hospital yields" in docs/consensus.md.
+// The constants of "A blind hospital yields" in docs/reference/consensus.md.
 const (
 	fewestScoredClinics = 5
 	yieldMargin         = 20

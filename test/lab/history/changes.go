@@ -78,5 +78,5 @@ func withZeros(b []byte, n int) []byte {
 	return slices.Concat(b, make([]byte, n-len(b)))
 }
 
-// compactOfZero is the compact label of a missing class: the byte of -95, as docs/consensus.md has it.
+// compactOfZero is the compact label of a missing class: the byte of -95, as docs/reference/consensus.md has it.
 const compactOfZero = 256 - 95

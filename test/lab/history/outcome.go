@@ -30,7 +30,7 @@ var outcomes = []wire.Reason{
 
 var firstRetryable, lastRetryable = Refused(wire.FutureGeneration), Refused(wire.OverQuota)
 
-// Refused is the outcome for a reason; Unknown for one that docs/api.md does not list.
+// Refused is the outcome for a reason; Unknown for one that docs/reference/api.md does not list.
 func Refused(reason wire.Reason) Outcome { return Outcome(max(0, slices.Index(outcomes, reason))) }
 
 // Reason is that of a refusal; otherwise "unknown" or "ok".

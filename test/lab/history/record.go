@@ -1,5 +1,5 @@
 // Package history is the clients' record of a run: what each one sent and got, and when.
-// It knows no rules; package check judges a record. docs/history.md describes the file.
+// It knows no rules; package check judges a record. test/lab/check/README.md describes the file.
 package history
 
 import (

@@ -37,7 +37,7 @@ func Save(path string, r *Record) (err error) {
 	return errors.Join(Write(z, r), z.Close())
 }
 
-// Write writes one load machine's record in the format of docs/history.md.
+// Write writes one load machine's record in the format of test/lab/check/README.md.
 func Write(to io.Writer, r *Record) error {
 	if r.Machines > 1 {
 		return errors.New("a joined record cannot be written; keep each load machine's file")

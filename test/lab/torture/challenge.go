@@ -19,7 +19,7 @@ import (
 
 const (
 	// noticeTime is how long status has to notice a fault that raises no error, such as a hung disk.
-	// docs/operations.md promises 3 s, and the rest allows for asking.
+	// docs/troubleshooting.md promises 3 s, and the rest allows for asking.
 	noticeTime = 3500 * time.Millisecond
 	// goOnWithin is how long the cluster has to show that it has survived. How soon receipts resume is the
 	// business of Options.MaxGap; this only tells a cluster that goes on from one that does not.

@@ -16,7 +16,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
-// A Disaster is more than a cluster survives by itself. It ends with an override, and the steps that docs/operations.md gives.
+// A Disaster is more than a cluster survives by itself. It ends with an override, and the steps that docs/troubleshooting.md gives.
 //
 // An override begins a new history and may give receipts up, which the rules for the clients' record do not allow. So a
 // disaster strikes the healed cluster after that record has been judged, and is held to what the override's plan says.
@@ -217,7 +217,7 @@ func (r *recovery) diverge() {
 	restartEmptied()
 }
 
-// setLedgerAside is step 4 of "When replicas differ" in docs/operations.md.
+// setLedgerAside is step 4 of "When replicas differ" in docs/troubleshooting.md.
 func (r *recovery) setLedgerAside(nodes ...int) {
 	restart := r.begin(cluster.Fault{Do: cluster.Wipe, In: server.StateDir}, nodes...)
 	r.begin(cluster.Fault{Do: cluster.Wipe, In: server.LedgerDir}, nodes...)()

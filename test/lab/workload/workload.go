@@ -1,4 +1,4 @@
-// Package workload reads the TOML files that describe a benchmark run; docs/workloads.md explains every key.
+// Package workload reads the TOML files that describe a benchmark run; docs/reference/workloads.md explains every key.
 package workload
 
 import (
@@ -135,7 +135,7 @@ func Parse(text string) (*Workload, error) {
 		unknown = append(unknown, key.String())
 	}
 	if unknown != nil {
-		return nil, fmt.Errorf("unknown key %s; docs/workloads.md lists the keys", strings.Join(unknown, ", "))
+		return nil, fmt.Errorf("unknown key %s; docs/reference/workloads.md lists the keys", strings.Join(unknown, ", "))
 	}
 	for i := range w.Sites {
 		if w.Sites[i].Name == "" {

@@ -1,4 +1,4 @@
-"""`logitx-site`: a site that runs from one file of settings, with no code. docs/agent.md describes it.
+"""`logitx-site`: a site that runs from one file of settings, with no code. docs/reference/agent.md describes it.
 
 The `agent` gives each exchange of the `settings` to a `member`, whose turn is: `supply` gets the items into the `stock`
 from `archives`, which may be `downloads`; `trainers` say which model is current and how old it is; `outputs` runs the
