@@ -1,0 +1,123 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, what failed, and why one was chosen.
+An entry describes its own time. [The manual](../docs/README.md) describes the present.
+
+## The ledger
+
+- [Main job](main-job.md): We measure counted uploads a second while the slowest 1% can be read within a second.
+- [Versions as sets of receipts](versions-as-sets-of-receipts.md): The step that issues a receipt also makes its version, so there is no aggregation job.
+- [Engine](engine.md): We use etcd's Raft unmodified, because it does no I/O and so can be simulated.
+- [Payloads beside the log](payloads-beside-the-log.md): Raft orders only small records, and the predictions are synced on a majority first.
+- [Generations](generations.md): Staleness is measured on the ledger's own clock, and not by versions or wall clocks.
+- [Zones](zones.md): Larger clusters divide the payloads, and keep one ledger.
+- [One ledger](one-ledger.md): One Raft group is enough for the national target.
+- [State layout](state-layout.md): The archive is kept in volumes, so that new rows never fall among old ones.
+- [State at national size](state-at-national-size.md): An expiry and a start share the processors, and rows are read as they are saved.
+- [Archive after the snapshot](archive-after-the-snapshot.md): A node keeps the rows that it has, and fetches the rest while it serves.
+- [Changing an exchange](changing-an-exchange.md): A version keeps the classes that the exchange had at its shard's last upload.
+- [Upgrades](upgrades.md): Every changed rule depends on a level in the ledger.
+
+## Faults
+
+- [Fence](fence.md): A returning node keeps its id, and takes no part until its disk is shown to be current or it has caught up.
+- [Clean reboot](clean-reboot.md): A node leaves its rollback marker with one other voter while its machine reboots.
+- [Restored disks](restored-disks.md): Times of birth and the peers' recollections expose restored disks, and an operator can vouch for the rest.
+- [Replicas check each other](replicas-check-each-other.md): Nodes compare hashes of their logs and states, and one that differs from a majority stops.
+- [Lost uploads](lost-uploads.md): A loss needs two answers from every member, and a command in the ledger.
+- [Operators and last copies](operators-and-last-copies.md): A node may give up its ledger, but never its payloads.
+- [Unreadable files](unreadable-files.md): Only a checksum mismatch is damage, and damaged files are set aside.
+- [Full disks](full-disks.md): A node with a full disk counts as failed, although it votes.
+- [Recovering from full disks](recovering-from-full-disks.md): Nothing that makes room may need room that uploads can take.
+- [Slow nodes](slow-nodes.md): Each node judges its own health from one table, and its verdict is only advice.
+- [Who leads](who-leads.md): One comparison of the voters' fitness replaces a rule for each stall.
+- [Refusing](refusing.md): A cut-off node leaves refused bodies unread, so that they do not crowd out its refusals.
+- [Waking up](waking-up.md): Clients' handshakes take turns on half of the cores.
+- [Generations after a restore](generations-after-a-restore.md): Sites prove the generation that they have seen, and a restored exchange returns to it.
+
+## Load and speed
+
+- [Overload](overload.md): A node admits only what it can answer in a fraction of a second.
+- [Scheduler](scheduler.md): Each class of work earns a share of the processor time.
+- [Light sites in a flood](light-sites-in-a-flood.md): A site under half of an even share never waits for the others.
+- [Blocked shards](blocked-shards.md): Each set of owners has its own line of batches.
+- [Redialling](redialling.md): A busy node sends pulses, and a site at work keeps a standby connection.
+- [Upload path](upload-path.md): Batches follow the load by one rule, and hashing and packing use vector instructions.
+- [Idle cores and disks](idle-cores-and-disks.md): Five rules that held work back while there was room for it were mended.
+- [Processor time](processor-time.md): A special decoder and AVX2 save time, but the hospitals' wait begins at the disk.
+- [Packed payloads](packed-payloads.md): Nodes store and send payloads in a Rice code.
+- [Packed predictions](packed-predictions.md): A score's predictions stay in the log, packed.
+- [Reclaiming space](reclaiming-space.md): Compaction waits, because uploads that arrive together expire together.
+- [Blend](blend.md): Sums are exact integers, so an upload can be taken out of them again.
+- [Read path](read-path.md): Reads test payloads by CRC, and add them up where they lie in locked memory.
+- [Reading changes](reading-changes.md): A node and its readers both handle only the receipts that came and went.
+- [Crowds](crowds.md): Checksums and other work that still grew with a list now go by its blocks and changes.
+- [Store larger than memory](store-larger-than-memory.md): The nodes divide the sums, and a storm is slowed to what the disks can seek.
+- [Full size](full-size.md): Slots and the payload table are packed, so that 2.5 million uploads fit in 2 GB.
+
+## The consensus
+
+- [Consensus rule](consensus-rule.md): Each model is calibrated, and the hospitals and the pooled clinics then outvote a liar.
+- [Minorities](minorities.md): The vote drops a contributor for not moving with the median, and not for being far from it.
+- [Blind audit](blind-audit.md): Where no vote can tell an expert from a liar, a few secret labels do.
+- [Where calibrations live](where-calibrations-live.md): A calibration is stored once, and receipts name it by an id.
+- [Protecting validation labels](protecting-validation-labels.md): A site gets three scores in a generation, and is told only its weights.
+- [Quality](quality.md): A site is warned of if its uploads are much further from its peers' than its validation predictions are.
+- [Scheduling](scheduling.md): Each site is advised a stable set of shards, towards eight hospitals on each.
+- [Nightly training](nightly-training.md): The default staleness bound stays at eight hours, and the agent learns every two.
+- [Withheld lists](withheld-lists.md): Participants get the same form of list, with the other sites' weights left at zero.
+
+## Sites
+
+- [Spool and revisions](spool-and-revisions.md): A site spools its uploads, and the cluster numbers its models so that a restored box counts nothing twice.
+- [Compression](compression.md): Each class is centred and Huffman-coded, which gives 5.4 bits a value.
+- [Reference set](reference-set.md): The ledger pins one digest, and the manifest travels with the images.
+- [Site agent](site-agent.md): A clinic learns a linear head on a fixed backbone, and held-out cases decide how far it trusts the consensus.
+- [Weaker labels](weaker-labels.md): The agent holds a class back while its teachers are away.
+- [Student](student.md): The student and clinics with no cases distil the same labels, so no weights pass through the cluster.
+- [Misread inputs](misread-inputs.md): The agent refuses a file that it would have to guess about.
+- [Ordinary surroundings](ordinary-surroundings.md): Common proxies, authorities and forms of DICOM work as they are.
+- [Agent costs](agent-costs.md): Each thread takes an image from start to end, and a slow link carries only the labels that differ.
+- [What users call](what-users-call.md): The client gathers larger requests, and keeps its sync for each upload.
+
+## Operators and security
+
+- [Set-up](set-up.md): Only `logitx create` founds a cluster, so a wiped disk never does.
+- [Status](status.md): It gives three numbers from what each node can show, and torture tests them.
+- [Dashboard](dashboard.md): The page opens with three plain answers, and the nodes keep copies of each other's counts.
+- [Paging](paging.md): Silence is judged from the ledger's times, so a restart does not forget it.
+- [Backups and exports](backups-and-exports.md): A node streams one instant, and pins the payloads that it still needs.
+- [Revocations after a backup](revocations-after-a-backup.md): A small file of everyone's present access keeps a restore from reviving a token.
+- [Operators' files](operators-files.md): Commands guess nothing about a table, and join labels by name.
+- [Users](users.md): People and jobs get their own tokens and roles.
+- [Invitations](invitations.md): A site makes its own token with a single-use code.
+- [Changes of nodes need the authority](changes-of-nodes-need-the-authority.md): Each change carries the authority's signature, and no clock orders them.
+- [Quotas](quotas.md): A site is charged for payloads and rows for as long as a node keeps them.
+- [Strangers](strangers.md): Only unknown tokens are slowed, so a stranger cannot lock out an address.
+- [Caller limits](caller-limits.md): Each port bounds the memory of strangers, and a token gets a third of the buffers.
+- [Many addresses](many-addresses.md): Addresses whose connections show no token in 5 s are the first to give way.
+
+## Testing
+
+- [Measuring](measuring.md): An upload's time runs from when it was due.
+- [Generator](generator.md): The record keeps each list as its difference from the last.
+- [Checker](checker.md): Rules over version numbers replace a search for a linearization.
+- [Checking the vote](checking-the-vote.md): A receipt must have the fit of a score that can have been due to it.
+- [Fault injection](fault-injection.md): The lab wraps a node's file system, network and clock, and needs no privileges.
+- [Torture](torture.md): Seeded faults fall on real processes, to find what lies between the parts.
+- [Planted bugs](planted-bugs.md): Each safeguard has a deliberate bug that a test must catch.
+- [Suite](suite.md): Tests run in lanes with cores of their own, and an expected failure must have its exact symptom.
+
+## Designs that were removed
+
+- [Audit weights](audit-weights.md): One site could ruin a weighted mean.
+- [Deferred copies](deferred-copies.md): Deferring copies turned narrow links into long pauses.
+- [Saved labels](saved-labels.md): A file of labels could be wrong when it was written, and was then served.
+
+## Measurements and checks
+
+- Speed: [the bottlenecks in turn](bottlenecks.md), [earlier benchmarks](earlier-benchmarks.md), [Flower and FLARE](peers.md), and [the seeds that stalled](stall-runs.md).
+- Learning: [the study](learning-study.md), [real models](real-predictions.md), and [attacks](attacks.md).
+- Independent checks: [the promises](promise-list.md), and then [the first checks](independent-check.md), [the fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md) and [ninth](ninth-check.md).
+- Independent readings: of [the ledger](reading-ledger.md), [the payloads](reading-payloads.md) and [the consensus](reading-consensus.md).
+- Records: [every bug](bugs/README.md), [the tests that were changed](changed-tests.md), and [what became of each admitted gap](inventory.md).
