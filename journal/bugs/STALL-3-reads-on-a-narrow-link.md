@@ -13,6 +13,24 @@ and the Go client sends nothing new behind an overdue upload.
 
 **Test.** `TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs`, which `make test` runs alone, and the two seeds.
 
-**What stays open.** There is little slack. With four of those tests at once on nine cores, the challenge took about 16 to 19 s before the fixes of STALL-10, and 15 to 17 s after them.
-Seed 220106007 then failed 1 run of 2, by the labels of one shard in 400. No receipt was late in it.
-It passed [its last 16 runs](../stall-runs.md), but nothing has been done since that is aimed at this bug.
+**Where the seconds went.** That fix left little slack: 16.0 to 19.7 s in five runs. A trace showed why.
+Each of the two sound nodes can send 2.4 MB/s, of which payloads and the log take about 0.9, repair 0.1, and reads 1.4. Six readers share those equally, so the 5.6 MB of labels need 12 s.
+The challenge is a power cut of all nodes, which takes 1.3 s. The limit then began at 64 kB/s, and needed 3 s to find the link's width. Meanwhile the four paced readers fell behind, and so took their full turns to the end.
+
+**Second fix.** The limit no longer searches. It is twice what payloads move while the link is full, and falls with the fourth power of the receipts' time beyond 0.6 s.
+Up to five runs shared eight cores of a busy machine. The gap is the longest wait for a receipt, which this test does not limit.
+
+| design | labels, s | gap, s |
+| --- | --- | --- |
+| before | 16.0 to 19.7 | 2.0 to 2.5 |
+| twice the payloads of the last 0.2 s, however late receipts are | 8.4 to 11.1 | 2.7 to 3.4 |
+| the same, with a step down to a quarter at 0.45 s (it swings) | 14.2 to 16.7 | 2.1 to 2.5 |
+| three times, with that step | 17.8 to 20.5 | 2.0 to 2.9 |
+| twice, falling smoothly from 0.6 s | 9.0 to 13.8 | 2.2 to 3.2 |
+| the same, with a mean over 0.6 s | 11.7 to 15.0 | 1.8 to 2.9 |
+| **chosen:** the same, counting only while the link is full, and with the old floor | 14.5 to 14.7 | 2.1 to 3.1 |
+
+Keeping the limit for a second after it went unused did not shorten the gap. `TestReadsHaveTheirShareOfACongestedLinkWithinASecond` holds the new rule.
+
+**What stays open.** The links are full, so what reads gain, receipts lose. Seed 940041 (STALL-10) had gaps of 1.9 and 2.4 s before, 2.7, 3.6 and 3.6 s with the last design but one, and 2.6 s with the chosen one.
+Seed 220106007 itself still needs 17 to 18 s for its labels. With eight runs on eight cores the variants took 17 to 24 s, since payloads that wait for processors lower the limit too.
