@@ -2,7 +2,6 @@ package health
 
 import (
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,17 +12,19 @@ import (
 const (
 	// On a congested link, reads and repair get at least one byte for every payloadsPerSpare that payloads move, in or out.
 	payloadsPerSpare = 4
-	// For each byte that payloads move while the probes show the link to be full, they get sharePerPayload.
-	// That falls once a receipt has taken yieldAfter, since sites are then about to send their uploads again.
-	sharePerPayload = 2
-	yieldAfter      = 2 * lateAfter
 	// They get most of a link that payloads leave idle. A shaper lets a probe through at full speed, so that its
 	// width may be overrated, and mostSparePerPayload bounds the harm.
 	mostSparePerPayload = 8
 	// idleFading is how much of a link's width is believed a round later. A starved peer makes most probes say too little.
 	idleFading = 0.99
-	// While the link is nearly full and receipts are on time, their limit grows by one part in gentleGrowth each round.
-	gentleGrowth = 25
+	// While the link stays narrow, their limit grows in each round in which no receipt takes tooLateAfter, and shrinks in
+	// the others. While receipts are late at all, they get at most mostSteadyPerPayload.
+	tooLateAfter         = lateAfter * 3 / 2
+	growth, shrinkage    = 1.04, 0.94
+	mostSteadyPerPayload = 2
+	// It falls by half in 0.2 s once a receipt has taken farTooLateAfter, since sites are then about to send their uploads again.
+	farTooLateAfter = lateAfter * 5 / 2
+	fastShrinkage   = 0.84
 	// leastSpareBytesPerS keeps them going even when no payload moves at all.
 	leastSpareBytesPerS = 64 << 10
 )
@@ -31,10 +32,9 @@ const (
 // budget makes reads and repair give way to receipts. TCP shares a link by connection, and the payloads and the log
 // have a few, against one for every read under way.
 //
-// There is no limit until the link is congested. It is then a multiple of what payloads have just moved. So reads that
-// crowd out the payloads lower their own limit, and neither can starve the other. While receipts are on time, reads also get
-// what payloads leave spare. That grows gently while the probes queue, since the reads that have piled up would fill the link
-// at any jump. With no queue it grows ever faster, until nothing waits for the limit, which is gone 2 s after a fault.
+// There is no limit until the link is congested. It then drops to a share of what payloads get. While the probes still
+// queue it moves gently, by how late receipts are: the reads that have piled up would fill the link at any jump.
+// Only while they show no queue at all does it grow ever faster, until nothing waits for it, and so is gone 2 s after a fault.
 type budget struct {
 	// limit is in bytes a second, or 0 for none.
 	limit atomic.Int64
@@ -42,21 +42,16 @@ type budget struct {
 	debt atomic.Int64
 	// line is held by the first of those who wait.
 	line chan struct{}
-	// carried counts the bytes of payloads since the last round.
-	carried atomic.Int64
-
-	// These belong to adjust. The first two are moving means of carried.
-	// The second counts only the rounds in which the link is nearly full, and starts anew with each limit.
-	payloadBytesPerS, recentBytesPerS float64
-	idleBytesPerS                     float64
-	// spareBytesPerS is by how much the limit has grown since the link was last congested.
-	spareBytesPerS int64
-	// calmRounds have passed since the link was last congested or nearly full.
+	// carried counts the bytes of payloads since the last round. payloadBytesPerS is its moving mean, and belongs to adjust.
+	carried          atomic.Int64
+	payloadBytesPerS float64
+	// calmRounds have passed since the link was last congested or nearly full. It belongs to adjust.
 	calmRounds int64
-	// nearlyFull says whether the probes show any trace of a queue, and slowestReceipts is how long receipts take where
-	// they take longest. The round sets them for adjust.
-	nearlyFull      bool
-	slowestReceipts time.Duration
+	// narrow says whether the probes queue, nearlyFull whether they show any trace of that, and slowestReceipts is how long
+	// receipts take where they take longest. The round sets them for adjust, to which idleBytesPerS belongs.
+	narrow, nearlyFull bool
+	slowestReceipts    time.Duration
+	idleBytesPerS      float64
 
 	mu sync.Mutex
 	// readers has only those that are waiting.
@@ -144,12 +139,8 @@ func (b *budget) leave(reader any, own *reads) {
 func (b *budget) lift() { b.limit.Store(0) }
 
 func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Duration) {
-	const meanRounds, recentRounds, mostCalmRounds = 16, 12, 30
-	carriedBytesPerS := float64(b.carried.Swap(0)) / elapsed.Seconds()
-	b.payloadBytesPerS += (carriedBytesPerS - b.payloadBytesPerS) / meanRounds
-	if b.nearlyFull {
-		b.recentBytesPerS += (carriedBytesPerS - b.recentBytesPerS) / recentRounds
-	}
+	const meanRounds, mostCalmRounds = 16, 30
+	b.payloadBytesPerS += (float64(b.carried.Swap(0))/elapsed.Seconds() - b.payloadBytesPerS) / meanRounds
 	limit := b.limit.Load()
 	perRound := limit / int64(time.Second/RoundEvery)
 	// Credit is kept for a few rounds only. If even that has gone unused, the limit is holding nothing back.
@@ -164,31 +155,32 @@ func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Dura
 	}
 	b.idleBytesPerS = idleBytesPerS
 	ofIdle := min(idleBytesPerS*3/4, mostSparePerPayload*b.payloadBytesPerS)
-	if congested && limit == 0 {
-		b.debt.Store(0)
-		b.recentBytesPerS = 0 // the link may have been much wider until now
-	}
-	share := max(perPayload(b.slowestReceipts)*b.recentBytesPerS, b.payloadBytesPerS/payloadsPerSpare, ofIdle, leastSpareBytesPerS)
+	least := max(b.payloadBytesPerS/payloadsPerSpare, ofIdle, leastSpareBytesPerS)
 	switch {
-	case congested:
+	case congested && limit == 0:
 		b.calmRounds = 0
-		b.spareBytesPerS = 0
-	case limit == 0 || unused:
-		b.lift()
-		return
-	case b.nearlyFull:
+		b.debt.Store(0)
+		limit = int64(least)
+	case congested, limit != 0 && b.nearlyFull && !unused:
 		b.calmRounds = 0
-		b.spareBytesPerS += limit / gentleGrowth
+		next := float64(limit)
+		switch inUse := b.debt.Load() > -perRound; {
+		case b.slowestReceipts > farTooLateAfter:
+			next *= fastShrinkage
+		case b.slowestReceipts > tooLateAfter:
+			next *= shrinkage
+		case inUse && (b.narrow || !congested):
+			next *= growth
+		}
+		if congested {
+			next = min(next, mostSteadyPerPayload*b.payloadBytesPerS)
+		}
+		limit = int64(max(least, next))
+	case unused:
+		limit = 0
 	default:
 		b.calmRounds = min(b.calmRounds+1, mostCalmRounds)
-		b.spareBytesPerS += limit * b.calmRounds / (4 * mostCalmRounds)
+		limit += limit * b.calmRounds / (4 * mostCalmRounds)
 	}
-	b.limit.Store(int64(share) + b.spareBytesPerS)
-}
-
-// perPayload is the share of reads and repair while receipts take so long. At a second, an eighth of it is left.
-// It has no step, at which the link would swing between idle and flooded.
-func perPayload(receipts time.Duration) float64 {
-	promptness := yieldAfter.Seconds() / max(receipts, yieldAfter).Seconds()
-	return sharePerPayload * math.Pow(promptness, 4)
+	b.limit.Store(limit)
 }

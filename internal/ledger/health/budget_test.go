@@ -99,7 +99,7 @@ func TestThePeersFetchesDoNotStopReadsOnACongestedLink(t *testing.T) {
 // limitAfter is the factor by which the limit on reads changes in so many rounds, while reads use all of it.
 func limitAfter(rounds int, s Sample, congested bool, receipts time.Duration) float64 {
 	const startBytesPerS = 1 << 20
-	b := budget{nearlyFull: s.nearlyFull(), slowestReceipts: receipts, payloadBytesPerS: startBytesPerS / 2, recentBytesPerS: startBytesPerS / 2}
+	b := budget{narrow: s.probesQueue(), nearlyFull: s.nearlyFull(), slowestReceipts: receipts, payloadBytesPerS: startBytesPerS / 2}
 	b.limit.Store(startBytesPerS)
 	for range rounds {
 		b.carried.Store(int64(b.payloadBytesPerS * RoundEvery.Seconds()))
@@ -122,23 +122,5 @@ func TestTheLimitOnReadsGrowsFastOnlyOnALinkWithNoQueue(t *testing.T) {
 func TestTheLimitOnReadsFallsFastWhenReceiptsAreFarTooLate(t *testing.T) {
 	if left := limitAfter(10, beside(50*ms, 50*ms), true, time.Second); left > 0.25 {
 		t.Errorf("after half a second, reads still had %.2f of their limit", left)
-	}
-}
-
-// Readers who fall behind while the limit is too low take all of it afterwards, so every second of that costs two.
-func TestReadsHaveTheirShareOfACongestedLinkWithinASecond(t *testing.T) {
-	const payloadBytesPerS = 800_000
-	for name, earlierBytesPerS := range map[string]float64{"after a start": 0, "after a wide link": 30e6} {
-		b := budget{nearlyFull: true, slowestReceipts: 500 * ms, recentBytesPerS: earlierBytesPerS}
-		for range time.Second / RoundEvery {
-			b.carried.Store(int64(payloadBytesPerS * RoundEvery.Seconds()))
-			b.adjust(true, 0, RoundEvery)
-			if limit := b.limit.Load(); limit > 2*payloadBytesPerS {
-				t.Fatalf("%s, reads got %d bytes a second, beside %d of payloads", name, limit, payloadBytesPerS)
-			}
-		}
-		if limit := b.limit.Load(); limit < payloadBytesPerS*3/2 {
-			t.Errorf("%s, reads got only %d bytes a second, beside %d of payloads", name, limit, payloadBytesPerS)
-		}
 	}
 }

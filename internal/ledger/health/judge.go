@@ -16,8 +16,6 @@ const (
 	leastSlowDisk  = 200 * time.Millisecond
 	// starvedAfter is a longer mean wait for a processor than that of a node which is only busy.
 	starvedAfter = 10 * time.Millisecond
-	// tooLateAfter is the longest that receipts can take and still be thought usual.
-	tooLateAfter = lateAfter * 3 / 2
 
 	// Evidence is time. It rises in each round in which a measurement is over its limit, and falls in the others.
 	// A slow link or processor holds up every receipt of a leader, so little of it is needed. A slow disk holds up none.

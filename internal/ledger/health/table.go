@@ -235,7 +235,7 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	if v.own.Slow != before.own.Slow {
 		t.cfg.Advise(v.own.Slow)
 	}
-	t.budget.nearlyFull = sample.nearlyFull()
+	t.budget.narrow, t.budget.nearlyFull = sample.probesQueue(), sample.nearlyFull()
 	t.budget.slowestReceipts = sample.slowestReceipts(v.own)
 	// The probes stop queueing as soon as the limit works, so only its beginning depends on them.
 	t.budget.adjust(atThisEnd || congested && t.Limited(), sample.idleBytesPerS(v.own), elapsed)
