@@ -17,7 +17,7 @@ and the Go client sends nothing new behind an overdue upload.
 Each of the two sound nodes can send 2.4 MB/s, of which payloads and the log take about 0.9, repair 0.1, and reads 1.4. Six readers share those equally, so the 5.6 MB of labels need 12 s.
 The challenge is a power cut of all nodes, which takes 1.3 s. The limit then began at 64 kB/s, and needed 3 s to find the link's width. Meanwhile the four paced readers fell behind, and so took their full turns to the end.
 
-**Second fix.** The limit no longer searches. It is twice what payloads move while the link is full, and falls with the fourth power of the receipts' time beyond 0.6 s.
+**A fixed share lost.** The commit "health: give reads a share of a congested link" has it, and a later one takes it out. The limit was twice what payloads move while the link is full, and fell with the fourth power of the receipts' time beyond 0.6 s.
 Up to five runs shared eight cores of a busy machine. The gap is the longest wait for a receipt, which this test does not limit.
 
 | design | labels, s | gap, s |
@@ -28,9 +28,11 @@ Up to five runs shared eight cores of a busy machine. The gap is the longest wai
 | three times, with that step | 17.8 to 20.5 | 2.0 to 2.9 |
 | twice, falling smoothly from 0.6 s | 9.0 to 13.8 | 2.2 to 3.2 |
 | the same, with a mean over 0.6 s | 11.7 to 15.0 | 1.8 to 2.9 |
-| **chosen:** the same, counting only while the link is full, and with the old floor | 14.5 to 14.7 | 2.1 to 3.1 |
+| as committed: the same, counting only while the link is full, and with the old floor | 14.5 to 15.1 | 2.1 to 3.1 |
 
-Keeping the limit for a second after it went unused did not shorten the gap. `TestReadsHaveTheirShareOfACongestedLinkWithinASecond` holds the new rule.
+Keeping the limit for a second after it went unused did not shorten the gap. With eight runs on eight cores the variants took 17 to 25 s, since payloads that wait for processors lower the limit too.
+The links are full, so what reads gain, receipts lose. Seed 940041 (STALL-10) had gaps of 1.9 and 2.4 s before, and 2.6 to 3.6 s in six runs of the last two designs.
 
-**What stays open.** The links are full, so what reads gain, receipts lose. Seed 940041 (STALL-10) had gaps of 1.9 and 2.4 s before, 2.7, 3.6 and 3.6 s with the last design but one, and 2.6 s with the chosen one.
-Seed 220106007 itself still needs 17 to 18 s for its labels. With eight runs on eight cores the variants took 17 to 24 s, since payloads that wait for processors lower the limit too.
+Giving each of the operator's reads a turn of its own took 7.3 and 7.5 s, with gaps of 1.9 and 2.4 s. But the challenge reads as the operator, so that only moves bytes to it from the other readers.
+
+**What stays open.** The test has little slack. While readers share equally and receipts keep their rate, it cannot take less than about 10 s.
