@@ -667,6 +667,9 @@ and the test starts 64. Its permits now never lapse. Its assertion is the same, 
 
 The tests of sweeps now mark the store as cold, and see that a sweep has begun by its first read of the disk. A sweep's sums now count against the cache's budget, so the table of its memory has no column for sums that are kept already.
 
+`TestAfterASweepReadsNeedOnlyTheUploadsThatHaveChanged` no longer counts the reads of the leader's periodic inspection. Its limit is the same.
+An independent check found it and `TestReadsOfSingleShardsWaitForTheirTurn` as strict as before.
+
 ## The checker and changing exchanges
 
 The checker now takes the bound, the half-life and the retention times from a record's changes. With no changes it gives the same verdicts. Torture's new seeds begin at 10,000,000,000, and no lower seed has changed.

@@ -15,6 +15,7 @@ func TestANodeDoesNotDenyAScoreThatWasPushedOutWhileItStalled(t *testing.T) {
 	t.Run("and nothing else happened", func(t *testing.T) { pushScoreOutDuringStall(t, false, false) })
 	t.Run("and the site was withdrawn", func(t *testing.T) { pushScoreOutDuringStall(t, true, false) })
 	t.Run("and it applied them all at once", func(t *testing.T) { pushScoreOutDuringStall(t, false, true) })
+	t.Run("and it applied them and a withdrawal at once", func(t *testing.T) { pushScoreOutDuringStall(t, true, true) })
 }
 
 func pushScoreOutDuringStall(t *testing.T, withdraw, stallsFirst bool) {
