@@ -238,9 +238,9 @@ func (s *State) restoreUsers(list []wire.UserAccess) {
 	}
 }
 
-// expires is zero if the token does not.
+// expires is zero if the token does not, or if a restore has ended it and kept only the lifetime for the next one.
 func (u *User) expires() time.Time {
-	if u.Lifetime == 0 {
+	if u.ExpiresUnixS == 0 {
 		return time.Time{}
 	}
 	return time.Unix(u.ExpiresUnixS, 0).UTC()

@@ -131,6 +131,26 @@ func TestARestoreEndsEveryUsersTokenAndAnOverrideNone(t *testing.T) {
 	o.wantRoles(map[string]wire.Role{"deputy": ""})
 }
 
+func TestARestoredUserHasNoExpiryUntilItsNextToken(t *testing.T) {
+	o := newOffice(t)
+	o.add("lead", wire.RoleViewer, "first", time.Hour, "")
+	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1, Provisional: true}})
+	o.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: 1, History: 2}})
+	if u := o.state.DescribeUsers(noon)[1]; u.State != wire.UserRevoked || !u.Expires.IsZero() {
+		t.Errorf("the restored user is %+v", u)
+	}
+	o.change("lead", wire.UserChange{TokenHash: wire.HashToken("second")}, "")
+	o.wantRoles(map[string]wire.Role{"first": "", "second": wire.RoleViewer})
+	if u := o.state.DescribeUsers(noon)[1]; u.State != wire.UserActive || !u.Expires.Equal(noon.Add(time.Hour)) {
+		t.Errorf("with a new token the user is %+v", u)
+	}
+	for age, want := range map[time.Duration]wire.Reason{time.Hour - time.Second: "", time.Hour: wire.BadToken} {
+		if got := o.state.CheckExpiry(o.owner("second"), func() time.Time { return noon.Add(age) }); reasonOf(got) != want {
+			t.Errorf("after %s the new token gets %v", age, got)
+		}
+	}
+}
+
 func TestAReplacedTokenIsNeverIssuedAgain(t *testing.T) {
 	o := newOffice(t)
 	o.add("deputy", wire.RoleAdmin, "first", 0, "")
