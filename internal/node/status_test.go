@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"encoding/json"
+	"math"
 	"net"
 	"strings"
 	"testing"
@@ -24,6 +25,27 @@ func TestANodeThatCannotWriteItsLogIsNotCountedOn(t *testing.T) {
 
 	follower.noRoomForLog.Store(false)
 	waitUntil(t, "the node counts again", func() bool { return leader.Status(t.Context()).Healthy })
+}
+
+func TestAClusterIsNotServingUntilItsRestoreIsFinished(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	// No history can follow this one, so it stays provisional until the override.
+	genesis := exchange.Genesis{AdminTokenHash: wire.HashToken(adminToken), History: math.MaxUint32, Provisional: true}
+	n.commit(exchange.Command{Genesis: &genesis})
+	waitUntil(t, "status says why the cluster waits", func() bool {
+		s := n.Status(t.Context())
+		if s.Healthy || s.Serving || s.Readable || len(s.Exchanges) > 0 {
+			t.Fatalf("the status is %+v", s)
+		}
+		return strings.Contains(strings.Join(s.Summary, " "), "finishing the restore")
+	})
+
+	genesis.Provisional = false
+	n.commit(exchange.Command{Genesis: &genesis})
+	waitUntil(t, "the cluster serves its exchange", func() bool {
+		s := n.Status(t.Context())
+		return s.Serving && len(s.Exchanges) == 1
+	})
 }
 
 func TestANodeDescribesItselfAsItIsAfterWaitingForASlowPeer(t *testing.T) {
