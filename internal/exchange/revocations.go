@@ -29,13 +29,15 @@ type PendingChange struct {
 
 // settingsAsChange is wire.ExchangeAccess.Settings.
 func (e *Exchange) settingsAsChange() *wire.ExchangeChange {
-	if e.state.Level < wire.Level1 || e.Deleted {
+	if e.Deleted {
 		return nil
 	}
-	c := &wire.ExchangeChange{
-		StalenessBound: e.StalenessBound, HalfLife: e.HalfLife, GenerationPeriod: e.GenerationPeriod,
-		Horizon: e.Horizon, Window: e.Window, AddClasses: e.Classes, Shards: e.Shards,
+	c := &wire.ExchangeChange{SiteQuotaBytes: e.AmendedQuotaBytes, Archives: new(e.Archives), ForbidFixedModels: new(e.ForbidFixedModels)}
+	if e.state.Level < wire.Level1 {
+		return c
 	}
+	c.StalenessBound, c.HalfLife, c.GenerationPeriod = e.StalenessBound, e.HalfLife, e.GenerationPeriod
+	c.Horizon, c.Window, c.AddClasses, c.Shards = e.Horizon, e.Window, e.Classes, e.Shards
 	if e.ExtendedManifest != (wire.Digest{}) {
 		c.Manifest = &wire.ManifestExtension{Digest: e.ExtendedManifest, Extends: e.Manifest}
 		if e.SmallCopy != (wire.SmallCopy{}) { // an earlier one lacks the appended items
@@ -57,8 +59,11 @@ func (e *Exchange) repeatChange(pending PendingChange) string {
 			c.Manifest = &wire.ManifestExtension{Digest: c.Manifest.Digest, Extends: cmp.Or(e.ExtendedManifest, e.Manifest)}
 		}
 	}
-	// The classes are appended in the same steps, since sites have uploads of each width.
 	var steps []wire.ExchangeChange
+	if c.ForbidFixedModels != nil { // a ban must hold even if the rest is refused
+		steps = append(steps, wire.ExchangeChange{ForbidFixedModels: c.ForbidFixedModels})
+	}
+	// The classes are appended in the same steps, since sites have uploads of each width.
 	for _, count := range pending.ClassCounts {
 		if int(count) > len(e.Classes) && int(count) < len(c.AddClasses) {
 			steps = append(steps, wire.ExchangeChange{AddClasses: c.AddClasses[:count]})
@@ -255,6 +260,9 @@ func (s *State) repeatRevocations(now time.Time) {
 		}
 		if later.Role == wire.RoleSite {
 			amend(wire.Amendment{Withdraw: &later.Withdrawn})
+		}
+		if later.Kind != "" && !amend(wire.Amendment{Kind: later.Kind, Region: &later.Region}) {
+			log(fmt.Sprintf("could not repeat the kind and region of %.80q", later.Name), nil)
 		}
 	}
 	for _, pending := range s.PendingChanges {

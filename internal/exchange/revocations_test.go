@@ -30,3 +30,51 @@ func TestAListFromAfterAnUpgradeFitsTheBackupAndHasAnErasureOfNothing(t *testing
 		t.Error("the erasure has left no trace")
 	}
 }
+
+func TestARestoreRepeatsTheBanTheArchivesAndTheQuota(t *testing.T) {
+	lost := newChangeable(t)
+	lost.must(changing(wire.ExchangeChange{ForbidFixedModels: new(true), Archives: new("https://example.org/x"), SiteQuotaBytes: 3 << 30}))
+	list := lost.revocations()
+	m := restoredWith(t, list)
+	m.restart()
+	if e := m.e(); !e.ForbidFixedModels || e.Archives != "https://example.org/x" || e.Describe().SiteQuotaBytes != 3<<30 {
+		t.Errorf("the restored exchange is %+v", e.Describe())
+	}
+	list.Exchanges[0].Settings.Archives = new("no URL")
+	if !restoredWith(t, list).e().ForbidFixedModels {
+		t.Error("another setting's refusal has lifted the ban")
+	}
+}
+
+func TestAListFromLevel0HasTheSettingsThatWereTakenBack(t *testing.T) {
+	backup, lost := newHarness(t), newHarness(t)
+	for _, h := range []*harness{backup, lost} {
+		h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
+		h.apply(h.act("x", changing(wire.ExchangeChange{ForbidFixedModels: new(true), Archives: new("https://example.org/x")})))
+	}
+	lost.apply(lost.act("x", changing(wire.ExchangeChange{ForbidFixedModels: new(false), Archives: new("")})))
+	var list wire.Revocations
+	lost.state.BeginRevocations(&list)
+	lost.state.Exchanges[0].AddAccess(&list.Exchanges[0], exchange.AllSites)
+
+	backup.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1, Provisional: true, Level: wire.Level1}})
+	backup.state.PlanRevocations(&list)
+	backup.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: 1, History: 2}})
+	if e := backup.state.Exchanges[0]; e.ForbidFixedModels || e.Archives != "" {
+		t.Errorf("the restored exchange is %+v", e.Describe())
+	}
+}
+
+func TestARestoreRepeatsAChangeOfKindAndRegion(t *testing.T) {
+	for _, kind := range []string{wire.Hospital, wire.Clinic} {
+		for _, withdrawn := range []bool{false, true} {
+			lost := newChangeable(t)
+			lost.must(amendingFirstSite(wire.Amendment{Kind: kind, Region: new("coast"), Withdraw: &withdrawn}))
+			m := restoredWith(t, lost.revocations())
+			m.restart()
+			if site := m.e().Sites[0]; site.Kind != kind || site.Region != "coast" || site.Withdrawn != withdrawn || site.PositivesCap != lost.e().Sites[0].PositivesCap {
+				t.Errorf("the %s, withdrawn %t, is restored as %+v", kind, withdrawn, site.Profile)
+			}
+		}
+	}
+}

@@ -56,7 +56,7 @@ type ExchangeAccess struct {
 	// Fingerprint tells the exchange from one of the same name in another cluster. It is 0 at level 0.
 	Fingerprint Mark     `json:"fingerprint,omitempty"`
 	Members     []Access `json:"members"`
-	// Settings brings an earlier state of the exchange to its present settings, classes and shards. It is nil at level 0.
+	// Settings brings an earlier state of the exchange to its present settings, classes and shards. It is nil if that was deleted.
 	Settings *ExchangeChange `json:"settings,omitempty"`
 	// ClassCounts is that of Earlier. Generations below StaleBelow were stale when the bound was last changed.
 	ClassCounts []uint32 `json:"earlier_class_counts,omitempty"`
