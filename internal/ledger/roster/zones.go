@@ -153,8 +153,13 @@ func (m *Membership) rebalance(zone string) {
 	})
 	fill := func(i int, from Slices) {
 		quota := (SliceCount + len(staying) - 1 - i) / len(staying)
+		// They are taken at even steps, so that an exchange with few shards is divided too.
+		offered := from.Len()
+		wanted, credit := min(quota-staying[i].Due.Len(), offered), 0
 		for slice := range from.All() {
-			if staying[i].Due.Len() < quota {
+			credit += wanted
+			if credit > 0 {
+				credit -= offered
 				staying[i].Due.Add(slice)
 			}
 		}

@@ -187,6 +187,25 @@ func TestAddingAMachineMovesOnlyItsShare(t *testing.T) {
 	}
 }
 
+func TestGrowingDividesEvenAFewShards(t *testing.T) {
+	const shards = 50
+	m := zoned(3, 3)
+	for nodes := 2; nodes <= 5; nodes++ {
+		m = after(t, m, Change{Verb: Add, Node: node(fmt.Sprint("new", nodes), "a")})
+		for _, member := range m.in("a") {
+			own := 0
+			for shard := range uint32(shards) {
+				if member.Due.Has(shard) {
+					own++
+				}
+			}
+			if even := shards / nodes; own < even-2 || own > even+2 {
+				t.Errorf("%s, one of %d, is due %d of %d shards", member.Name, nodes, own, shards)
+			}
+		}
+	}
+}
+
 func TestChangesThatZonesRefuse(t *testing.T) {
 	for why, refused := range map[string]struct {
 		Change
