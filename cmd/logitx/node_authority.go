@@ -87,7 +87,9 @@ func believe(cmd *cobra.Command, c *client.Client, dir string, before wire.Statu
 func warnIfStale(cmd *cobra.Command, dir string, before wire.Status, name string, answer wire.Retirements) (stale bool) {
 	for _, other := range slices.Sorted(maps.Keys(answer.Retired)) {
 		path := config.NodeFile(dir, other)
-		if file, err := config.Load(path); err == nil && other != name && addressOf(before, other) != "" && file.Succession < answer.Retired[other] {
+		// One that was leaving may have ended since, with no other machine in its place.
+		stays := slices.ContainsFunc(before.Nodes, func(n wire.NodeStatus) bool { return n.Name == other && !n.Leaving })
+		if file, err := config.Load(path); err == nil && other != name && stays && file.Succession < answer.Retired[other] {
 			cmd.PrintErrf("The cluster says that %s has ended, since another machine has become %q. So %s is out of date, and its files must not be copied out.\n"+
 				"Next: repeat the command with the set-up directory that made that change. If that is lost, run \"logitx node replace\" for %[2]q here first\n", path, other, dir)
 			stale = true
