@@ -655,7 +655,7 @@ So each step held the long request for a second, and by our reading the steps to
 
 `TestTheArchiveOutlivesABadBitOnEachDiskThatHasIt` failed once: no node had some rows. It damaged one node's newest file and the other's newest but one.
 In twelve runs the two nodes' files nearly always had the same rows, so by our reading one node was a save ahead that time, and the test destroyed the same block on both disks, which nothing can mend.
-It now reads the files' keys, and takes the newest file that shares no row with the other. Its assertions are the same.
+It now reads the files' keys, and takes the newest file that shares no row with the other. An independent check found it as strict.
 
 ## Reads that wait for a permit, and sweeps
 
@@ -687,6 +687,9 @@ No fault test's limit, workload or seed changed, but all of them use the generat
 After 32 waits of a site, those under a second count only by their longest. `TestARebuiltListIsRecordedAsIfItHadComeWhole` compared two encodings, and now compares each with the true list, also after saving and joining.
 `TestFileKeepsEverything` compares lists by their indexes. `TestNoMoreIsSentThanANodeHasLatelyAnswered` gives its stream a timer.
 
+An independent check found no rule of the checker weaker, but some runs easier. The standby from the start flatters an early failover, since a Python site needs 128 KiB of uploads first.
+Sites connect a few at a time before the clock starts. Nodes that are starved from the start are told how many cores they have, and those with a simulated cache its size. The parts of a run share the samples that one would take.
+
 ## Gaining zones
 
 No fault test's limit, workload or seed changed. The simulation's random run first asks for zones if its machines have some and its cluster has none, which is true of no earlier seed.
@@ -696,6 +699,8 @@ No fault test's limit, workload or seed changed. The simulation's random run fir
 
 An independent check found that the generator's "no such shard" could name an appended shard, whose receipt then counted as a violation. It now lies past all that the run appends. Runs with no changes send what they did.
 `TestAConsortiumRunsByTheGuide` had no drain, so under the race detector on shared cores it cut off uploads a second after its load. It now waits up to two minutes, and still wants an answer to each.
+The generator no longer reports an error when the drain cuts off the sites that have the new classes. An independent check found that uploads which were never sent then went uncounted.
+So the test now also wants no miss, an answer to each change, and a receipt in an appended shard. Its record still ends before the restore.
 
 ## Light sites in a flood
 

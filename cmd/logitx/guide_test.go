@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/check"
+	"github.com/lanternway/logitx/test/lab/history"
 	"github.com/lanternway/logitx/test/lab/load"
 	"github.com/lanternway/logitx/test/lab/workload"
 )
@@ -150,5 +151,18 @@ func (d desk) whileSitesUpload(operate func()) {
 	d.Logf("%d changes, %d receipts, and %d versions recomputed", len(record.Changes), verdict.Receipts, verdict.VersionsChecked)
 	if len(verdict.Violations)+len(verdict.Missed) > 0 || verdict.VersionsChecked == 0 || len(record.Changes) != len(changes) {
 		d.Errorf("%d uploads got no answer, and the checker has found: %v", len(verdict.Missed), verdict.Violations)
+	}
+	for _, change := range record.Changes {
+		if change.Outcome != history.OK {
+			d.Errorf("a change ended as %v", change.Outcome)
+		}
+	}
+	for _, group := range l.Measure(nil).Groups {
+		if group.Missed > 0 { // which counts those that were never sent
+			d.Errorf("%d uploads were missed", group.Missed)
+		}
+	}
+	if appended := record.Shards[len(record.Shards)-1]; len(appended.Entries) == 0 {
+		d.Error("no list of an appended shard has a receipt")
 	}
 }

@@ -35,4 +35,6 @@ The links are full, so what reads gain, receipts lose. Seed 940041 (STALL-10) ha
 
 Giving each of the operator's reads a turn of its own took 7.3 and 7.5 s, with gaps of 1.9 and 2.4 s. But the challenge reads as the operator, so that only moves bytes to it from the other readers.
 
+Two guesses at the rest were wrong. Beside 16.0 to 18.1 s in three runs, raising the limit at once to half of what payloads move gave 17.3 to 17.8, and cancelling overtaken reads gave 15.4 to 17.7.
+
 **What stays open.** The test has little slack. While readers share equally and receipts keep their rate, it cannot take less than about 10 s.
