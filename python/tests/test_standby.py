@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import closing
 from itertools import pairwise
 from pathlib import Path
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -15,7 +16,7 @@ from lab.proxy import Proxy
 from logitx import _link
 from logitx._exchange import Credentials
 from logitx._link import Link, Quiet, SilenceError
-from logitx._pace import Pace
+from logitx._pace import LATE_S, Pace
 from logitx._standby import KEEP_S, Standby
 
 DAY_S = 86_400
@@ -85,3 +86,22 @@ def test_pulses_do_not_hold_a_site_beyond_its_time_out(pulsed: Link, monkeypatch
     monkeypatch.setattr(_link, "time", Clock())
     with pytest.raises(SilenceError):
         list(pulsed.upload(pulsed.choice.node, b"", {}, Quiet()))
+
+
+def test_a_silent_standby_does_not_put_off_the_next_node(
+    file: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A router that has forgotten the uploads' connection has forgotten the standby too."""
+    now, asked_at = 0.0, list[float]()
+
+    def wanted() -> bool:
+        nonlocal now
+        now += LATE_S
+        return len(asked_at) < 2
+
+    with closing(Link(Credentials.load(file), tmp_path, None)) as link:
+        monkeypatch.setattr(_link, "time", SimpleNamespace(monotonic=lambda: now))
+        monkeypatch.setattr(link, "_start", lambda *_, **__: asked_at.append(now))
+        link._pulsing[link.choice.node] = True
+        link.replace(link.choice.node, wanted, 0, "GET", "/generation", given_up=True)
+    assert asked_at == [LATE_S, 2 * LATE_S]

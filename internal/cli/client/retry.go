@@ -97,16 +97,14 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 			if route.hedges != nil && slices.Contains(running, true) {
 				route.hedges.spend()
 			}
-			waiting := 1
 			for n, silent := range running {
 				if silent {
-					waiting++
 					c.shunned[n].Store(c.shunEnd())
 				}
 			}
 			running[node] = true
 			next = turn + 1
-			moveOn = time.Now().Add(route.waitAfterTry(tried, waiting))
+			moveOn = time.Now().Add(route.waitAfterTry(tried))
 			tried++
 			tries.Go(func() {
 				value, err := try(ctx, node)

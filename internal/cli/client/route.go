@@ -13,20 +13,14 @@ type Route struct {
 	firstWaits []time.Duration
 	// firstOverdueAt, if not nil, may put off the end of the first wait, each time that it is reached.
 	firstOverdueAt func() time.Time
-	// Once enoughSilent tries are waiting at once, if that is not 0, the next is put off by restraint.
-	enoughSilent int
-	restraint    time.Duration
 	// notBefore, if not nil, holds by node the waits that earlier refusals asked for.
 	notBefore []time.Time
 	// hedges, if not nil, pays for each try that begins beside another.
 	hedges *hedges
 }
 
-// waitAfterTry is how long the try with this index has before the next node is asked too, if so many are waiting.
-func (r Route) waitAfterTry(index, silent int) time.Duration {
-	if r.enoughSilent > 0 && silent >= r.enoughSilent {
-		return r.patience + r.restraint
-	}
+// waitAfterTry is how long the try with this index has before the next node is asked too.
+func (r Route) waitAfterTry(index int) time.Duration {
 	if index < len(r.firstWaits) {
 		return r.firstWaits[index]
 	}

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
-	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -161,22 +160,7 @@ func (u *Uploader) route(first, lookups int) Route {
 	if u.Path.isLong() {
 		r.firstWaits = u.overlappingTries(lookups)
 	}
-	// Once more nodes are silent than can fail, the cluster is late as a whole, and handshakes would only keep it so.
-	// The site's own connections may have died, so it does go on in the end.
-	r.enoughSilent = u.mayFail(first) + 1
-	r.restraint = silence + rand.N(timing.Refuse)
 	return r
-}
-
-// mayFail is how many of the first nodes of a route can have failed together.
-func (u *Uploader) mayFail(first int) int {
-	switch {
-	case len(u.spares) == 0:
-		return u.c.Nodes() / 2
-	case slices.Contains(u.spares, first):
-		return len(u.spares) / 2
-	}
-	return len(u.spares)/2 + 1
 }
 
 // overlappingTries is for a path on which each try takes seconds, so that waiting out even one would use up the 3 s.

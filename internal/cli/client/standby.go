@@ -16,7 +16,7 @@ import (
 
 // A handshake costs a node as much as ten uploads, and sites need new connections just when the nodes are busiest.
 // So a site at work keeps a standby connection to a second node. And whatever a search has begun is finished and kept,
-// so that a cluster which stays late pays for one connection from each site, and not for one in each search.
+// so that the next search needs no handshake either.
 
 const (
 	// idleLasts is how long a connection is kept with nothing on it. A router may forget it after a minute.
@@ -40,6 +40,8 @@ type idlePlace struct {
 	since atomic.Pointer[time.Time]
 	// backoff is the wait before the next handshake, after some have failed. It belongs to whoever has the turn.
 	backoff time.Duration
+	// cancelKept ends the latest question on a connection that had been kept. A new connection then takes over.
+	cancelKept atomic.Pointer[context.CancelFunc]
 	// ctx ends when the place is given up.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -141,6 +143,12 @@ func (u *Uploader) reach(ctx context.Context, node int, ask question) (*conn, er
 }
 
 func (u *Uploader) reachAt(ctx context.Context, p *idlePlace, node int, ask question) (*conn, error) {
+	// A router may have forgotten a kept connection, so nobody waits long for one, whoever has asked on it.
+	defer time.AfterFunc(silence+u.askingTime(u.maxWindow), func() {
+		if cancel := p.cancelKept.Load(); cancel != nil {
+			(*cancel)()
+		}
+	}).Stop()
 	var n *conn
 	select {
 	case n = <-p.turn:
@@ -182,7 +190,7 @@ func (u *Uploader) reachAt(ctx context.Context, p *idlePlace, node int, ask ques
 	}
 }
 
-// longestQuestion is how long a connection may be silent before it is taken for dead. An overloaded node needs more than it has promised.
+// longestQuestion is how long a question goes on that nobody waits for. An overloaded node needs more than it has promised.
 func (u *Uploader) longestQuestion() time.Duration { return 3*timing.Refuse + u.askingTime(1) }
 
 // connectAndAsk uses the kept connection, if there is one and it still works. It returns a connection beside a refusal too.
@@ -192,8 +200,9 @@ func (u *Uploader) connectAndAsk(ctx context.Context, p *idlePlace, node int, ke
 		if ask == nil {
 			askKept = u.askGeneration
 		}
-		asking, cancel := context.WithTimeout(ctx, u.longestQuestion())
+		asking, cancel := context.WithCancel(ctx)
 		defer cancel()
+		p.cancelKept.Store(&cancel)
 		kept.late = 0
 		if n, err := kept.ask(asking, askKept); n != nil || ctx.Err() != nil || isGarbled(err) {
 			return n, err

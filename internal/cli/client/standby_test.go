@@ -113,18 +113,6 @@ func TestASiteLeavesANodeWhosePulsesHaveStopped(t *testing.T) {
 	}
 }
 
-func TestASearchHoldsBackOnceMoreNodesAreSilentThanCanFail(t *testing.T) {
-	for moreNodes, mayFail := range []int{1, 2, 2} {
-		route := (&fakeCluster{moreNodes: moreNodes}).start(t).NewUploader(UploaderOptions{Exchange: "x"}).route(0, 1)
-		if wait := route.waitAfterTry(mayFail, mayFail); wait != route.patience {
-			t.Errorf("with %d of %d nodes silent, the next waits %v", mayFail, len(route.nodes), wait)
-		}
-		if wait := route.waitAfterTry(mayFail, mayFail+1); wait < route.patience+silence {
-			t.Errorf("with %d of %d nodes silent, the next waits only %v", mayFail+1, len(route.nodes), wait)
-		}
-	}
-}
-
 func TestANodeThatCutsHandshakesOffIsDialledEverLessOften(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, err := New(wire.Credentials{Addresses: []string{"https://127.0.0.1:1"}}, Options{Dial: func(context.Context, string, string) (net.Conn, error) {

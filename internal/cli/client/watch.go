@@ -235,16 +235,15 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 		doubtful = nil
 		route.firstWaits = route.firstWaits[1:] // the silent node is one of those that may fail
 	}
-	if hasHadItsSay && !slow {
-		route.enoughSilent-- // the stream's node is one of them
-	}
 	began := time.Now()
 	next, err := s.search(ctx, route, doubtful)
 	if err == nil && hasHadItsSay && !slow && !s.Path.isLong() && time.Since(began) > route.patience {
 		// The whole cluster was held up, so the stream's own answers may be about to come. No failover takes longer than Resume.
 		pace.Sleep(ctx, max(nodeTime, min(time.Since(heard)-timing.Resume, timing.Resume/3)))
 	}
-	if err == nil && next.node == s.conn.node {
+	// If a node answers a question, yet its stream has brought not even a pulse, then that connection has died.
+	streamIsDead := hasHadItsSay && !busy && !slow && !doubted
+	if err == nil && next.node == s.conn.node && !streamIsDead {
 		route.nodes = slices.DeleteFunc(route.nodes, func(node int) bool { return node == s.conn.node })
 		busy = s.giveGrace(ctx, next, route.nodes)
 		s.keep(next)
