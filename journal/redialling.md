@@ -74,6 +74,10 @@ Counting only silence on new connections was not built. On three nodes it would 
 Deleting the rule costs a crowd something. With the nodes on one core, 4,500 sites that returned together had a p99 of 19.4 s in place of 15.8, and a longest gap of 9.2 s in place of 9.1.
 With 3,000 sites and the leader paused for 2 s, the gap was 1.3 s in place of 3.4. These are single runs, and none missed an upload.
 
+The rule had also kept a Go site on a long path from dialling three of five nodes at once. It now counts its own silent node and dials two, as Python does.
+On crowded cores `two-frozen.toml` had a gap over 4 s in 5 runs of 15 with holding back, 11 of 15 without it, and 5 of 17 now.
+Its test fails if a site with no satellite link has the longest gap, and that is over 3 s. That happened in 2, 3 and 3 of those runs, with four or more clusters on four cores, and in one earlier run beside other tests.
+
 ## Left open
 
 - While a whole cluster is silent, a Python site opens more than twice as many connections as a Go site, since its requests time out and begin again. So the generator understates that storm.

@@ -233,6 +233,8 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 	}
 	if blindly {
 		doubtful = nil
+	}
+	if blindly || hasHadItsSay && !slow && s.Path.isLong() {
 		route.firstWaits = route.firstWaits[1:] // the silent node is one of those that may fail
 	}
 	began := time.Now()
