@@ -121,3 +121,20 @@ func TestShardsCanBeReadHoweverManyNodesDeclineThem(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWhoseLinkIsFullKeepsTheSumsOfTheShardsThatItReads(t *testing.T) {
+	views, other := coldCrowd(t)
+	reader := views[0]
+	reader.TakeLinkForLimited()
+	for round := range 2 {
+		for _, c := range []*crowd{reader, other} {
+			c.upload(c.sites[:3], uint64(2+round), byte(40+round))
+		}
+		for shard := range uint32(coldShards) {
+			reader.expectLabelsOf(other, shard)
+			if !reader.IsWarm(crowdExchange, shard) {
+				t.Errorf("round %d left the node no sums of shard %d", round, shard)
+			}
+		}
+	}
+}

@@ -15,6 +15,8 @@ const (
 	keeperTimeout = time.Second
 	// blenderTimeout is longer, since this node would have to read the whole list from its disk.
 	blenderTimeout = 3 * time.Second
+	// readOftenWithin is the longest time between the reads of a shard for which a node goes on using sums of its own.
+	readOftenWithin = 2 * time.Second
 )
 
 // askPeer has the labels made by the node that keeps the shard's sums, or by one that holds payloads which this node lacks.
@@ -33,6 +35,9 @@ func (n *reader) askPeer(job *delegate.Job) (labels *blend.Labels, _ error) {
 
 // askBlenders goes on to the next if one declines, fails or falls silent. It stops at this node.
 func (n *reader) askBlenders(job *delegate.Job) (*blend.Labels, error) {
+	if n.sparesLink(job) {
+		return nil, nil
+	}
 	// If all disks are behind, reading the whole list here would only put them further behind.
 	mustWait, timeout := !n.noDeadline && n.payloads.ReadersQueue(), blenderTimeout
 	if mustWait {
@@ -58,6 +63,16 @@ func (n *reader) askBlenders(job *delegate.Job) (*blend.Labels, error) {
 		return nil, ctx.Err()
 	}
 	return nil, nil
+}
+
+// sparesLink says whether to blend a divided shard here, which reads only its changes, rather than send its whole list.
+// A node begins that when its link has no room and its disk has. It goes on while the shard is read often, or the link would fill again.
+func (n *readPath) sparesLink(job *delegate.Job) bool {
+	key := shardKey{job.Exchange, job.Shard}.forGivenLists()
+	kept := n.cache.peek(key)
+	readOften := kept != nil && kept.age() < readOftenWithin && n.cache.hasSums(key)
+	begins := n.linkIsLimited() && !n.payloads.ReadersQueue() && n.cache.mayFollow(key)
+	return (begins || readOften) && !n.isLate(job) && n.copies.Keeper(job.Shard) == nil
 }
 
 // declines says whether another node should be tried first. The one that stood in while this node was away may have sums.

@@ -35,6 +35,8 @@ type readPath struct {
 	ready          func() error
 	whileInContact func() context.Context
 	patientPermit  func(sched.Caller) Permit
+	// linkIsLimited says whether reads are being held back to leave room for receipts on this node's link.
+	linkIsLimited func() bool
 
 	cache    shardCache
 	pastRows pastRows
@@ -44,7 +46,7 @@ type readPath struct {
 func newReadPath(n *Node) *readPath {
 	p := &readPath{
 		self: n.Self.Name, lists: n.Lists, log: n.Log, machine: n.Machine, payloads: n.Payloads, copies: n.Copies,
-		ready: n.Ledger.Ready, whileInContact: n.whileInContact, patientPermit: n.patientPermit,
+		ready: n.Ledger.Ready, whileInContact: n.whileInContact, patientPermit: n.patientPermit, linkIsLimited: n.Health.Limited,
 	}
 	p.cache.maxFollowedBytes = n.Lists.FollowedBytes
 	p.cache.byKey = map[cacheKey]*cachedShard{}
