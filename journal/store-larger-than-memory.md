@@ -79,3 +79,35 @@ We did not build two things. A second blender for each shard would hide a death,
 - At first a preload only brought payloads into the page cache. Beside a sweep and other reads, four blends then did not finish in 30 s. It now keeps what it has read.
 
 That node took 4.9 GB, so a single node of 8 GiB would need two passes. Each of three needs only a third of the sums. We ran neither.
+
+## Narrow links
+
+An independent check found that dividing ruined reads on narrow links, since every new version that was read sent its whole list to a blender.
+A node now blends a shard itself if its link's budget limits reads, its disk has no queue and its cache has room. It goes on while the shard is read every 2 s, because the budget lifts as soon as the lists stop.
+
+These are the reads' p99 in seconds, at 300 reads a second. Each figure is one run on shared cores.
+
+| run | 9666c9b1 | always dividing | now |
+| --- | --- | --- | --- |
+| 20 Mbit/s, 12 shards of 634 sites | 2.4 | 10.5 | 1.7 |
+| 10 Mbit/s, 20 shards of 400 sites | 0.9, 1.0 | 12.0 | **2.1, 2.0** |
+| two fifths of `small-full.toml` | 35.6 | 7.2, and 1.0 in the earlier experiment above | 2.0, 2.6 |
+
+The second row is still twice the old figure. By our reading, that is because the link must fill once before its budget says so.
+Without the condition on the disk it took 1.5 s, but a student who goes through thousands of shards would then have each read from nothing.
+
+## An even share for uploads
+
+The same check offered one node 6,000 uploads a second, on 300 shards of 100 sites with almost nothing in memory. It counted 1,650 a second with only the auditor reading, and 1,160 with a reader that never rests.
+9666c9b1 counted 5,850 beside that reader, but gave it 10 reads a second in place of 131.
+
+The auditor is no light reader there. It follows 1% of the uploads, and a read needs up to 100 payloads, so it asks for up to 6,000 seeks a second of a disk that has 3,000.
+It can be kept up with at about 3,000 uploads a second, and a reader of every version, at two seeks an upload, at 1,500. The pace never holds uploads below about 3,000 ÷ 3 = 1,000.
+
+| the most that uploads yield | one node with the auditor: uploads a second | two fifths of `small-full.toml`: uploads a second | its reads' p99, s |
+| --- | --- | --- | --- |
+| three times a read's time | 1,650 | 2,640, 2,580 | 2.0, 2.6 |
+| a read's time | 2,770 | 2,690, 2,590 | 9.6, 7.7 |
+
+We kept three. An even share admits one upload for each seek where readers may need two, so in a storm they fall ever further behind, and the storm is counted no faster.
+The price is that uploads get little over half of what the disk could carry where readers need only one.
