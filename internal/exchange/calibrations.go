@@ -31,7 +31,7 @@ type CalibrationRow struct {
 	Site        uint32
 	Calibration *wire.Calibration
 	// DropInEra is 0 while the calibration is in use. Otherwise it is dropped once the archive begins with this era.
-	DropInEra uint32 `json:",omitempty"`
+	DropInEra uint32 `json:"DropInEra,omitempty" hash:"DropInEra"`
 }
 
 // DroppedCalibration says that a calibration's row is to be deleted.

@@ -17,8 +17,9 @@ import (
 
 // Checksum is the sum of the hashes of the saved rows. The archive has sums of its own, in Hashes.
 type Checksum struct {
+	Rows uint64
 	// Acts is that of the audit log, which is read by itself.
-	Rows, Acts uint64
+	Acts uint64 `json:"Acts" hash:"Acts"`
 }
 
 // A sum is kept with its negation, so that a flip in it does not make right rows look wrong at the next start.

@@ -67,8 +67,8 @@ type Charter struct {
 	// After a restore it can be ahead of the generation.
 	StaleBelow uint32 `json:",omitempty"`
 	// These are empty until the horizon, or the window, is changed: see retention.go.
-	Eras           []EraRun      `json:",omitempty"`
-	FirstWindow    wire.Duration `json:",omitzero"`
+	Eras           []EraRun      `json:"Eras,omitempty" hash:"Eras"`
+	FirstWindow    wire.Duration `json:"FirstWindow,omitzero" hash:"FirstWindow"`
 	ClosedBeforeMs uint64        `json:",omitempty"`
 	// VersionFloor is the highest version of any deleted exchange of this name.
 	VersionFloor uint64 `json:",omitempty"`
@@ -81,7 +81,7 @@ type Progress struct {
 	// StartedMs is when the generation began; 0 until the first step of the clock after creation.
 	StartedMs uint64
 	// FirstEra is the oldest era of the archive that is not forgotten.
-	FirstEra uint32
+	FirstEra uint32 `json:"FirstEra" hash:"FirstEra"`
 	Manifest wire.Digest
 	// ExtendedManifest is as in wire.Exchange.
 	ExtendedManifest wire.Digest `json:",omitzero"`

@@ -40,8 +40,9 @@ type Hashes struct {
 
 // BucketHash is the sum of the hashes of the receipts that one exchange archived in one era.
 type BucketHash struct {
-	Exchange, Era uint32
-	Sum           uint64
+	Exchange uint32
+	Era      uint32 `json:"Era" hash:"Era"`
+	Sum      uint64
 }
 
 // Cursor is a place in the state.

@@ -52,7 +52,7 @@ type Usage struct {
 // ArchiveTotal is what Usage.Archived was when an era ended. The archive is forgotten an era at a time, so a few of
 // these say how many of a site's rows remain, and no upload has to save a count.
 type ArchiveTotal struct {
-	Era      uint32
+	Era      uint32 `json:"Era" hash:"Era"`
 	Archived uint64
 }
 

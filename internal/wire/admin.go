@@ -18,9 +18,9 @@ type Settings struct {
 	ParticipationPercent *uint32 `json:"participation_percent,omitempty"`
 	PositivesCap         uint32  `json:"positives_cap,omitempty"`
 	// Horizon is how long ended receipts and earlier lists are kept.
-	Horizon Duration `json:"horizon,omitzero"`
+	Horizon Duration `json:"horizon,omitzero" hash:"Horizon"`
 	// Window is how long the content of an ended receipt is kept.
-	Window Duration `json:"window,omitzero"`
+	Window Duration `json:"window,omitzero" hash:"Window"`
 	// SiteQuotaBytes is the quota of each site that has none of its own.
 	SiteQuotaBytes uint64 `json:"site_quota_bytes,omitempty"`
 }
@@ -38,8 +38,8 @@ type ExchangeChange struct {
 	StalenessBound   *uint32  `json:"staleness_bound,omitempty"`
 	HalfLife         *uint32  `json:"half_life,omitempty"`
 	GenerationPeriod Duration `json:"generation_period,omitzero"`
-	Horizon          Duration `json:"horizon,omitzero"`
-	Window           Duration `json:"window,omitzero"`
+	Horizon          Duration `json:"horizon,omitzero" hash:"Horizon"`
+	Window           Duration `json:"window,omitzero" hash:"Window"`
 	// AddClasses are appended, except those that the exchange has.
 	AddClasses []string `json:"add_classes,omitempty"`
 	// Shards is the new total. For an exchange that is pinned, it comes with a Manifest.

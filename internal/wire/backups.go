@@ -34,8 +34,8 @@ type Revocations struct {
 
 // AuditPoint is a length of the audit log in a history.
 type AuditPoint struct {
-	History uint32 `json:"history"`
-	Acts    uint64 `json:"acts"`
+	History uint32 `json:"history" hash:"History"`
+	Acts    uint64 `json:"acts" hash:"Acts"`
 }
 
 // Follows says whether the list's cluster had every act up to p. Any other list could bring ended tokens back.

@@ -43,7 +43,7 @@ type Notes struct {
 	// Holder may have the rollback marker of this disk, from a clean shutdown after which the node has not voted.
 	Holder string `json:",omitempty"`
 	// Recalled has, by replica id in Lineage, the commit index that each other voter has said to be on its disk.
-	Lineage  uint64            `json:",omitzero"`
+	Lineage  uint64            `json:"Lineage,omitzero"`
 	Recalled map[uint64]uint64 `json:",omitempty"`
 }
 

@@ -72,7 +72,10 @@ func verifyArchive(ctx context.Context, snap *pebble.Snapshot, permit sched.Job,
 	return err
 }
 
-type bucket struct{ Exchange, Era uint32 }
+type bucket struct {
+	Exchange uint32
+	Era      uint32 `json:"Era" hash:"Era"`
+}
 
 // archiveSums has each row's hash taken off its bucket's sum, which must leave nothing.
 type archiveSums map[bucket]uint64

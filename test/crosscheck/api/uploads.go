@@ -119,6 +119,6 @@ func (c *Client) LookUp(node int, exchange string, frames ...Frame) ([]Answer, e
 // A Fate is what became of a receipt.
 type Fate struct {
 	Receipt
-	Fate       string
-	EndVersion int `json:"end_version"`
+	Fate       string `json:"Fate"`
+	EndVersion int    `json:"end_version"`
 }

@@ -108,7 +108,9 @@ func (k *Keepsake) liveUploads(turn int) int {
 }
 
 func (k *Keepsake) auditLog() []any {
-	var out struct{ Acts []any }
+	var out struct {
+		Acts []any `json:"Acts"`
+	}
 	k.t.turn--
 	k.t.want("the audit log", k.t.ask(k.t.admin, "GET", "/v1/audit-log", nil, &out), "yes")
 	return out.Acts

@@ -23,9 +23,11 @@ type Exchange struct {
 	Name                          string
 	Classes, Items, Shards, Sites int
 	Bound, HalfLife               int
-	PeriodS, WindowS, HorizonS    float64
-	QuotaBytes                    int // of each site
-	Hospitals                     int // at most; they are the first sites with even numbers, and none of those is ever withdrawn
+	PeriodS                       float64
+	WindowS                       float64 `json:"WindowS"`
+	HorizonS                      float64 `json:"HorizonS"`
+	QuotaBytes                    int     // of each site
+	Hospitals                     int     // at most; they are the first sites with even numbers, and none of those is ever withdrawn
 	ValidationItems               int
 	Twins                         bool `json:",omitempty"` // many uploads, of any site, shard or revision, have the same content
 	Compressible                  bool `json:",omitempty"` // see reshape

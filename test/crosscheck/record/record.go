@@ -72,7 +72,7 @@ type Op struct {
 	List        string `json:",omitempty"` // ListSum, unless no list was asked for
 	Oldest      int    `json:",omitempty"` // the oldest generation of an upload in that list
 	Labels      string `json:",omitempty"` // LabelSum
-	Fate        string `json:",omitempty"`
+	Fate        string `json:"Fate,omitempty"`
 	EndVersion  int    `json:",omitempty"`
 	Versions    []int  `json:",omitempty"`
 	Addresses   []int  `json:",omitempty"` // as places in the credentials, or -1
@@ -114,7 +114,7 @@ type Fault struct {
 type Sequel struct {
 	Name     string
 	From, To float64
-	History  int
+	History  int `json:"History"`
 
 	// These are of an override at a node that was stopped under load, at To.
 	Struck bool `json:",omitempty"`
