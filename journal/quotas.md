@@ -15,7 +15,7 @@ withdrawing the site freed anything. A client stuck in a loop does the same with
 With it they stop at 48 MB, and another site gets its receipts throughout.
 
 The same testing found that the sizing guide left out the archive, the row that is kept for days for each replaced receipt.
-`go test -run '^$' -bench ArchiveSize -benchtime 1x ./internal/machine/state` writes 10 million rows of 14 classes:
+`go test -run '^$' -bench ArchiveSize -benchtime 1x ./internal/fsm/state` writes 10 million rows of 14 classes:
 
 | Quality weights | On disk, bytes a row | In a snapshot or backup, bytes a row | Installing the snapshot locally |
 | --- | --- | --- | --- |

@@ -53,9 +53,9 @@ several changes were adding fields to the state in the same hour, and any of the
 | --- | --- | --- |
 | an upload that replaces another | 55 to 70 ns, and no allocation | `go test ./internal/exchange -bench RowHash` |
 | a record of 50 uploads, which is hashed twice | 450 to 760 ns each time | `go test ./internal/ledger/replica -bench EntryHash` |
-| a step of the clock, with 2.5 million live uploads | 36 µs on average; the slowest of 20,000 took 1.7 ms | `go test ./internal/machine/state -bench Hashing -benchtime 20000x` |
+| a step of the clock, with 2.5 million live uploads | 36 µs on average; the slowest of 20,000 took 1.7 ms | `go test ./internal/fsm/state -bench Hashing -benchtime 20000x` |
 | a pass over that state | 16.7 minutes | the same |
-| verifying the archive, rests included | 199,000 rows a second | `go test ./internal/machine/state -bench VerifyArchive` |
+| verifying the archive, rests included | 199,000 rows a second | `go test ./internal/fsm/state -bench VerifyArchive` |
 
 That is about 0.1 µs for each upload, where the rules take about 1 µs. The rules' own benchmark could not resolve the difference: three
 alternating runs gave 1,021, 985 and 1,134 ns before, and 947, 962 and 1,267 ns after. We have not measured the throughput of a whole cluster with and without.

@@ -5,7 +5,7 @@ Every node saves every record, whatever share of the payloads it holds. On fifte
 cluster, a quarter of each disk, in runs of a minute. It was worse in longer ones: the archive was in order of shard within an era of 42 hours, so every
 flush fell across all of it, and Pebble kept writing it again.
 
-All figures are our own. `go test ./internal/machine/state -bench Save -benchtime 150x` plays 300 s of the headline's pattern at 100,000
+All figures are our own. `go test ./internal/fsm/state -bench Save -benchtime 150x` plays 300 s of the headline's pattern at 100,000
 uploads a second, on a simulated clock, and waits for the store to settle after each save. Each row is one run, several at a time on eight shared cores.
 
 | | flushed, bytes an upload | compacted | compactions' CPU, s | slowest load, s | a list: recent, early, ms |

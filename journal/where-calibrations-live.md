@@ -23,7 +23,7 @@ Only the last was built. The figures for the others are arithmetic.
 
 ## What it costs
 
-All figures are for 14 classes. The sizes on disk are from `go test ./internal/machine/state -bench ArchiveSize`, over 10 million rows.
+All figures are for 14 classes. The sizes on disk are from `go test ./internal/fsm/state -bench ArchiveSize`, over 10 million rows.
 
 | Bytes for each receipt | Before | Now | If it were copied (arithmetic) |
 | --- | --- | --- | --- |

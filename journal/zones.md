@@ -81,7 +81,7 @@ Each step was looked for in profiles of fifteen 8-core VMs. Every set of VMs was
 2. **The one goroutine that applies.** At 160,000 offered, the cluster counted 132,000 with a median wait of 600 ms, and neither disks nor cores were full. That goroutine was
    busy for 52 to 71% of the time. Past 400,000 unsaved rows it saved them itself, a guard meant for replays that this rate tripped every time; now it wakes the saver earlier (`0cb303d`).
    The rest was waiting for memory. A record's searches now go in step, and unsaved rows are chained without a map: 1,471 ns an upload became 1,011 in
-   `go test ./internal/machine/state -bench Apply` (`77352a7`). The next set of VMs counted 156,000 with a median of 180 ms, and a p99 still over 10 s.
+   `go test ./internal/fsm/state -bench Apply` (`77352a7`). The next set of VMs counted 156,000 with a median of 180 ms, and a p99 still over 10 s.
 3. **A slow node made itself slower.** Once it was behind, each read fetched the payloads that it lacked and threw them away, over the link that it needed to catch up. It now has
    a peer make the labels (`c756985`). On three VMs, one of them slow, at 40,600 a second and in turn, the hot shard's p99 was 2,392 and 5,909 ms before, and 1,444 and 492 after.
    That node wrote 273 and 168 MB/s of the 312 that were due, and then all of it.

@@ -11,7 +11,7 @@ const module = "github.com/lanternway/logitx/"
 
 // layers are the folders of internal/, from the top down.
 var layers = []string{
-	"cli", "server", "node", "machine", "payload", "ledger", "network", "disk", "config", "exchange", "consensus", "wire", "base",
+	"cli", "server", "node", "fsm", "payload", "ledger", "network", "disk", "config", "exchange", "consensus", "wire", "base",
 }
 
 // layerOf is -1 for a package that is in none of the layers.

@@ -15,7 +15,7 @@ import (
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/cli/salvage"
 	"github.com/lanternway/logitx/internal/config"
-	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/fsm"
 	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -48,7 +48,7 @@ room for both unless it is on the same file system. docs/troubleshooting.md says
 			return err
 		}
 		var findings salvage.Findings
-		err = server.Inspect(cfg, server.Env{Log: slog.New(slog.DiscardHandler)}, *scratch, func(m *machine.Machine) (err error) {
+		err = server.Inspect(cfg, server.Env{Log: slog.New(slog.DiscardHandler)}, *scratch, func(m *fsm.Machine) (err error) {
 			findings, err = salvage.Compare(ctx, m, c)
 			return err
 		})

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/fsm"
+	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/machine"
-	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/payload/copies"
 	"github.com/lanternway/logitx/internal/wire"
@@ -76,7 +76,7 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	}
 	defer rows.Close()
 	if n.Machine.Resets() != resets {
-		return n.refusal(machine.ErrReset)
+		return n.refusal(fsm.ErrReset)
 	}
 	unpins, elsewhere := map[uint32]func(){}, map[uint32][]wire.Digest{}
 	pinned := 0
@@ -124,7 +124,7 @@ func (n *Node) whileRecognised(c Caller, resets uint64) func() error {
 			err = asError(cmp.Or(s.Recognise(c.Principal), s.CheckExpiry(c.Principal, n.WallClock)))
 		})
 		if n.Machine.Resets() != resets {
-			return machine.ErrReset
+			return fsm.ErrReset
 		}
 		return err
 	}

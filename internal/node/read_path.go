@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/fsm"
 	"github.com/lanternway/logitx/internal/node/delegate"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/payload/copies"
@@ -27,7 +27,7 @@ type readPath struct {
 	self      string
 	lists     ListThresholds
 	log       *slog.Logger
-	machine   *machine.Machine
+	machine   *fsm.Machine
 	payloads  *payload.Store
 	copies    *copies.Copies
 	delegates *delegate.Delegates
@@ -74,7 +74,7 @@ type view func(f func(*exchange.Exchange) error) error
 // viewOf is for work that answers nobody, and so needs no barrier.
 func (n *readPath) viewOf(id uint32) view {
 	return func(f func(*exchange.Exchange) error) error {
-		err := machine.ErrReset
+		err := fsm.ErrReset
 		n.machine.View(func(s *exchange.State) {
 			if int(id) < len(s.Exchanges) && !s.Exchanges[id].Deleted {
 				err = f(s.Exchanges[id])

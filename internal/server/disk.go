@@ -14,7 +14,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/disk/integrity"
-	"github.com/lanternway/logitx/internal/machine/state"
+	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/server/metrics"

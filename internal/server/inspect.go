@@ -10,15 +10,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/fsm"
+	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/machine"
-	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/payload"
 )
 
 // Inspect calls look with a machine that has everything in a node's state and log, but no payloads. The node must be
 // stopped or outvoted. Its disk is not changed: the work is done on a copy, in a directory below scratch.
-func Inspect(cfg *config.Node, env Env, scratch string, look func(*machine.Machine) error) error {
+func Inspect(cfg *config.Node, env Env, scratch string, look func(*fsm.Machine) error) error {
 	env = env.withDefaults()
 	if _, err := os.Stat(filepath.Join(cfg.DataDir, LedgerDir)); err != nil {
 		return fmt.Errorf("%s is not a node's data directory: %w", cfg.DataDir, err)
@@ -52,7 +52,7 @@ func Inspect(cfg *config.Node, env Env, scratch string, look func(*machine.Machi
 		return fmt.Errorf("opening the state: %w", err)
 	}
 	defer store.Close()
-	m, err := machine.New(cfg.Name, store, payloads)
+	m, err := fsm.New(cfg.Name, store, payloads)
 	if err != nil {
 		return fmt.Errorf("loading the state: %w", err)
 	}

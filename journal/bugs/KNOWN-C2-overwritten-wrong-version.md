@@ -30,7 +30,7 @@ with those of a sound state. It found 61 fields that gave a wrong answer with no
 **What no fix can close.** A value can flip while it is being made, or between its last test and its use. [KNOWN-C1](KNOWN-C1-kept-labels-change.md) has the test of that. The test above flips no pointer and no length.
 
 **Cost.** Each slot takes four more bytes of memory, which is 10 MB at full size. A read of a whole list computes a checksum for each of its receipts. [KNOWN-C1](KNOWN-C1-kept-labels-change.md) has what the later checksums cost.
-With the rest, the rules take 4.7 µs for an upload in place of 3.4, and 6.9 in place of 4.7 if sites are scored (`go test ./internal/machine/state -bench BenchmarkApply`, one run each against commit 122d618). A whole cluster was not measured.
+With the rest, the rules take 4.7 µs for an upload in place of 3.4, and 6.9 in place of 4.7 if sites are scored (`go test ./internal/fsm/state -bench BenchmarkApply`, one run each against commit 122d618). A whole cluster was not measured.
 A start, a snapshot and a backup read the rows other than the archive's twice. A cluster of one whose saved rows do not add up can neither start from them nor back them up, and needs a restore, as for a damaged file; before, it went on with the wrong row.
 A node with a broken seal stops if its log is due to be trimmed.
 

@@ -15,9 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/fsm"
+	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/machine"
-	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
@@ -77,21 +77,21 @@ func TestRandomOldLogsGiveTheSameRowsAndHashes(t *testing.T) {
 	}
 }
 
-func openMachine(t *testing.T, fs vfs.FS, data string) *machine.Machine {
+func openMachine(t *testing.T, fs vfs.FS, data string) *fsm.Machine {
 	payloads := must(payload.Open(fs, fs.PathJoin(data, server.PayloadDir), payload.Options{Log: quiet}))
 	store := must(state.Open(fs, fs.PathJoin(data, server.StateDir), quiet))
 	t.Cleanup(func() {
 		require(t, store.Close())
 		require(t, payloads.Close())
 	})
-	m, err := machine.New("node1", store, payloads)
+	m, err := fsm.New("node1", store, payloads)
 	require(t, err)
 	return m
 }
 
 // watched stops at an entry, and notes which fields of commands and acts it has met.
 type watched struct {
-	*machine.Machine
+	*fsm.Machine
 	until uint64
 	met   map[string]bool
 }
@@ -121,7 +121,7 @@ func snapshotIn(backup string) []byte {
 }
 
 // expectRows is as strict as going back is: the old release must be able to read the rows that this one saves.
-func expectRows(t *testing.T, m *machine.Machine, oldSnapshot []byte) {
+func expectRows(t *testing.T, m *fsm.Machine, oldSnapshot []byte) {
 	t.Helper()
 	_, stream, err := m.Snapshot()
 	require(t, err)

@@ -8,9 +8,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/fsm"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
-	"github.com/lanternway/logitx/internal/machine"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/payload/inquiry"
 	"github.com/lanternway/logitx/internal/wire"
@@ -64,7 +64,7 @@ func (w *world) applyEntry(st *exchange.State, e *pb.Entry, m *roster.Membership
 	}
 	c, err := exchange.Decode(encoded)
 	anyEpoch := w.sabotage == staleRound && c.Record == nil
-	if err != nil || !machine.Counts(c, m) && !anyEpoch {
+	if err != nil || !fsm.Counts(c, m) && !anyEpoch {
 		return c, exchange.Outcome{}
 	}
 	outcome := st.Apply(c)
@@ -78,7 +78,7 @@ func (w *world) applyEntry(st *exchange.State, e *pb.Entry, m *roster.Membership
 type keeper struct {
 	state    *exchange.State
 	payloads *payload.Fileless
-	accounts *machine.Accounts
+	accounts *fsm.Accounts
 	// awaited has what is to be done with the outcome of each proposal, by its number.
 	awaited map[uint64]func(exchange.Outcome)
 
@@ -101,7 +101,7 @@ func (p *process) openPayloads() {
 	for number := range p.disk.payloads {
 		p.payloads.Place(digestOf(number), shardOf(number))
 	}
-	p.accounts = machine.NewAccounts(p.Name, p.payloads.Store)
+	p.accounts = fsm.NewAccounts(p.Name, p.payloads.Store)
 	p.awaited = map[uint64]func(exchange.Outcome){}
 	p.givenUp = map[uint64]bool{}
 	p.loadState()

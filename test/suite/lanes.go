@@ -36,7 +36,7 @@ var lanes = []*lane{
 
 	// These only compute, but do so on several goroutines.
 	{name: "computing", cores: 8, processes: 8, split: 8, tests: regexp.MustCompile(
-		`^(internal/consensus/blend|internal/node/quality|internal/machine|test/lab/check) | TestLabelsThatHaveNotChanged`)},
+		`^(internal/consensus/blend|internal/node/quality|internal/fsm|test/lab/check) | TestLabelsThatHaveNotChanged`)},
 
 	{name: "lint", cores: 2, target: "lint"},
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/fsm"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -36,7 +36,7 @@ type Receipt struct {
 }
 
 // Compare asks the cluster, as an administrator, about what the machine holds.
-func Compare(ctx context.Context, m *machine.Machine, cluster *client.Client) (Findings, error) {
+func Compare(ctx context.Context, m *fsm.Machine, cluster *client.Client) (Findings, error) {
 	findings := Findings{Receipts: []Receipt{}}
 	var exchanges []*exchange.Exchange
 	m.View(func(s *exchange.State) { exchanges = s.Exchanges }) // nothing is applied any more, so they may be kept
@@ -55,7 +55,7 @@ func Compare(ctx context.Context, m *machine.Machine, cluster *client.Client) (F
 	return findings, err
 }
 
-func missingActs(ctx context.Context, m *machine.Machine, cluster *client.Client) (acts []wire.Act, err error) {
+func missingActs(ctx context.Context, m *fsm.Machine, cluster *client.Client) (acts []wire.Act, err error) {
 	theirs, err := cluster.AuditLog(ctx)
 	if err != nil {
 		return nil, err

@@ -9,9 +9,9 @@ import (
 
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/fsm"
+	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/machine"
-	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/test/lab/disk"
@@ -40,7 +40,7 @@ func CorruptState(fs vfs.FS, cfg *config.Node, change func(*exchange.State, *exc
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	m, err := machine.New(cfg.Name, store, payload.NewFileless().Store)
+	m, err := fsm.New(cfg.Name, store, payload.NewFileless().Store)
 	if err != nil {
 		return err
 	}

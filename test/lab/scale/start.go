@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternway/logitx/internal/machine"
+	"github.com/lanternway/logitx/internal/fsm"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/server"
 )
@@ -27,7 +27,7 @@ func start() {
 		payloads = must(payload.Open(vfs.Default, filepath.Join(*dir, server.PayloadDir), payload.Options{Log: slog.Default()}))
 	}))
 	store := openStore(server.StateDir)
-	fmt.Println("the state, and the count of its uses:", timed(func() { must(machine.New("node1", store, payloads)) }))
+	fmt.Println("the state, and the count of its uses:", timed(func() { must(fsm.New("node1", store, payloads)) }))
 	check(store.Close())
 	check(payloads.Close())
 }

@@ -1,4 +1,4 @@
-package machine
+package fsm
 
 import (
 	"context"
@@ -6,8 +6,8 @@ import (
 	"io"
 	"math"
 
+	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/machine/state"
 )
 
 // defaultSnapshotArchiveBytes takes seconds to send. Up to that size it is better to have the archive at once.

@@ -1,11 +1,11 @@
-package machine_test
+package fsm_test
 
 import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/fsm"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/machine"
 )
 
 func TestARoundAmongAnotherMembershipDoesNotCount(t *testing.T) {
@@ -15,7 +15,7 @@ func TestARoundAmongAnotherMembershipDoesNotCount(t *testing.T) {
 			{OpenInquiry: &exchange.OpenInquiry{Epoch: epoch}},
 			{DeclareLost: &exchange.DeclareLost{Epoch: epoch}},
 		} {
-			if counts := machine.Counts(c, now); counts != (epoch == now.Epoch) {
+			if counts := fsm.Counts(c, now); counts != (epoch == now.Epoch) {
 				t.Errorf("%s counts: %v", c.Encode()[1:], counts)
 			}
 		}

@@ -1,4 +1,4 @@
-package machine
+package fsm
 
 import (
 	"errors"
@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/machine/state"
+	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
 

@@ -1,6 +1,6 @@
-package machine
+package fsm
 
-import "github.com/lanternway/logitx/internal/machine/state"
+import "github.com/lanternway/logitx/internal/fsm/state"
 
 // Size is how much of the disk the saved state took when its rows were last saved.
 // It waits for nothing, so it can be asked while the disk hangs or a snapshot is being installed.

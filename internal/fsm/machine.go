@@ -1,6 +1,6 @@
-// Package machine is what the ledger applies commands to. It runs the exchange's rules under a lock,
+// Package fsm is what the ledger applies commands to. It runs the exchange's rules under a lock,
 // saves their rows behind them, and tells the payload store which payloads are in use.
-package machine
+package fsm
 
 import (
 	"cmp"
@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/machine/state"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )

@@ -1,4 +1,4 @@
-package machine
+package fsm
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/base/sched"
-	"github.com/lanternway/logitx/internal/machine/state"
+	"github.com/lanternway/logitx/internal/fsm/state"
 )
 
 // After each verification of the archive, a node waits for verifyPauseFactor times as long as it took, and for at least
