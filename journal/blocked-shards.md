@@ -31,7 +31,7 @@ A cluster without zones has one set, which is never blocked: there is nothing el
 ## Measured
 
 One request of 1,100 frames that alternate between blocked and healthy shards, on a shared 32-core machine. Single runs of
-`go test -v ./internal/payload/copies -run CannotBeStored`:
+`go test -v ./internal/payload/replicate -run CannotBeStored`:
 
 | One owner is dead, and another is | Before | After: the first request | After: later requests |
 | --- | --- | --- | --- |

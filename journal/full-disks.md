@@ -2,7 +2,7 @@
 
 A node keeps a reserve for its ledger, so with a full disk it still votes, leads and answers. It only stores no payloads.
 Everything that asked the ledger how the cluster stood was therefore wrong, as the [independent check](independent-check.md#dc661df) found.
-`internal/payload/copies/full_test.go` shows each case with real processes, on 3 nodes and on 6 in 3 zones. The times are our own, from single runs on a 32-core machine; those in the table had no load.
+`internal/payload/replicate/full_test.go` shows each case with real processes, on 3 nodes and on 6 in 3 zones. The times are our own, from single runs on a 32-core machine; those in the table had no load.
 
 | | before | after |
 | --- | --- | --- |
@@ -14,7 +14,7 @@ Everything that asked the ledger how the cluster stood was therefore wrong, as t
 | a disk refuses an upload, and then has room | healthy after 0.1 s, so `status --wait` returned | after 5 s |
 
 ```sh
-go test -race -v ./internal/payload/copies -run 'TestStatusDoesNot|Full|AMoment'
+go test -race -v ./internal/payload/replicate -run 'TestStatusDoesNot|Full|AMoment'
 ```
 
 We also ran `peak-failover.toml` at scale 0.5 (12,680 uploads a second) for 18 s, with one disk full from 2 to 14 s and another node dead from 4 to 12 s,

@@ -58,7 +58,7 @@ On a shared 32-core machine that was very busy:
 | simulation: the random faults as before, with the real accounting | 1,500 runs without zones and 1,500 with, no violation |
 
 ```sh
-go test -race -v ./internal/payload/copies -run MoreLosses
+go test -race -v ./internal/payload/replicate -run MoreLosses
 go test ./internal/exchange -run xxx -bench DeclareLost -benchtime 10x
 go test -v ./test/simulation -run 'Grown|NoDisk' -seeds 2000
 go test -v ./test/simulation -run Sabotage
@@ -79,6 +79,6 @@ second answer that only repeats the first.
 
 - A copy that can never be read is not a lack, so it keeps a loss from being declared until its disk is replaced.
 - The simulation has its own copy of the order of a round's steps, and of the two answers. Those parts of the real node are covered
-  by the tests in `internal/payload/copies`. Its clock never moves, so it never collects a payload.
+  by the tests in `internal/payload/replicate`. Its clock never moves, so it never collects a payload.
 - If the content of a replaced upload is lost, the labels of the earlier versions that list it are refused as `unavailable`, and
   not as `too_old`, until its payload retention would have ended. The archive has no way to mark it.

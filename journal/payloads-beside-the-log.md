@@ -92,10 +92,10 @@ All our own, on a 32-core VM with one ext4 disk, which other work kept busy (loa
 | `go test -run '^$' -bench ...` | |
 | --- | --- |
 | `Churn -benchtime 150000x -cpu 8 ./internal/payload` | 13-14 µs of CPU for a payload's whole life, at 25,000 a second |
-| `Save -benchtime 100000x -cpu 8 ./internal/payload/copies` | 18-20 µs an upload on each node, with TLS and the store, in batches of 16 |
+| `Save -benchtime 100000x -cpu 8 ./internal/payload/replicate` | 18-20 µs an upload on each node, with TLS and the store, in batches of 16 |
 | `View ./internal/payload` | 3.1 µs for a checked read from the page cache |
 | `Start -cpu 8 ./internal/payload` | 2.5 million payloads: open in 0.37 s; 2.0 s with the recount; 337 MB with no pointers |
-| `Wiped -benchtime 1x ./internal/payload/copies` | 2.9 GB under 5,000 uploads a second: sound after 3.7, 6.4 and 5.6 s, where a local copy and sync took 2.5, 3.2 and 3.4 s |
+| `Wiped -benchtime 1x ./internal/payload/replicate` | 2.9 GB under 5,000 uploads a second: sound after 3.7, 6.4 and 5.6 s, where a local copy and sync took 2.5, 3.2 and 3.4 s |
 
 So a wiped node takes 1.5, 2.0 and 1.6 times a plain copy: at the limit of 2 in the worst run, against a copy that crosses no network.
 

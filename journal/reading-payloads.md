@@ -23,7 +23,7 @@ A sole voter without zones now does not wait for a copy that it has and cannot r
 cannot read the copy, and nothing is declared lost. We did not extend this to other nodes, because a removal or a handover gives up
 another node's copies on the strength of their being whole.
 
-Test: `TestABadSectorDoesNotKeepTheSurvivorOfAnOverrideFromServing` in `internal/payload/copies`.
+Test: `TestABadSectorDoesNotKeepTheSurvivorOfAnOverrideFromServing` in `internal/payload/replicate`.
 
 ### An unreadable copy that nothing needed was never forgotten
 
@@ -45,7 +45,7 @@ We kept the wait, since the dead node may have the last copy, and a removal asks
 request write off the silent node's disk, as an override does. A mistaken removal of a node that is merely down would then be final. The refusal now
 names the nodes that lack uploads and the way out, which is to start the dead node with an empty disk. The guide says the same.
 
-Test: `TestARemovalThatWaitsForALostPayloadSaysHowToGoOn` in `internal/payload/copies`, which also takes that way out.
+Test: `TestARemovalThatWaitsForALostPayloadSaysHowToGoOn` in `internal/payload/replicate`, which also takes that way out.
 
 ## Suspected and cleared
 
@@ -77,14 +77,14 @@ Torture's `zones/full-disks/6` (seed 1376063182) found it, once with two of six 
 records refusals, provided that some shards take no uploads. The price is that one such node, on a cluster whose disks are all full, can cost labels that were still being served.
 A program that goes on taking what the nodes free also still costs labels, until too few uploads are left to make room.
 
-Test: `TestNothingAgesWhileSomethingElseFillsTheDisks` in `internal/payload/copies`.
+Test: `TestNothingAgesWhileSomethingElseFillsTheDisks` in `internal/payload/replicate`.
 
 ### `status` did not say why rebooted nodes stayed out of sync
 
 A payload that is unreadable on one node and absent from all the others does keep them out, and we left that so, since the copy may yet be read.
 `status` now names the node, the file and the way out, and no longer promises that the cluster resumes by itself.
 
-Test: `TestStatusNamesTheUnreadableFileThatHasTheLastCopyOfAnUpload` in `internal/payload/copies`, which also takes that way out.
+Test: `TestStatusNamesTheUnreadableFileThatHasTheLastCopyOfAnUpload` in `internal/payload/replicate`, which also takes that way out.
 
 ### A backup whose pins came after a withdrawal ended well without the uploads
 

@@ -102,7 +102,7 @@ limit that is worth having would delete exactly that. So the space is reported, 
 
 ```sh
 go test ./internal/payload ./internal/fsm/state ./internal/ledger/logstore     # each read of a start failed in turn, and each step of a restore
-go test ./internal/payload/copies -run 'Rot|ScrubMends|Outlives|ErrorsAtEvery'   # real processes
+go test ./internal/payload/replicate -run 'Rot|ScrubMends|Outlives|ErrorsAtEvery'   # real processes
 logitx torture --only 'random|unreadable|rot'
 ```
 

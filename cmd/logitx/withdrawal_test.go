@@ -14,7 +14,7 @@ import (
 	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/local"
-	"github.com/lanternway/logitx/internal/payload/copies"
+	"github.com/lanternway/logitx/internal/payload/replicate"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/cluster"
 )
@@ -160,7 +160,7 @@ func TestACopyWhosePinsComeAfterAWithdrawalFailsAndCanBeTakenAgain(t *testing.T)
 	awaitHealthy(t, w.admin, 1)
 
 	mayRetry := func(err error) bool {
-		if err != nil && strings.Contains(err.Error(), copies.ErrUnreachable.Error()) {
+		if err != nil && strings.Contains(err.Error(), replicate.ErrUnreachable.Error()) {
 			t.Fatalf("the node came to the other shards before the cut had ended: %v", err)
 		}
 		return wire.AsRefusal(err) != nil && !wire.IsFinal(err)

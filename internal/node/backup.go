@@ -15,7 +15,7 @@ import (
 	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/payload/copies"
+	"github.com/lanternway/logitx/internal/payload/replicate"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -146,7 +146,7 @@ func (n *Node) barrierAcrossElections() error {
 // again will not need it, so this one fails, and is not left with a shard that has no labels.
 func (n *Node) writeSurvivors(out *wire.PartWriter, shard uint32, digests []wire.Digest, allowMissing bool) error {
 	isMissing := func(err error) bool {
-		return errors.Is(err, payload.ErrMissing) || allowMissing && errors.Is(err, copies.ErrUnreachable)
+		return errors.Is(err, payload.ErrMissing) || allowMissing && errors.Is(err, replicate.ErrUnreachable)
 	}
 	parts := make([][]byte, uploadsAtOnce)
 	for batch := range slices.Chunk(digests, uploadsAtOnce) {

@@ -7,11 +7,11 @@ import (
 
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/payload/copies"
+	"github.com/lanternway/logitx/internal/payload/replicate"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// save is Copies.Save, but fails with copies.ErrStalled rather than let one ownerGroup hold up the others.
+// save is Copies.Save, but fails with replicate.ErrStalled rather than let one ownerGroup hold up the others.
 func (b *batch) save(ctx context.Context, members *ledger.Membership, items []payload.Item, stampMs uint64) ([]uint64, error) {
 	switch {
 	case b.group.alone:
@@ -23,11 +23,11 @@ func (b *batch) save(ctx context.Context, members *ledger.Membership, items []pa
 			b.group.detachedStalled()
 			return false
 		})
-		_, noRoom := errors.AsType[*copies.NoRoom](err)
-		b.group.detachedEnded(hadStalled, noRoom || errors.Is(err, copies.ErrBeyondReach))
+		_, noRoom := errors.AsType[*replicate.NoRoom](err)
+		b.group.detachedEnded(hadStalled, noRoom || errors.Is(err, replicate.ErrBeyondReach))
 		return holders, err
 	case b.group.blocked():
-		return nil, copies.ErrStalled
+		return nil, replicate.ErrStalled
 	}
 	return b.n.Copies.SaveWatching(ctx, members, items, stampMs, func() (giveUp bool) {
 		b.group.block()

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternway/logitx/internal/fsm"
 	"github.com/lanternway/logitx/internal/node/delegate"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/payload/copies"
+	"github.com/lanternway/logitx/internal/payload/replicate"
 )
 
 // A readPath makes the versions of shards. It knows nothing of callers or barriers, and changes nothing in the ledger.
@@ -29,7 +29,7 @@ type readPath struct {
 	log       *slog.Logger
 	machine   *fsm.Machine
 	payloads  *payload.Store
-	copies    *copies.Copies
+	copies    *replicate.Copies
 	delegates *delegate.Delegates
 	// ready fails while the node is out of touch with a majority, and the context of whileInContact ends when that begins.
 	ready          func() error

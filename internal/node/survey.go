@@ -14,8 +14,8 @@ import (
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/payload"
-	"github.com/lanternway/logitx/internal/payload/copies"
 	"github.com/lanternway/logitx/internal/payload/inquiry"
+	"github.com/lanternway/logitx/internal/payload/replicate"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -59,7 +59,7 @@ func (n *Node) surveyPayloads(ctx context.Context) (survey, error) {
 	answering := *members
 	answering.Members = slices.DeleteFunc(slices.Clone(members.Members), func(m ledger.Member) bool { return slices.Contains(result.Silent, m.Name) })
 	// A member reads only so many copies for one answer, and would claim the rest unread.
-	atOnce := copies.MaxCopiesChecked
+	atOnce := replicate.MaxCopiesChecked
 	for rest := slices.Collect(maps.Keys(elsewhere)); len(rest) > 0; {
 		some := rest[:min(atOnce, len(rest))]
 		round := inquiry.Begin(&answering, some)
@@ -73,7 +73,7 @@ func (n *Node) surveyPayloads(ctx context.Context) (survey, error) {
 		}
 		result.note(round, elsewhere)
 		rest = rest[len(some):]
-		atOnce = min(atOnce+1, copies.MaxCopiesChecked)
+		atOnce = min(atOnce+1, replicate.MaxCopiesChecked)
 	}
 	// Reading can take many minutes, in which a majority may have come and gone.
 	if _, since, err := n.keptByOverride(); err != nil || since != recorded {

@@ -12,4 +12,4 @@ and after a power cut each node had hundreds of payloads to fetch before it was 
 **Cost.** On saturated disks the cluster carries about 13% fewer uploads (deferring had gained 1.15 times). The probes between nodes have a new format, and `status` has lost `deferred_payloads`.
 
 **Test.** The seed, which still fails at times for [another cause](STALL-7-repeated-proposals.md). The tests of deferring went with it, as did three planted bugs in its code.
-Three tests in `internal/payload/copies/saturated_test.go` still apply: a lost minority, wipes in turn and a removal. They now limit the disks' speed, where they had lowered the threshold for deferring.
+Three tests in `internal/payload/replicate/saturated_test.go` still apply: a lost minority, wipes in turn and a removal. They now limit the disks' speed, where they had lowered the threshold for deferring.

@@ -53,7 +53,7 @@ var lanes = []*lane{
 	{name: "python", cores: 8, target: "test-python"},
 
 	{name: "clusters", cores: 8, processes: 3, parallel: 5, tests: regexp.MustCompile(
-		`^(internal/payload/copies|test/compat|test/crosscheck|test/lab/bench) `)},
+		`^(internal/payload/replicate|test/compat|test/crosscheck|test/lab/bench) `)},
 
 	{name: "packages", cores: 6, processes: 5, parallel: 4},
 

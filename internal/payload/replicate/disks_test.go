@@ -1,0 +1,145 @@
+package replicate_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/cluster"
+)
+
+func TestAFlippedBitIsRepairedAndNeverServed(t *testing.T) {
+	l := startLab(t, 3)
+	l.uploadSome(1, 10)
+	for node := 1; node <= 3; node++ {
+		l.awaitCopies(node)
+	}
+	for shard := range l.receipted {
+		l.spoil(2, shard)
+	}
+	l.readAll(2)
+	l.awaitCopies(2)
+
+	// The repaired copies are now the only sound ones.
+	for shard := range l.receipted {
+		l.spoil(1, shard)
+		l.spoil(3, shard)
+	}
+	l.readAll(1)
+	l.readAll(3)
+}
+
+func TestAPayloadDamagedEverywhereIsNotServedAndStopsNothingElse(t *testing.T) {
+	l := startLab(t, 3)
+	l.uploadSome(1, 1)
+	lost := l.shards - 1
+	for node := 1; node <= 3; node++ {
+		l.awaitCopies(node)
+	}
+	for node := 1; node <= 3; node++ {
+		l.spoil(node, lost)
+	}
+	for node := 1; node <= 3; node++ {
+		t.Log(l.read(node, lost)) // a refusal or errEmpty, unless a sound copy was still on its way
+	}
+	delete(l.receipted, lost)
+	l.uploadSome(1, 3)
+	l.must(l.begin(cluster.Wipe, 2).End())
+	l.must(l.WaitSound(l.ctx))
+	l.readAll(2)
+}
+
+// With one node there is no peer to hide a loss.
+func TestATornTailLosesNoReceipt(t *testing.T) {
+	l := startLab(t, 1)
+	for range 3 {
+		l.uploadSome(1, 1)
+		var receipts atomic.Int64
+		var sites sync.WaitGroup
+		for range 8 {
+			sites.Go(func() {
+				for l.upload(1) == nil {
+					receipts.Add(1)
+				}
+			})
+		}
+		enough := make(chan struct{})
+		go func() { sites.Wait(); close(enough) }()
+		l.eventually("uploads in flight", func() error {
+			select {
+			case <-enough:
+			default:
+				if receipts.Load() < 20 {
+					return errors.New("too few")
+				}
+			}
+			return nil
+		})
+		cut := l.begin(cluster.PowerCut, 1)
+		<-enough
+		// Whatever the cut happened to tear, every file now ends in the first half of a record.
+		l.eachSegment(1, func(f *os.File, data []byte) {
+			_, err := f.WriteAt(data[:min(len(data), shape.Values()/2)], int64(len(data)))
+			l.must(err)
+		})
+		l.must(cut.End())
+	}
+	l.uploadSome(1, 1)
+	l.readAll(1)
+}
+
+func TestAFailedSyncStopsTheNode(t *testing.T) {
+	l := startLab(t, 3)
+	l.uploadSome(2, 3)
+	failing := l.begin(cluster.FailSync, 2)
+	l.eventually("the node to stop", func() error {
+		if l.uploadSome(1, 1); l.Running(2) {
+			return errors.New("it runs")
+		}
+		return nil
+	})
+	l.uploadSome(3, 3)
+	l.must(failing.End())
+	l.must(l.WaitSound(l.ctx))
+	l.awaitCopies(2)
+	l.readAll(2)
+}
+
+func TestNearlyFullDisksRefuseUploadsServeReadsAndRecover(t *testing.T) {
+	l := startLab(t, 3)
+	fill := func(node int) *cluster.Active {
+		full := l.begin(cluster.FullDisk, node)
+		l.eventually("status to say so", func() error {
+			status, err := l.admin.StatusAt(l.ctx, node-1)
+			if !slices.ContainsFunc(status.Nodes, func(n wire.NodeStatus) bool { return n.Name == status.Node && n.DiskFull }) {
+				return fmt.Errorf("%+v, %w", status, err)
+			}
+			return nil
+		})
+		return full
+	}
+	first := fill(1)
+	l.uploadSome(1, 5)
+	second := fill(2)
+	for node := 1; node <= 3; node++ {
+		l.eventually("a refusal", func() error {
+			err := l.upload(node)
+			if refusal, ok := errors.AsType[*wire.Refusal](err); err == nil || ok && refusal.Final {
+				t.Fatalf("node %d, with a majority of disks full: %v", node, err)
+			} else if ok && refusal.Reason == wire.DiskFull {
+				return nil
+			}
+			return err
+		})
+		l.readAll(node)
+	}
+	l.must(second.End())
+	l.uploadSome(2, 1)
+	l.must(first.End())
+	l.awaitCopies(1)
+}

@@ -1,0 +1,63 @@
+package replicate
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/health"
+)
+
+// A node is behind if it misses this many payloads that others have, and one of them for this long.
+const (
+	behindBy  = 256
+	behindFor = 200 * time.Millisecond
+)
+
+type lag struct {
+	behind atomic.Bool
+
+	mu           sync.Mutex
+	sampled      time.Time
+	healthySince time.Time
+	longest      time.Duration
+	// missing is the store's last answer, which stands until askAfter.
+	missing  time.Duration
+	askAfter time.Time
+}
+
+// RepairLag is for how long the oldest missing payload has been missing from this node while it was healthy,
+// and the most that has been since New. A node is not healthy while it is fenced, paused or cut off from all.
+func (c *Copies) RepairLag() (now, longest time.Duration) {
+	_, sound := c.cluster.Replica()
+	cutOff, stats := c.cutOff(), c.store.Stats()
+	missesMany := stats.Missing >= behindBy
+	l := &c.lag
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := time.Now()
+	if paused := at.Sub(l.sampled) > silence; paused || cutOff || !sound { // watch asks at every heartbeat
+		l.healthySince = at
+	} else {
+		// The store goes through all that is missing, which must not take the time of a node that is far behind.
+		if !at.Before(l.askAfter) || !missesMany {
+			l.missing = c.store.LongestMissing()
+			l.askAfter = at.Add(min(20*time.Since(at), time.Second))
+		}
+		now = min(l.missing, at.Sub(l.healthySince))
+	}
+	l.behind.Store(now > behindFor && missesMany)
+	l.sampled, l.longest = at, max(l.longest, now)
+	return now, l.longest
+}
+
+func (c *Copies) cutOff() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
+		if l.health.Standing() != health.Silent {
+			return false
+		}
+	}
+	return len(c.links) > 0
+}

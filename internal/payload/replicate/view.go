@@ -1,0 +1,277 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/health"
+	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/payload"
+)
+
+// ErrUnreachable means that a payload is on none of the nodes that answered, and that some did not.
+var ErrUnreachable = errors.New("a node that may have the payload cannot be reached")
+
+// viewPatience is how long a reader waits for a peer that sends nothing before it also asks the next.
+const viewPatience = 150 * time.Millisecond
+
+// View calls use once with the content of each item, checked, from this node or else from its peers. The calls
+// are serial, in any order, and over when View returns.
+//
+// It fails with payload.ErrMissing if no node has one of them, with ErrUnreachable, or when ctx ends.
+func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int, data []byte)) error {
+	var wanted []int
+	for i := range items {
+		if !c.viewHere(items, i, use) {
+			wanted = append(wanted, i)
+		}
+	}
+	return c.ViewFromPeers(ctx, items, wanted, use)
+}
+
+// ViewFromPeers is View for the items at some indices, which this node has just failed to give.
+func (c *Copies) ViewFromPeers(ctx context.Context, items []payload.Item, wanted []int, use func(i int, data []byte)) error {
+	if len(wanted) == 0 {
+		return nil
+	}
+	wanted, err := c.gather(ctx, items, wanted, forReader, unpacking(use))
+	// They may have arrived meanwhile.
+	if wanted = slices.DeleteFunc(wanted, func(i int) bool { return c.viewHere(items, i, use) }); len(wanted) > 0 {
+		if errors.Is(err, payload.ErrMissing) && slices.ContainsFunc(wanted, func(i int) bool { return !c.store.Lacks(items[i].Digest) }) {
+			err = fmt.Errorf("%w: %w", ErrUnreachable, payload.ErrUnreadable) // this node's own copy may be intact
+		}
+		// Readers are shown this error, and a digest would let one confirm a guess at an upload.
+		return fmt.Errorf("fetching %d payloads of shard %d: %w", len(wanted), items[wanted[0]].Group, err)
+	}
+	return nil
+}
+
+// viewHere also finds a payload that still waits for its sync, as many do on the node that is not part of the quickest majority.
+func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bool {
+	return c.store.ViewEarly(items[i].Digest, func(data []byte) { use(i, data) }) == nil
+}
+
+// Keeper is a peer that is better placed than this node to read a group, and that is there; or nil. If this node
+// does not hold the group, that is if possible the one in its zone. If it does but has fallen behind, fetching
+// what it lacks for each reader would take the bandwidth that it needs to catch up.
+func (c *Copies) Keeper(group uint32) *ledger.Member {
+	m := c.cluster.Membership()
+	if m == nil || m.HeldBy(c.self).Has(group) && !c.lag.behind.Load() {
+		return nil
+	}
+	self, _ := m.Named(c.self)
+	var keepers []*ledger.Member
+	best := health.Lagging
+	for i := range m.Members {
+		member := &m.Members[i]
+		if member.Name == c.self || !member.Kept().Has(group) {
+			continue
+		}
+		standing := c.linkTo(member).health.Standing()
+		switch {
+		case standing == health.Prompt && m.Zoned() && member.Zone == self.Zone:
+			return member
+		case standing < best:
+			best = standing
+			keepers = append(keepers[:0], member)
+		case standing == best:
+			keepers = append(keepers, member)
+		}
+	}
+	if len(keepers) == 0 {
+		return nil
+	}
+	// Always the same one for a group, so that only one has to keep its sums.
+	return keepers[int(group+group/roster.SliceCount)%len(keepers)]
+}
+
+// gathering is the state of one gather.
+type gathering struct {
+	use func(i int, stored []byte) (used bool)
+
+	mu     sync.Mutex
+	wanted []int
+	got    map[int]bool
+}
+
+// unpacking makes a user of contents one of stored forms.
+func unpacking(use func(i int, content []byte)) func(int, []byte) bool {
+	return func(i int, stored []byte) bool {
+		return payload.Unpack(stored, func(content []byte) { use(i, content) }) == nil
+	}
+}
+
+func (g *gathering) deliver(i int, stored []byte) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.got[i] {
+		g.got[i] = g.use(i, stored)
+	}
+}
+
+func (g *gathering) rest() []int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(g.wanted), func(i int) bool { return g.got[i] })
+}
+
+type purpose int
+
+const (
+	forReader purpose = iota
+	forRepair
+)
+
+// gather asks one peer after another for the wanted items, and returns those that it did not get, and why.
+// A peer goes on beside the next if it has sent nothing for a while, has turned out to be in a worse standing, or is
+// outpaced by another in the repair.
+func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int, purpose purpose, use func(int, []byte) bool) (rest []int, why error) {
+	links, all := c.sources(items[wanted[0]].Group)
+	patience, looks := viewPatience, 1
+	if purpose == forRepair {
+		patience = repairPatience
+		if _, counted := c.cluster.Replica(); !counted {
+			looks = looksWhileCatchingUp
+		}
+		if len(links) > 0 {
+			putQuickerFirst(links, links[0])
+		}
+	}
+	if why = payload.ErrMissing; !all {
+		why = ErrUnreachable
+	}
+	g := gathering{use: use, wanted: wanted, got: make(map[int]bool, len(wanted))}
+	fetchCtx, cancel := context.WithCancel(ctx)
+	var fetches sync.WaitGroup
+	results := make(chan error, len(links))
+	ticker := time.NewTicker(patience / time.Duration(looks))
+	defer ticker.Stop()
+
+	rest = wanted
+	var latest *link
+	var silentLooks int
+	for running, another := 0, true; len(rest) > 0 && ctx.Err() == nil; {
+		if another && len(links) > 0 {
+			l, asked := links[0], rest
+			if running > 0 {
+				asked = slices.Clone(asked)
+				slices.Reverse(asked) // two peers that both send then meet in the middle
+			}
+			fetches.Go(func() { results <- l.fetchFor(fetchCtx, purpose, items, asked, g.deliver) })
+			latest, silentLooks = l, 0
+			links = links[1:]
+			running++
+		}
+		if running == 0 {
+			break
+		}
+		before := len(rest)
+		select {
+		case err := <-results:
+			if err != nil {
+				why = fmt.Errorf("%w: %w", ErrUnreachable, err)
+			}
+			rest, running, another = g.rest(), running-1, true
+		case <-ticker.C:
+			rest = g.rest()
+			if silentLooks++; len(rest) < before {
+				silentLooks = 0
+			}
+			nextIsBetter := len(links) > 0 && links[0].health.Standing() < latest.health.Standing()
+			nextIsQuicker := purpose == forRepair && putQuickerFirst(links, latest)
+			another = silentLooks >= looks || nextIsBetter || nextIsQuicker
+		}
+	}
+	cancel()
+	fetches.Wait()
+	if ctx.Err() != nil {
+		why = ctx.Err()
+	}
+	return g.rest(), why
+}
+
+// putQuickerFirst moves the first of the links that outpaces slow to the front, and says whether there was one.
+func putQuickerFirst(links []*link, slow *link) bool {
+	at := slices.IndexFunc(links, func(l *link) bool { return l.outpaces(slow) })
+	for i := at; i > 0; i-- {
+		links[i-1], links[i] = links[i], links[i-1]
+	}
+	return at >= 0
+}
+
+// outpaces says whether this peer has lately given batches of the repair much sooner than the other, or has not been asked.
+// A standing cannot show that: a slow peer stops saying so while receipts need it, which is just while this node catches up.
+// If the cause is at this end, both peers are slow, and neither outpaces the other.
+func (l *link) outpaces(other *link) bool {
+	const factor, least = 4, 100 * time.Millisecond
+	return l != other && l.health.Standing() <= other.health.Standing() && other.repairs.Wait() > max(factor*l.repairs.Wait(), least)
+}
+
+func (l *link) fetchFor(ctx context.Context, purpose purpose, items []payload.Item, wanted []int, use func(i int, stored []byte)) error {
+	if purpose != forRepair {
+		return l.fetchUntilSilent(ctx, items, wanted, use)
+	}
+	piece := l.repairs.Begin()
+	err := l.fetchUntilSilent(ctx, items, wanted, use)
+	if err != nil {
+		piece.Lost()
+	} else {
+		piece.Done()
+	}
+	return err
+}
+
+// fetchUntilSilent gives a fetch up once the peer's stream of payloads has been given up. A peer that loses large packets
+// would otherwise hold it for the whole time that a handshake is allowed, and with it a node that is catching up.
+func (l *link) fetchUntilSilent(ctx context.Context, items []payload.Item, wanted []int, use func(i int, stored []byte)) error {
+	heard, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for pace.Sleep(heard, heartbeat) && l.health.Standing() != health.Silent {
+		}
+	}()
+	err := l.fetch(heard, items, wanted, use)
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		return fmt.Errorf("%s has fallen silent", l.to.name)
+	}
+	return err
+}
+
+// sources returns the peers that have been heard from lately, the likeliest to give a group's payloads first.
+// Those that do not hold the group come last: they may have what was pinned before its slice moved.
+func (c *Copies) sources(group uint32) (links []*link, all bool) {
+	m, turn := c.cluster.Membership(), int(c.turn.Add(1)%(1<<30))
+	if m == nil {
+		return nil, false
+	}
+	members := m.Members
+	var prompt, lagging, late, others []*link
+	all = len(members) > 0
+	for i := range members {
+		if members[i].Name == c.self {
+			continue
+		}
+		l := c.linkTo(&members[i])
+		switch standing := l.health.Standing(); {
+		case standing == health.Silent:
+			all = false
+		case !members[i].Held().Has(group):
+			others = append(others, l)
+		case standing == health.Quiet || !members[i].Kept().Has(group):
+			late = append(late, l)
+		case standing == health.Lagging:
+			lagging = append(lagging, l)
+		default:
+			prompt = append(prompt, l)
+		}
+	}
+	turn %= max(len(prompt), 1)
+	return slices.Concat(prompt[turn:], prompt[:turn], lagging, late, others), all
+}
