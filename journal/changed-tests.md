@@ -628,7 +628,7 @@ These tested mechanisms that [the scheduler](scheduler.md) replaced. Its own tes
 
 | test | change |
 | --- | --- |
-| `admit/reads_test.go` | Replaced by `sched.TestShares` and `TestReadsThatWaitForADiskHoldUpNoOthersUntilThereAreTooMany`. |
+| `admission/reads_test.go` | Replaced by `sched.TestShares` and `TestReadsThatWaitForADiskHoldUpNoOthersUntilThereAreTooMany`. |
 | `replicate/repair_pace_test.go` | Replaced by `TestBackgroundWorkIsOneAtATimeWhileReceiptsAreLate`. |
 | `TestAStarvedLeaderInspectsSeldomButNeverStops` | Replaced by the share of checks in `TestShares`. |
 | `TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate` | It held reads under a tenth of a turn, which starved them. `TestShares` holds them near 35%. |

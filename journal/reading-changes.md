@@ -80,7 +80,7 @@ We believe that the cold start is the cause, since all caches are empty when the
 - One process could not keep all the sites connected, with a limit of 20,000 open files. Some of them therefore dial for each upload, and with 20,000 sites most do. That run says little about the nodes.
 
 Next, let only one waiting read go ahead each time that the wait runs out, ration the sending of whole lists, and measure with the load on machines of its own.
-That turns keep receipts going under too many reads is **not shown**: the only test of it is of `admit.Reads` alone, and the run with whole lists did not finish in the time that we gave it.
+That turns keep receipts going under too many reads is **not shown**: the only test of it is of `admission.Reads` alone, and the run with whole lists did not finish in the time that we gave it.
 
 ## Not done
 

@@ -12,7 +12,7 @@ All at 7c04311, whole files and not only the differences:
 - `internal/fsm/state`, `internal/disk/integrity`, `internal/disk/diskwatch`, `internal/cli/salvage`, and most of `internal/server` and `internal/fsm`.
 - The parts of `internal/exchange` that decide what is hashed, saved and loaded, and `internal/base/canonical`.
 - What `status` says: `summary.go`, `problems.go`, `assessment.go` and `status.go` in `internal/node`.
-- The limits: `internal/network/guard`, `peer/peer.go`, the memory and export budgets of `internal/server/admit`, and the sites' and readers' routes in `internal/server/api`.
+- The limits: `internal/network/guard`, `peer/peer.go`, the memory and export budgets of `internal/server/admission`, and the sites' and readers' routes in `internal/server/api`.
 
 ## What was found
 

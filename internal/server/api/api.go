@@ -11,7 +11,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/network/guard"
 	"github.com/lanternway/logitx/internal/node"
-	"github.com/lanternway/logitx/internal/server/admit"
+	"github.com/lanternway/logitx/internal/server/admission"
 	"github.com/lanternway/logitx/internal/server/dashboard"
 	"github.com/lanternway/logitx/internal/server/metrics"
 	"github.com/lanternway/logitx/internal/wire"
@@ -23,10 +23,10 @@ type API struct {
 	// MemoryHits counts the requests that were refused for lack of memory.
 	MemoryHits guard.Hits
 
-	memory  *admit.Memory
+	memory  *admission.Memory
 	node    *node.Node
-	gate    *admit.Gate
-	exports *admit.Exports
+	gate    *admission.Gate
+	exports *admission.Exports
 	logins  *guard.Logins
 	log     *slog.Logger
 	mux     *http.ServeMux
@@ -128,10 +128,10 @@ func (a *API) routes() []route {
 
 // New makes the handler of a node's public port.
 func New(n *node.Node, log *slog.Logger) *API {
-	a := &API{Metrics: metrics.New(), exports: admit.NewExports(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
-	a.memory = admit.NewMemory(bufferBytes)
+	a := &API{Metrics: metrics.New(), exports: admission.NewExports(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
+	a.memory = admission.NewMemory(bufferBytes)
 	// A larger in-flight limit would only be a longer queue for a site that sends little.
-	a.gate = admit.New(admit.Limits{
+	a.gate = admission.New(admission.Limits{
 		MinBytes: 4 << 20, MaxBytes: 64 << 20, RoundTrip: n.Health.RoundTrip,
 		Congested: func() bool { return n.Health.Congested() || n.Payloads.AdmitsFewer() },
 		Delay:     func() time.Duration { return max(n.Health.Delay(), n.Payloads.PaceDelay()) },

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternway/logitx/internal/node"
-	"github.com/lanternway/logitx/internal/server/admit"
+	"github.com/lanternway/logitx/internal/server/admission"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -126,19 +126,19 @@ func (l *labelsRequest) readSideBySide(ctx context.Context) error {
 // errPutOff is a refusal, since Node.Version passes on no other error as it is. No caller sees it.
 var errPutOff = wire.Refuse(wire.Overloaded, "the read must wait for the others of its request")
 
-func resizeOrPutOff(memory *admit.Reservation, bytes int) error {
+func resizeOrPutOff(memory *admission.Reservation, bytes int) error {
 	if memory.Resize(bytes) != nil {
 		return errPutOff
 	}
 	return nil
 }
 
-func (l *labelsRequest) resizeOrRefuse(memory *admit.Reservation, bytes int) error {
+func (l *labelsRequest) resizeOrRefuse(memory *admission.Reservation, bytes int) error {
 	return l.api.resize(memory, l.caller, bytes)
 }
 
 // readPart reads one shard's part of the answer, which stays empty if the shard has no version.
-func (l *labelsRequest) readPart(ctx context.Context, index int, resize func(*admit.Reservation, int) error) error {
+func (l *labelsRequest) readPart(ctx context.Context, index int, resize func(*admission.Reservation, int) error) error {
 	if ctx.Err() != nil {
 		return wire.Refuse(wire.Unavailable, "the request has ended")
 	}

@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/lanternway/logitx/internal/node"
-	"github.com/lanternway/logitx/internal/server/admit"
+	"github.com/lanternway/logitx/internal/server/admission"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -22,7 +22,7 @@ type response struct {
 	http.ResponseWriter
 	api    *API
 	caller node.Caller
-	memory admit.Reservation
+	memory admission.Reservation
 	// advisesAll may be nil.
 	advisesAll func() bool
 	// read is the request's context if it is a read of an exchange, for which no receipt waits. Otherwise it is nil.
@@ -49,7 +49,7 @@ func reserve(w http.ResponseWriter, bytes int) error {
 	return r.api.resize(&r.memory, r.caller, bytes)
 }
 
-func (a *API) resize(memory *admit.Reservation, c node.Caller, bytes int) error {
+func (a *API) resize(memory *admission.Reservation, c node.Caller, bytes int) error {
 	refusal := memory.Resize(bytes)
 	if refusal == nil {
 		return nil

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/network/guard"
 	"github.com/lanternway/logitx/internal/node"
-	"github.com/lanternway/logitx/internal/server/admit"
+	"github.com/lanternway/logitx/internal/server/admission"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func (p *pending) settle(version uint64, refusal *wire.Refusal) {
 // uploadStream is one request: a goroutine reads its frames, while another writes their answers in order.
 type uploadStream struct {
 	api      *API
-	admitted *admit.Stream
+	admitted *admission.Stream
 	caller   node.Caller
 	shape    wire.Shape
 	buffers  *sync.Pool
@@ -162,7 +162,7 @@ func (a *API) buffers(size int) *sync.Pool {
 }
 
 // readFrames returns the last frame's refusal, if it had one on arrival: there may be more behind it, unread.
-func (s *uploadStream) readFrames(charter *exchange.Charter, body *patientBody, admitted *admit.Stream) (refusal *wire.Refusal) {
+func (s *uploadStream) readFrames(charter *exchange.Charter, body *patientBody, admitted *admission.Stream) (refusal *wire.Refusal) {
 	frames := wire.NewFrameReader(body, charter.Shape())
 	s.follow(charter, frames)
 	frames.Pace = admitted.Pace

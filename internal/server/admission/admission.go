@@ -1,8 +1,8 @@
-// Package admit bounds the bytes that callers can have inside a node: their uploads, answers and exports.
+// Package admission bounds the bytes that callers can have inside a node: their uploads, answers and exports.
 //
 // Uploads wait for the in-flight limit in a sched.Queue. So under overload exchanges get equal shares, and so do the sites
 // of each, one that sends little is served at once, and the rest of a backlog stays on the sender's side of the link.
-package admit
+package admission
 
 import (
 	"cmp"
