@@ -124,7 +124,7 @@ func printBackup(cmd *cobra.Command, path string, s backup.Summary, asJSON bool)
 		return console.PrintJSON(cmd.OutOrStdout(), s)
 	}
 	cmd.Printf("%s is a whole backup, taken at %s by %s in history %d, with %d live uploads\nchecksum %s\n",
-		path, s.Time.Format(time.RFC3339), s.Node, s.History, s.Uploads, s.Checksum)
+		path, s.Time.Format(time.RFC3339), s.Node, s.Incarnation, s.Uploads, s.Checksum)
 	if s.Missing > 0 {
 		cmd.Printf("%d of them were on no node: their shards have no labels until they are replaced or expire\n", s.Missing)
 	}

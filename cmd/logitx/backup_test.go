@@ -44,7 +44,7 @@ func TestABackupUnderLoadRestoresAsANewHistory(t *testing.T) {
 	old.fails("verify damaged", "checksum")
 
 	var first map[string]int64
-	var lastHistory uint32
+	var lastIncarnation uint32
 	for round := range 2 {
 		d := anotherDesk(t)
 		restore := fmt.Sprintf("restore --dir . --data-dir {name} --authority %s %s --backup ", old.file("authority.json"), hosts)
@@ -64,18 +64,18 @@ func TestABackupUnderLoadRestoresAsANewHistory(t *testing.T) {
 		if round == 0 {
 			first = counts
 		}
-		if counts[site.name] < before || !maps.Equal(counts, first) || m.Exchange.History <= lastHistory {
-			t.Fatalf("history %d follows %d with uploads %v; a site had %d before the backup", m.Exchange.History, lastHistory, counts, before)
+		if counts[site.name] < before || !maps.Equal(counts, first) || m.Exchange.Incarnation <= lastIncarnation {
+			t.Fatalf("history %d follows %d with uploads %v; a site had %d before the backup", m.Exchange.Incarnation, lastIncarnation, counts, before)
 		}
-		lastHistory = m.Exchange.History
+		lastIncarnation = m.Exchange.Incarnation
 
 		// The site's old credentials work. What the backup has keeps its receipt, and what came later gets a new one.
 		keptShard, keptRevision := upload(counts[site.name])
 		if kept := d.upload(site.site, 0, keptShard, keptRevision); kept.Version > m.Versions[keptShard] {
 			t.Errorf("%s was counted again", kept.ID)
 		}
-		if again := d.upload(site.site, 1, shard, revision); ids[again.ID] || again.Version <= uint64(lastHistory)<<22 {
-			t.Errorf("history %d issued %s, after %v", lastHistory, again.ID, ids)
+		if again := d.upload(site.site, 1, shard, revision); ids[again.ID] || again.Version <= uint64(lastIncarnation)<<22 {
+			t.Errorf("history %d issued %s, after %v", lastIncarnation, again.ID, ids)
 		} else {
 			ids[again.ID] = true
 		}

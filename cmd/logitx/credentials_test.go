@@ -122,7 +122,7 @@ func TestARepeatedOverrideFinishesTheFiles(t *testing.T) {
 	d.run("node override node3 --confirm", "only the files are written")
 	if pki.Succession(must(must(config.Load(d.file("node3.json"))).PublicCertificate()).Leaf) == 0 {
 		t.Error("the survivor has no certificate that clients accept")
-	} else if must(config.LastHistory(d.file("authority.json"))) == 0 {
+	} else if must(config.LastIncarnation(d.file("authority.json"))) == 0 {
 		t.Error("the history has not been noted")
 	}
 	d.run("exchange list --timeout 2m")

@@ -17,7 +17,7 @@ import (
 )
 
 // The authority consents to every change of nodes before it is made, and notes it afterwards. Its file therefore has the
-// order of the operator's decisions, even of those that were made in histories which know nothing of each other.
+// order of the operator's decisions, even of those that were made in incarnations which know nothing of each other.
 
 // setUpFlag gives cmd the flag --dir, and returns what reads it.
 func setUpFlag(cmd *cobra.Command) func() string {
@@ -112,7 +112,7 @@ func recordChange(cmd *cobra.Command, dir, cluster string, after wire.Retirement
 	if err := config.CertifyRetirements(dir, cluster); err != nil {
 		return err
 	}
-	// A removed node may have gone on from an earlier history, and removed the survivors of this one's override too.
+	// A removed node may have gone on from an earlier incarnation, and removed the survivors of this one's override too.
 	// It must not take a removed machine's word, so they need the authority's.
 	const risk = "a removed node that still runs, and has itself removed the nodes that went on after the override, may serve beside them"
 	changed, err := config.CertifySurvivors(dir, cluster, after)
@@ -125,24 +125,25 @@ func recordChange(cmd *cobra.Command, dir, cluster string, after wire.Retirement
 	return nil
 }
 
-// interruptedOverride gives the history of the override after which the refusing node serves, if its files are still to be written, or else 0.
+// interruptedOverride gives the incarnation of the override after which the refusing node serves,
+// if its files are still to be written, or else 0.
 // The note in the authority's file is a command's last step. But a restore, or a repeat that names another member, raises that note too.
 func interruptedOverride(err error, dir string, file *config.Node, noted uint32) uint32 {
 	refusal := wire.AsRefusal(err)
 	if refusal == nil || file == nil {
 		return 0
 	}
-	history := uint32(refusal.Numbers["overridden"])
-	if history > noted || config.AwaitsReinstatement(dir, file, wire.FirstSuccessionIn(history)) {
-		return history
+	incarnation := uint32(refusal.Numbers["overridden"])
+	if incarnation > noted || config.AwaitsReinstatement(dir, file, wire.FirstSuccessionIn(incarnation)) {
+		return incarnation
 	}
 	return 0
 }
 
 // recordOverride has clients accept the survivor of an override, which may have been removed before.
-// It notes the history last, so that a repeat can tell whether anything is left to do.
-func recordOverride(cmd *cobra.Command, c *client.Client, dir string, file *config.Node, address string, history uint32) error {
-	survivor := client.Survivor{Cluster: file.Cluster, Name: file.Name, Succession: file.Succession, GivenUpBelow: wire.FirstSuccessionIn(history)}
+// It notes the incarnation last, so that a repeat can tell whether anything is left to do.
+func recordOverride(cmd *cobra.Command, c *client.Client, dir string, file *config.Node, address string, incarnation uint32) error {
+	survivor := client.Survivor{Cluster: file.Cluster, Name: file.Name, Succession: file.Succession, GivenUpBelow: wire.FirstSuccessionIn(incarnation)}
 	if err := c.Ended().Overridden(survivor); err != nil { // the credentials may lie where nothing can be written
 		cmd.PrintErrf("logitx: cannot forget the removals that the override may have given up: %v\n", err)
 	}
@@ -160,7 +161,7 @@ func recordOverride(cmd *cobra.Command, c *client.Client, dir string, file *conf
 	if err != nil {
 		return err
 	}
-	return config.NoteHistory(config.AuthorityFile(dir), history)
+	return config.NoteIncarnation(config.AuthorityFile(dir), incarnation)
 }
 
 // refuseUnended is for an answer that only a node which lies can give, such as the very machine that is to be ended.

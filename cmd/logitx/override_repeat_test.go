@@ -22,12 +22,12 @@ func (d desk) overrideElsewhere(name string) {
 	d.run("exchange list --timeout 2m --credentials elsewhere/admin.json")
 }
 
-// A restore notes a history too, and so does a repeat that names another member.
+// A restore notes an incarnation too, and so does a repeat that names another member.
 func TestARepeatedOverrideReinstatesItsSurvivorThoughTheHistoryIsNoted(t *testing.T) {
 	d := newDesk(t)
 	d.onlyARemovedNodeRuns()
 	d.overrideElsewhere("node3")
-	ensure(config.NoteHistory(d.file("authority.json"), must(config.LastHistory(d.file("elsewhere/authority.json")))))
+	ensure(config.NoteIncarnation(d.file("authority.json"), must(config.LastIncarnation(d.file("elsewhere/authority.json")))))
 	refusing := d.read("node1.json")
 	d.run("node override node3 --confirm", "only the files are written", "Done.")
 	if pki.Succession(must(must(config.Load(d.file("node3.json"))).PublicCertificate()).Leaf) == 0 {

@@ -85,11 +85,11 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 			if err != nil {
 				return admin, err
 			}
-			return admin, config.NoteHistory(config.AuthorityFile(dir), restore.History)
+			return admin, config.NoteIncarnation(config.AuthorityFile(dir), restore.Incarnation)
 		})
 		if err == nil {
 			cmd.Printf("The new history will be numbered above %d. All that happened after %s is undone, %s.\n",
-				restore.History, s.Time.Format(time.RFC3339), revocations)
+				restore.Incarnation, s.Time.Format(time.RFC3339), revocations)
 			cmd.Println(`No user's token will work: "logitx user rotate" gives each a new one, the backup job too.`)
 		}
 		return err
@@ -99,17 +99,17 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 
 // noteRestore refuses a clock that is behind an earlier restore or override, and leaves a note for the next restore.
 func noteRestore(cmd *cobra.Command, authorityFile string, restore config.Restore) error {
-	last, err := config.LastHistory(authorityFile)
+	last, err := config.LastIncarnation(authorityFile)
 	if err != nil {
 		return err
 	}
-	if restore.History <= last {
+	if restore.Incarnation <= last {
 		return fmt.Errorf("this machine's clock says %s, but %s notes that history %d began %s later, so version numbers would fall\n"+
 			"Next: set the clock. If it was the earlier clock that was ahead, wait until this one has passed it. "+
 			"To go on regardless, delete last_history from that file",
-			restore.Time.Format(time.RFC3339), authorityFile, last, time.Duration(last-restore.History)*time.Second)
+			restore.Time.Format(time.RFC3339), authorityFile, last, time.Duration(last-restore.Incarnation)*time.Second)
 	}
-	if err := config.NoteHistory(authorityFile, restore.History); err != nil {
+	if err := config.NoteIncarnation(authorityFile, restore.Incarnation); err != nil {
 		cmd.PrintErrf("logitx: cannot note the new history in %s: %v\nNext: for any later restore, use the authority.json that this one writes\n", authorityFile, err)
 	}
 	return nil

@@ -243,12 +243,12 @@ func TestRemovingANodeThatAnOverrideForgotEndsItsFile(t *testing.T) {
 	}
 }
 
-// A history that has been given up wrote node3's file under a clock that was ahead, and that file has left the set-up directory.
+// An incarnation that has been given up wrote node3's file under a clock that was ahead, and that file has left the set-up directory.
 func TestARemovalEndsAFileOfWhichOnlyTheAuthorityKnows(t *testing.T) {
 	d := newDesk(t)
 	end(d.foundThree()[2], syscall.SIGTERM)
 	first := d.setAside()
-	tomorrow, _ := wire.HistoryAt(time.Now().Add(24*time.Hour), 0)
+	tomorrow, _ := wire.IncarnationAt(time.Now().Add(24*time.Hour), 0)
 	ahead := (&roster.Membership{Second: tomorrow, Epoch: 2}).Succession()
 	must(config.AddNode(d.dir, first.Self(), first.Nodes, func(n *config.Node) { n.Succession = ahead }))
 	stolen := d.setAside()

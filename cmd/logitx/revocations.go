@@ -35,7 +35,7 @@ The file is small, so it can be saved every few minutes. It has names and the to
 		if err := c.Call(ctx, http.MethodGet, "/v1/revocations", nil, &list); err != nil {
 			return err
 		}
-		if old != nil && (old.Authority != list.Authority || old.History != list.History || old.Acts > list.Acts) {
+		if old != nil && (old.Authority != list.Authority || old.Incarnation != list.Incarnation || old.Acts > list.Acts) {
 			aside := *out + "." + old.Time.Format("20060102T150405.000Z")
 			if err := config.WriteJSON(aside, old); err != nil {
 				return err
@@ -74,7 +74,7 @@ func checkRevocations(list *wire.Revocations, s backup.Summary, authorityFile st
 			return err
 		}
 	}
-	if !list.Follows(wire.AuditPoint{History: s.History}) || list.History == s.History && list.Time.Before(s.Time) {
+	if !list.Follows(wire.AuditPoint{Incarnation: s.Incarnation}) || list.Incarnation == s.Incarnation && list.Time.Before(s.Time) {
 		return fmt.Errorf("the revocations of %s are older than the backup of %s, or of a history that does not follow from it\n"+
 			"Next: give another list, or leave out --revocations", list.Time.Format(time.RFC3339), s.Time.Format(time.RFC3339))
 	}

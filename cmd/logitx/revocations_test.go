@@ -68,7 +68,7 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 	d.run(restore + "foreign.list --dir wrong")
 	d.fails("create --config wrong/node1.json --revocations foreign.list"+from, "another cluster's")
 	foreign.Exchanges[0].Fingerprint--
-	foreign.History, foreign.Ancestors = 7, []wire.AuditPoint{{Acts: 2}}
+	foreign.Incarnation, foreign.Ancestors = 7, []wire.AuditPoint{{Acts: 2}}
 	ensure(config.WriteJSON(d.file("branch.list"), foreign))
 	d.run("restore --data-dir {name} --new-authority --dir branch --revocations branch.list" + hosts + from)
 	d.fails("create --config branch/node1.json --revocations branch.list"+from, "do not follow from the backup")
@@ -101,9 +101,9 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 	for _, r := range v.List {
 		listed = append(listed, r.Site)
 	}
-	history := must(d.client("admin.json").Exchange(t.Context(), "x")).History
-	if strings.Join(listed, " ") != "kept revoked rotated" || v.Number>>22 != uint64(history) {
-		t.Errorf("version %d of history %d lists %q", v.Number, history, listed)
+	incarnation := must(d.client("admin.json").Exchange(t.Context(), "x")).Incarnation
+	if strings.Join(listed, " ") != "kept revoked rotated" || v.Number>>22 != uint64(incarnation) {
+		t.Errorf("version %d of history %d lists %q", v.Number, incarnation, listed)
 	}
 	d.upload(old.client("readmitted.json"), 1, 0, 20)
 	if _, err := insist(d, func() (*wire.Receipt, error) { return d.uploadAt(old.client("erased.json"), 2, 0, 20) }); err == nil {

@@ -85,7 +85,7 @@ func TestTheAuthorityRecoversALostAdministrator(t *testing.T) {
 	signed := wire.SignedRecovery(wire.Digest{1}, point.String())
 	d.run("admin rotate --timeout 2m")
 	d.run("init --dir other https://127.0.0.1:9443,127.0.0.1:9444")
-	later := wire.CommandPoint{History: point.History, Commands: point.Commands + 1}
+	later := wire.CommandPoint{Incarnation: point.Incarnation, Commands: point.Commands + 1}
 	for name, c := range map[string]struct {
 		authority string
 		hash      wire.Digest

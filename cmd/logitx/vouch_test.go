@@ -31,7 +31,7 @@ func (d desk) foundOne() *local.Process {
 	return node
 }
 
-// awaitVouches demands that the audit log comes to have so many, and only the history that the cluster began with.
+// awaitVouches demands that the audit log comes to have so many, and only the incarnation that the cluster began with.
 func (d desk) awaitVouches(n int) {
 	d.Helper()
 	var log string

@@ -167,8 +167,8 @@ func TestAnAuthorityThatIsKeptElsewhereStaysThere(t *testing.T) {
 	must(0, os.Rename(AuthorityFile(dir), vault))
 	must(0, os.Symlink(vault, AuthorityFile(dir)))
 	must(AddNode(dir, north.Self(), north.Nodes, func(n *Node) { n.Succession = 7 }))
-	must(0, NoteHistory(AuthorityFile(dir), 9))
-	if _, err := os.Readlink(AuthorityFile(dir)); err != nil || must(LastHistory(vault)) != 9 {
+	must(0, NoteIncarnation(AuthorityFile(dir), 9))
+	if _, err := os.Readlink(AuthorityFile(dir)); err != nil || must(LastIncarnation(vault)) != 9 {
 		t.Error("the link has been replaced by a copy of the key")
 	}
 }

@@ -82,12 +82,12 @@ type Node struct {
 	path string // where renewed certificates will appear
 }
 
-// Restore declares that a cluster goes on from a backup, in a new history.
+// Restore declares that a cluster goes on from a backup, in a new incarnation.
 type Restore struct {
 	// Backup is its checksum.
-	Backup  wire.Digest `json:"backup"`
-	History uint32      `json:"history"`
-	Time    time.Time   `json:"time"`
+	Backup      wire.Digest `json:"backup"`
+	Incarnation uint32      `json:"history"`
+	Time        time.Time   `json:"time"`
 	// Revocations is the RevocationsDigest of the list that is applied to the backup, if there is one.
 	Revocations wire.Digest `json:"revocations,omitzero"`
 }

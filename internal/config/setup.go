@@ -23,8 +23,8 @@ type authority struct {
 	Format         int         `json:"format"`
 	Cluster        string      `json:"cluster"`
 	AdminTokenHash wire.Digest `json:"admin_token_hash"`
-	// LastHistory is the highest history that a restore or an override is known to have begun under this authority.
-	LastHistory uint32 `json:"last_history,omitempty"`
+	// LastIncarnation is the highest incarnation that a restore or an override is known to have begun under this authority.
+	LastIncarnation uint32 `json:"last_history,omitempty"`
 	// Successions has, for each name, the highest that a certificate of this cluster has been given, unless that is 0.
 	Successions map[string]uint64 `json:"successions,omitempty"`
 	// Retired has the retirements that the operator has asked for. The authority signs no others.
@@ -56,21 +56,21 @@ func HighestSuccession(dir, cluster, name string) (succession uint64) {
 	return succession
 }
 
-// LastHistory returns the highest history that NoteHistory has recorded in an authority's file, or 0.
-func LastHistory(authorityFile string) (uint32, error) {
+// LastIncarnation returns the highest incarnation that NoteIncarnation has recorded in an authority's file, or 0.
+func LastIncarnation(authorityFile string) (uint32, error) {
 	var a authority
 	err := readJSON(authorityFile, "certificate authority", &a, true)
-	return a.LastHistory, err
+	return a.LastIncarnation, err
 }
 
-// NoteHistory records in an authority's file that a history has begun. A backup from before that history cannot
+// NoteIncarnation records in an authority's file that an incarnation has begun. A backup from before that incarnation cannot
 // know of it, and a later restore must be numbered above it.
-func NoteHistory(authorityFile string, history uint32) error {
+func NoteIncarnation(authorityFile string, incarnation uint32) error {
 	var a authority
 	if err := readJSON(authorityFile, "certificate authority", &a, true); err != nil {
 		return err
 	}
-	a.LastHistory = max(a.LastHistory, history)
+	a.LastIncarnation = max(a.LastIncarnation, incarnation)
 	return a.rewrite(authorityFile)
 }
 

@@ -47,10 +47,10 @@ func LoadSigner(dir string) (*Signer, error) {
 	return &Signer{Cluster: a.Cluster, key: key, serial: a.serial(dir)}, nil
 }
 
-// serial is the highest succession that a set-up directory knows of, whichever history has issued it.
+// serial is the highest succession that a set-up directory knows of, whichever incarnation has issued it.
 // The authority's file may be an older copy, so the nodes' files count too.
 func (a authority) serial(dir string) uint64 {
-	serial := wire.FirstSuccessionIn(a.LastHistory)
+	serial := wire.FirstSuccessionIn(a.LastIncarnation)
 	for _, successions := range []map[string]uint64{a.Successions, knownRetirements(dir, a.Cluster)} {
 		for _, succession := range successions {
 			serial = max(serial, succession)

@@ -109,7 +109,7 @@ func (e *Exchange) internCalibration(site uint32, scale []uint8, offset []int8) 
 			return score.Calibration
 		}
 	}
-	// Ids jump with the history as version numbers do, so an id that a restore has undone is not given again.
+	// Ids jump with the incarnation as version numbers do, so an id that a restore has undone is not given again.
 	e.LastCalibration = max(e.LastCalibration, wire.CalibrationID(e.state.versionFloor())) + 1
 	e.saveProgress()
 	fitted.ID = e.LastCalibration

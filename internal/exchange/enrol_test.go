@@ -17,7 +17,7 @@ func TestAPrincipalOfALostHistoryIsNobodyInTheNext(t *testing.T) {
 	}
 	lost := enrol(newHarness(t), "lost", "a", "b")
 	h := newHarness(t)
-	h.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1000}})
+	h.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1000}})
 	later := enrol(h, "later", "a")
 
 	upload := func(p exchange.Principal, positives ...byte) exchange.Verdict {

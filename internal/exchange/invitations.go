@@ -109,7 +109,7 @@ func (e *Exchange) join(j *Join, now time.Time) (string, *wire.Refusal) {
 	return fmt.Sprintf("site %s: joined with a token of its own", j.Name), refusal
 }
 
-// endInvitations is for a new history, which cannot know which of them were used in the part that it has lost.
+// endInvitations is for a new incarnation, which cannot know which of them were used in the part that it has lost.
 func (s *State) endInvitations(now time.Time) {
 	for _, e := range s.Existing() {
 		ended := 0

@@ -66,7 +66,7 @@ func TestWhatEndsAnInvitation(t *testing.T) {
 			m.must(revoking)
 		},
 		"a new history": func(m mutable, _ *exchange.Act) {
-			m.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: m.state.History, History: 7}})
+			m.apply(exchange.Command{BeginIncarnation: &exchange.BeginIncarnation{After: m.state.Incarnation, Incarnation: 7}})
 		},
 	} {
 		m, join := newChangeable(t), joining("code", "new")

@@ -6,7 +6,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// everyVersion is the UntrimmedBelow of a backup from before level 0, until a history goes on from it.
+// everyVersion is the UntrimmedBelow of a backup from before level 0, until an incarnation goes on from it.
 const everyVersion = math.MaxUint64
 
 // KeepVersionsUntrimmed is for the state of a release from before level 0, which never trimmed the clinics.
@@ -18,7 +18,7 @@ func (m *Meta) KeepVersionsUntrimmed() { m.UntrimmedBelow = everyVersion }
 func (s *State) FoundOnBackup(g Genesis) {
 	if s.UntrimmedBelow == everyVersion {
 		s.testMeta()
-		s.UntrimmedBelow = uint64(g.History) << versionBits
+		s.UntrimmedBelow = uint64(g.Incarnation) << versionBits
 		s.sealMeta()
 		g.Level = wire.Level1
 	}

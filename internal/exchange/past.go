@@ -42,7 +42,7 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 	return p, nil
 }
 
-// Before gives the number of the version that precedes another, or 0. Numbers have a gap wherever a history began.
+// Before gives the number of the version that precedes another, or 0. Numbers have a gap wherever an incarnation began.
 func (p *Past) Before(a Archive, number uint64) (before uint64, err error) {
 	before = p.freed.End
 	if before != 0 && number <= before {

@@ -11,7 +11,7 @@ import (
 
 // A backup has an earlier generation than the sites have seen, and so may the survivor of an override. To count on from
 // there would use numbers again: waiting uploads would be from the future, and stale ones fresh. No clock can say how far
-// the lost history got, because a generation can be held up for any time. Only the sites know.
+// the lost incarnation got, because a generation can be held up for any time. Only the sites know.
 //
 // So every generation is given out with a proof, under a key that a backup has too. One caller that shows a proof takes
 // the exchange straight back to that generation. It cannot go any further than the exchange has really been.
@@ -28,9 +28,9 @@ type RecallGeneration struct {
 
 // Resumed is the point from which an exchange went on at the last restore or override.
 type Resumed struct {
-	// Generation is the highest that any history can have reached by then.
+	// Generation is the highest that any incarnation can have reached by then.
 	Generation uint32
-	// AtS is when the old history was at that point, on the scale of the histories' numbers.
+	// AtS is when the old incarnation was at that point, on the scale of the incarnations' numbers.
 	AtS uint32
 }
 
@@ -60,14 +60,14 @@ func (e *Exchange) proofOf(generation uint32) uint64 {
 	return binary.LittleEndian.Uint64(sum[:])>>12 + 1
 }
 
-// noteResumption bounds the claims in the history that begins. What an earlier restore had undone may not have been recalled yet.
+// noteResumption bounds the claims in the incarnation that begins. What an earlier restore had undone may not have been recalled yet.
 func (s *State) noteResumption(g *Genesis) {
 	if s.Level < wire.Level1 {
 		return
 	}
-	atS := g.History
+	atS := g.Incarnation
 	if !g.BackupTime.IsZero() {
-		atS, _ = wire.HistoryAt(g.BackupTime, 0)
+		atS, _ = wire.IncarnationAt(g.BackupTime, 0)
 	}
 	for _, e := range s.Exchanges {
 		e.Resumed = Resumed{Generation: max(e.Generation, e.mostReached()), AtS: atS}
@@ -75,26 +75,26 @@ func (s *State) noteResumption(g *Genesis) {
 	}
 }
 
-// MayHaveReached says whether a generation is in the future, and yet may have begun in the history that was lost.
+// MayHaveReached says whether a generation is in the future, and yet may have begun in the incarnation that was lost.
 func (e *Exchange) MayHaveReached(generation uint32) bool {
 	return generation > e.Generation && generation <= e.mostReached()
 }
 
-// mostReached bounds the generations of the lost histories, and is 0 if there are none.
-// A history's number is the second at which it began. If a clock was wrong, only claims suffer or gain.
+// mostReached bounds the generations of the lost incarnations, and is 0 if there are none.
+// An incarnation's number is the second at which it began. If a clock was wrong, only claims suffer or gain.
 func (e *Exchange) mostReached() uint32 {
 	if e.Resumed.Generation == 0 {
 		return 0
 	}
 	const roundingS = 1
-	lostMs := 1000 * (uint64(e.state.History-min(e.state.History, e.Resumed.AtS)) + roundingS)
+	lostMs := 1000 * (uint64(e.state.Incarnation-min(e.state.Incarnation, e.Resumed.AtS)) + roundingS)
 	return uint32(min(uint64(e.Resumed.Generation)+1+lostMs/ms(e.GenerationPeriod), math.MaxUint32))
 }
 
 // WouldRecall says whether the command would change anything. It is never true at level 0, which has no keys.
 func (s *State) WouldRecall(c *RecallGeneration) bool {
 	isMember := c.By.Role == wire.RoleSite || c.By.Role == wire.RoleReader
-	if s.History == 0 || !isMember || s.Recognise(c.By) != nil {
+	if s.Incarnation == 0 || !isMember || s.Recognise(c.By) != nil {
 		return false
 	}
 	e := s.Exchanges[c.By.Exchange]

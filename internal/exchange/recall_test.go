@@ -34,7 +34,7 @@ func newNetwork(t *testing.T, sites int) network {
 
 func (n network) clock() wire.Generation { return n.state.Exchanges[0].Clock() }
 
-// seenAt gives what the lost history told its sites in a generation. That history began as any network does.
+// seenAt gives what the lost incarnation told its sites in a generation. That incarnation began as any network does.
 func seenAt(t *testing.T, generation uint32) wire.Seen {
 	lost := newNetwork(t, 0)
 	for lost.clock().Generation < generation {
@@ -43,11 +43,11 @@ func seenAt(t *testing.T, generation uint32) wire.Seen {
 	return wire.Seen{Generation: generation, Proof: lost.clock().Proof}
 }
 
-// restoreAfter begins a history as if the present state were a backup of that age.
+// restoreAfter begins an incarnation as if the present state were a backup of that age.
 func (n network) restoreAfter(age time.Duration) {
 	taken := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	history, _ := wire.HistoryAt(taken.Add(age), 0)
-	n.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: history, BackupTime: taken, Provisional: true}})
+	incarnation, _ := wire.IncarnationAt(taken.Add(age), 0)
+	n.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: incarnation, BackupTime: taken, Provisional: true}})
 	n.restart()
 }
 
@@ -124,8 +124,8 @@ func TestClaimsOutlastASecondRestore(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.restoreAfter(20 * time.Second)
 	taken := time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC) // the day between was not lost, and adds nothing
-	history, _ := wire.HistoryAt(taken.Add(2*time.Second), 0)
-	n.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: history, BackupTime: taken, Provisional: true}})
+	incarnation, _ := wire.IncarnationAt(taken.Add(2*time.Second), 0)
+	n.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: incarnation, BackupTime: taken, Provisional: true}})
 	n.restart()
 	n.show(0, wire.Seen{Generation: 30}, 1)
 	n.show(0, wire.Seen{Generation: 20}, 20)

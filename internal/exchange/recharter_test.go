@@ -179,10 +179,10 @@ func restoredWith(t *testing.T, list wire.Revocations) mutable {
 	if err := m.state.CheckRevocations(&list); err != nil {
 		t.Fatal(err)
 	}
-	m.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1, Provisional: true}})
+	m.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1, Provisional: true}})
 	m.state.PlanRevocations(&list)
 	m.replica.PlanRevocations(&list)
-	m.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: 1, History: 2}})
+	m.apply(exchange.Command{BeginIncarnation: &exchange.BeginIncarnation{After: 1, Incarnation: 2}})
 	return m
 }
 

@@ -73,7 +73,7 @@ func (a *Act) subject() string {
 
 // Point is how far the administrator's commands have come.
 func (s *State) Point() wire.CommandPoint {
-	return wire.CommandPoint{History: s.History, Commands: s.Decided}
+	return wire.CommandPoint{Incarnation: s.Incarnation, Commands: s.Decided}
 }
 
 // isOvertaken is true if a request about the act's subject has been decided since the point that its sender had seen,
@@ -83,7 +83,7 @@ func (s *State) isOvertaken(a *Act) bool {
 	if a.After == nil || subject == "" {
 		return false
 	}
-	if a.After.History != s.History || a.After.Commands > s.Decided || s.Decided-a.After.Commands > uint64(len(s.Requests)) {
+	if a.After.Incarnation != s.Incarnation || a.After.Commands > s.Decided || s.Decided-a.After.Commands > uint64(len(s.Requests)) {
 		return true
 	}
 	since := s.Requests[len(s.Requests)-int(s.Decided-a.After.Commands):]
@@ -94,7 +94,7 @@ func (s *State) isOvertaken(a *Act) bool {
 
 func (s *State) refuseOvertaken() *wire.Refusal {
 	return wire.Refuse(wire.Overtaken, "another command about the same thing may have been decided since this one was sent").
-		With("history", uint64(s.History)).With("commands", s.Decided)
+		With("history", uint64(s.Incarnation)).With("commands", s.Decided)
 }
 
 // LatestRequestAbout gives the latest request that is remembered to change a node, or else the zero value.

@@ -127,7 +127,7 @@ func (e *Exchange) AddAccess(list *wire.ExchangeAccess, s Stretch) {
 	}
 }
 
-// noteAncestor comes just before the history changes.
+// noteAncestor comes just before the incarnation changes.
 func (s *State) noteAncestor() {
 	if s.Level >= wire.Level1 && s.Acts > 0 {
 		s.testUsers()
@@ -137,7 +137,7 @@ func (s *State) noteAncestor() {
 }
 
 func (s *State) auditPoint() wire.AuditPoint {
-	return wire.AuditPoint{History: s.History, Acts: s.Acts}
+	return wire.AuditPoint{Incarnation: s.Incarnation, Acts: s.Acts}
 }
 
 // BeginRevocations fills in all that the state knows of a list, except what AddAccess adds.
@@ -201,7 +201,7 @@ func (s *State) CheckRevocations(list *wire.Revocations) error {
 }
 
 // PlanRevocations takes a list that has passed CheckRevocations into a state that has just been restored. No site changes yet,
-// because a withdrawal makes versions, and a provisional history may number none.
+// because a withdrawal makes versions, and a provisional incarnation may number none.
 func (s *State) PlanRevocations(list *wire.Revocations) {
 	s.testMeta()
 	defer s.sealMeta()
@@ -231,7 +231,7 @@ func (s *State) PlanRevocations(list *wire.Revocations) {
 	}
 }
 
-// repeatRevocations is part of the command that ends a provisional history, so no request can come between the two.
+// repeatRevocations is part of the command that ends a provisional incarnation, so no request can come between the two.
 func (s *State) repeatRevocations(now time.Time) {
 	for _, pending := range s.PendingAccess {
 		e, later := s.Exchanges[pending.Exchange], pending.Access

@@ -57,9 +57,9 @@ func TestAListFromLevel0HasTheSettingsThatWereTakenBack(t *testing.T) {
 	lost.state.BeginRevocations(&list)
 	lost.state.Exchanges[0].AddAccess(&list.Exchanges[0], exchange.AllSites)
 
-	backup.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1, Provisional: true, Level: wire.Level1}})
+	backup.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1, Provisional: true, Level: wire.Level1}})
 	backup.state.PlanRevocations(&list)
-	backup.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: 1, History: 2}})
+	backup.apply(exchange.Command{BeginIncarnation: &exchange.BeginIncarnation{After: 1, Incarnation: 2}})
 	if e := backup.state.Exchanges[0]; e.ForbidFixedModels || e.Archives != "" {
 		t.Errorf("the restored exchange is %+v", e.Describe())
 	}

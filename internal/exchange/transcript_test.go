@@ -117,7 +117,7 @@ func (s *script) run() string {
 		s.apply(exchange.Command{Step: &exchange.Step{FromMs: arg(s, "from", uint64(0)), StepMs: arg(s, "by", uint64(0))}})
 		return fmt.Sprintf("clock %d, generation %d", s.state.ClockMs, e.Generation)
 	case "restore":
-		s.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: s.number("history", 1)}})
+		s.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: s.number("history", 1)}})
 		return "ok"
 	case "submit":
 		return s.submitLine(e, shard)

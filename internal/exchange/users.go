@@ -102,7 +102,7 @@ func (s *State) putUser(i int, u User) {
 	if old := s.Users[i].TokenHash; old != u.TokenHash && old != (wire.Digest{}) {
 		s.endToken(wire.MarkOf(old))
 	}
-	u.Serial = max(s.Users[i].Serial+1, s.History) // as in enrol, since an override can give up a change
+	u.Serial = max(s.Users[i].Serial+1, s.Incarnation) // as in enrol, since an override can give up a change
 	s.Users[i] = u
 	s.register(s.userPrincipal(i), &s.Users[i].Account)
 	s.sealUsers()

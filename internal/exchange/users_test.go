@@ -125,17 +125,17 @@ func TestARequestOfAFormerUserDoesNotPassForItsSuccessors(t *testing.T) {
 func TestARestoreEndsEveryUsersTokenAndAnOverrideNone(t *testing.T) {
 	o := newOffice(t)
 	o.add("deputy", wire.RoleAdmin, "deputy", 0, "")
-	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 10}})
+	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 10}})
 	o.wantRoles(map[string]wire.Role{"deputy": wire.RoleAdmin})
-	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 20, Provisional: true}})
+	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 20, Provisional: true}})
 	o.wantRoles(map[string]wire.Role{"deputy": ""})
 }
 
 func TestARestoredUserHasNoExpiryUntilItsNextToken(t *testing.T) {
 	o := newOffice(t)
 	o.add("lead", wire.RoleViewer, "first", time.Hour, "")
-	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1, Provisional: true}})
-	o.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: 1, History: 2}})
+	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1, Provisional: true}})
+	o.apply(exchange.Command{BeginIncarnation: &exchange.BeginIncarnation{After: 1, Incarnation: 2}})
 	if u := o.state.DescribeUsers(noon)[1]; u.State != wire.UserRevoked || !u.Expires.IsZero() {
 		t.Errorf("the restored user is %+v", u)
 	}
@@ -166,13 +166,13 @@ func TestAListFollowsOnlyWhatItsHistoryTookOver(t *testing.T) {
 	o := newOffice(t)
 	var before, after wire.Revocations
 	o.state.BeginRevocations(&before)
-	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 10}})
-	o.apply(exchange.Command{BeginHistory: &exchange.BeginHistory{After: 10, History: 20}})
+	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 10}})
+	o.apply(exchange.Command{BeginIncarnation: &exchange.BeginIncarnation{After: 10, Incarnation: 20}})
 	o.restart()
 	o.state.BeginRevocations(&after)
 	for point, want := range map[wire.AuditPoint]bool{
-		before.AuditPoint: true, {History: 10, Acts: before.Acts + 1}: true, after.AuditPoint: true,
-		{History: before.History, Acts: before.Acts + 1}: false, {History: 15}: false,
+		before.AuditPoint: true, {Incarnation: 10, Acts: before.Acts + 1}: true, after.AuditPoint: true,
+		{Incarnation: before.Incarnation, Acts: before.Acts + 1}: false, {Incarnation: 15}: false,
 	} {
 		if after.Follows(point) != want {
 			t.Errorf("whether the list follows %v should be %t", point, want)

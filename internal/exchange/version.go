@@ -101,7 +101,8 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 
 // CommonBase gives the version from which a reader that has version held can be sent a shard's changes: held itself if
 // the newest version descends from it, and otherwise 0, which is the empty list.
-// A number from an earlier history may name a version that a restore has undone, and a very old one may list slots that have been freed.
+// A number from an earlier incarnation may name a version that a restore has undone,
+// and a very old one may list slots that have been freed.
 // The lines of a version that has fewer classes are all different.
 func (e *Exchange) CommonBase(shard uint32, held uint64) uint64 {
 	sh := &e.shards[shard]

@@ -98,7 +98,7 @@ func TestAVersionThatARestoreMayHaveUndoneIsNoBase(t *testing.T) {
 	h.uploadNow(0, 1)
 	h.uploadNow(0, 2)
 	expect(1, 1)
-	h.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1000}})
+	h.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1000}})
 	expect(2, 2)
 	expect(3, 0)
 	h.uploadNow(0, 3)

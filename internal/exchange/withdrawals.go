@@ -33,8 +33,8 @@ func (e *Exchange) markWithdrawal(site uint32) {
 
 // markWithdrawalFrom is markWithdrawal for some of the classes.
 func (e *Exchange) markWithdrawalFrom(site uint32, concerns func(class int) bool) {
-	// A later history may have undone uploads from which sites have learnt, and nothing says which classes those had.
-	taught := slices.Repeat([]bool{e.state.History != 0}, len(e.Classes))
+	// A later incarnation may have undone uploads from which sites have learnt, and nothing says which classes those had.
+	taught := slices.Repeat([]bool{e.state.Incarnation != 0}, len(e.Classes))
 	for _, class := range e.Sites[site].DroppedClasses {
 		taught[class] = true
 	}

@@ -16,7 +16,7 @@ func TestAWithdrawalAfterARestoreMarksWhatWasUndone(t *testing.T) {
 	if e.markWithdrawal(newcomer); e.withdrawalMarks() != nil {
 		t.Errorf("a site that taught nothing has changed the marks to %v", e.withdrawalMarks())
 	}
-	s.Found(Genesis{History: 7, AdminTokenHash: wire.HashToken("admin")})
+	s.Found(Genesis{Incarnation: 7, AdminTokenHash: wire.HashToken("admin")})
 	e.markWithdrawal(newcomer)
 	if marks := e.withdrawalMarks(); marks == nil || slices.Contains(marks, 0) {
 		t.Errorf("the marks are %v, so a clinic keeps what the site taught it", marks)

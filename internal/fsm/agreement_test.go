@@ -140,8 +140,8 @@ func noteWhatWasMet(s *exchange.State, met map[string]bool) {
 		note("crowding", e.CrowdedFor >= 3)
 		note("a forgotten era", e.FirstEra > 0)
 		note("a full quota", len(e.SitesNearQuota()) > 0)
-		const idsPerHistory = 1 << 22
-		note("a dropped calibration", int(e.LastCalibration%idsPerHistory) > e.KeptCalibrations())
+		const idsPerIncarnation = 1 << 22
+		note("a dropped calibration", int(e.LastCalibration%idsPerIncarnation) > e.KeptCalibrations())
 		note("a trend", len(e.Trend.Points) > 1)
 		note("kept predictions", len(e.Scorecards()) > 0)
 		for _, site := range e.Sites {
@@ -167,7 +167,7 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 	rs.made++
 	switch {
 	case s.Admin.Name == "" || rs.random.IntN(500) == 0:
-		return exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: s.History + 1, Level: rs.level}}
+		return exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: s.Incarnation + 1, Level: rs.level}}
 	case len(s.Existing()) < scriptExchanges:
 		return rs.act(s, exchange.Act{Create: rs.newExchange(len(s.Exchanges))})
 	}

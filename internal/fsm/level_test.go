@@ -25,6 +25,6 @@ func TestAFinalizationCountsOnlyForTheMembersThatWereJustAsked(t *testing.T) {
 	expect("a late one", 0, 1)
 	r.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: 1, Epoch: r.members.Epoch, UntilMs: 100}})
 	expect("one in time", 1, 1)
-	r.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1}})
+	r.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1}})
 	expect("an override", 1, 1)
 }

@@ -38,7 +38,7 @@ func mixCommands(t *testing.T, seed uint64) {
 	raw := func(r *rig, c exchange.Command) exchange.Outcome {
 		b := c.Encode()
 		if doubt > 0 && c.Genesis == nil {
-			b = append(exchange.InDoubt(r.state.History+1), b...)
+			b = append(exchange.InDoubt(r.state.Incarnation+1), b...)
 		}
 		r.index++
 		e := []ledger.Entry{{Index: r.index, Command: b, Membership: r.members}}
@@ -67,7 +67,7 @@ func mixCommands(t *testing.T, seed uint64) {
 	for i := range 1200 {
 		c := script.next(steady.state)
 		if doubt == 1 {
-			c = exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: steady.state.History + 1}}
+			c = exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: steady.state.Incarnation + 1}}
 		}
 		points = append(points, steady.state.Point())
 		sent := c
@@ -88,12 +88,12 @@ func mixCommands(t *testing.T, seed uint64) {
 				met["staged in doubt"]++
 			}
 		}
-		h := steady.state.History
+		h := steady.state.Incarnation
 		o := both(sent)
 		if d := cmp.Diff(o, raw(plain, c)); d != "" {
 			t.Fatal(seed, "staged and plain differ", d)
 		}
-		if sent.Act != nil && sent.Act.After != nil && sent.Act.After.History != h {
+		if sent.Act != nil && sent.Act.After != nil && sent.Act.After.Incarnation != h {
 			met["old point"]++
 			if o.Refusal == nil {
 				t.Fatal("an old history's point passed")

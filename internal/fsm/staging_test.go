@@ -17,7 +17,7 @@ func TestAStagedImportIsAllOrNothingThroughRestartsAndSnapshots(t *testing.T) {
 		script.made++
 		return r.apply(script.act(r.state, a)).Refusal
 	}
-	r.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1}})
+	r.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1}})
 	act(exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}})
 	enrol := &exchange.Enrol{Role: wire.RoleSite}
 	for i := range sites {

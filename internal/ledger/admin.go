@@ -99,10 +99,10 @@ func (l *Ledger) KnownMembership() *Membership {
 	return known
 }
 
-// LatestOverride is the history of the latest override that this node has heard of, or 0.
-func (l *Ledger) LatestOverride() (history uint32) {
-	l.step(func(r *replica.Replica) { history = r.LatestOverride() })
-	return history
+// LatestOverride is the incarnation of the latest override that this node has heard of, or 0.
+func (l *Ledger) LatestOverride() (incarnation uint32) {
+	l.step(func(r *replica.Replica) { incarnation = r.LatestOverride() })
+	return incarnation
 }
 
 // Unapplied gives the commands that this node has logged and not applied. Override would commit them all.

@@ -46,10 +46,10 @@ func (l *Ledger) Disown(why string) {
 }
 
 // Forks says what this node has seen of other logs, from which sites may have had receipts. A fork other than 0 waits for
-// ForkAnnounced. rivalHistory is the highest history of an override that has been displaced, or 0.
-func (l *Ledger) Forks() (fork int, rivalHistory uint32) {
-	l.step(func(r *replica.Replica) { fork, rivalHistory = r.UnannouncedFork(), r.RivalHistory() })
-	return fork, rivalHistory
+// ForkAnnounced. rivalIncarnation is the highest incarnation of an override that has been displaced, or 0.
+func (l *Ledger) Forks() (fork int, rivalIncarnation uint32) {
+	l.step(func(r *replica.Replica) { fork, rivalIncarnation = r.UnannouncedFork(), r.RivalIncarnation() })
+	return fork, rivalIncarnation
 }
 
 // ForkAnnounced reports that clients will learn of a fork from what has been committed. The other node can then be outvoted.

@@ -14,7 +14,7 @@ import (
 )
 
 // lineageFile names an empty file in the ledger's directory for each override that the node has made or followed. A node
-// whose log or state is lost must still know of those, or it would rejoin the history that the operator has given up.
+// whose log or state is lost must still know of those, or it would rejoin the incarnation that the operator has given up.
 // The number is in the name, so that no bad sector of a file can hide or change it.
 const lineageFile = "lineage-%016x"
 

@@ -15,7 +15,7 @@ const (
 	askOutsidersEvery = 2 * time.Second
 )
 
-// watchOutsiders lets this node stand for election once it has asked the machines that are no longer members which history
+// watchOutsiders lets this node stand for election once it has asked the machines that are no longer members which incarnation
 // they have. One of them may have gone on from a later override, and this node must then not serve even for a moment.
 //
 // After an override it goes on asking, since the operator may yet remove this node on a side that it has left behind.

@@ -32,7 +32,7 @@ func TestANodeCanBeSparedOnlyWhileAMajorityOfTheOthersHasItsDisks(t *testing.T) 
 	}
 }
 
-// overrideAndStop has the first node go on alone and stop. The other two then serve the old history, unaware of that.
+// overrideAndStop has the first node go on alone and stop. The other two then serve the old incarnation, unaware of that.
 func (c *cluster) overrideAndStop() (survivor *node) {
 	survivor, old := c.nodes[0], c.nodes[1:]
 	for _, n := range old {

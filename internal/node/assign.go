@@ -22,12 +22,12 @@ type board struct {
 	copiedAt atomic.Pointer[time.Time]
 }
 
-// exchangeKey has the history because an override can give up an exchange, whose ID is then used again.
+// exchangeKey has the incarnation because an override can give up an exchange, whose ID is then used again.
 // What is kept under it is for one number of shards and classes.
-type exchangeKey struct{ history, exchange, shards, classes uint32 }
+type exchangeKey struct{ incarnation, exchange, shards, classes uint32 }
 
 func keyOf(e *exchange.Exchange) exchangeKey {
-	return exchangeKey{e.Clock().History, e.ID, e.Shards, uint32(len(e.Classes))}
+	return exchangeKey{e.Clock().Incarnation, e.ID, e.Shards, uint32(len(e.Classes))}
 }
 
 // position is all that one request reads of the state.

@@ -11,9 +11,9 @@ import (
 // An override can give up the creation of an exchange, whose ID then goes to another.
 func TestALaterHistoryGetsABoardOfItsOwn(t *testing.T) {
 	var n Node
-	for history, shards := range []uint32{8, 800} {
+	for incarnation, shards := range []uint32{8, 800} {
 		s := exchange.New()
-		s.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: uint32(history)})
+		s.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: uint32(incarnation)})
 		admin, _ := s.Principal(wire.HashToken("admin"))
 		for i, act := range []exchange.Act{
 			{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1}}},

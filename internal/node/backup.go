@@ -48,7 +48,7 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	head := wire.Backup{Node: n.Self.Name, Time: n.WallClock().UTC()}
 	var slots int
 	n.Machine.View(func(s *exchange.State) {
-		head.History, head.Level = s.History, s.LoggedLevel()
+		head.Incarnation, head.Level = s.Incarnation, s.LoggedLevel()
 		slots = s.Slots()
 	})
 	// A payload may be replaced or withdrawn between the snapshot and its pin.

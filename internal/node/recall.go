@@ -37,7 +37,7 @@ func (n *Node) Recall(c Caller, seen wire.Seen) error {
 // onlyClaims is true of a site that may keep no proofs of generations, so that its lookups have to speak for it.
 func (c Caller) onlyClaims() bool { return c.For.Identity == 0 }
 
-// claimGenerations passes on the highest generation among a site's lookups that the lost history may have reached.
+// claimGenerations passes on the highest generation among a site's lookups that the lost incarnation may have reached.
 func (n *Node) claimGenerations(c Caller, lookups []wire.Lookup) error {
 	if !c.onlyClaims() {
 		return nil

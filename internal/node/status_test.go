@@ -29,8 +29,8 @@ func TestANodeThatCannotWriteItsLogIsNotCountedOn(t *testing.T) {
 
 func TestAClusterIsNotServingUntilItsRestoreIsFinished(t *testing.T) {
 	n := startCluster(t, 1)[0]
-	// No history can follow this one, so it stays provisional until the override.
-	genesis := exchange.Genesis{AdminTokenHash: wire.HashToken(adminToken), History: math.MaxUint32, Provisional: true}
+	// No incarnation can follow this one, so it stays provisional until the override.
+	genesis := exchange.Genesis{AdminTokenHash: wire.HashToken(adminToken), Incarnation: math.MaxUint32, Provisional: true}
 	n.commit(exchange.Command{Genesis: &genesis})
 	waitUntil(t, "status says why the cluster waits", func() bool {
 		s := n.Status(t.Context())

@@ -54,7 +54,7 @@ func (n *Node) describeVouch(by string, request wire.Vouch, excused []string) st
 // logVouches puts each vouch in the audit log as soon as the cluster serves. It is the node that reports it, since the
 // caller's token may turn out to have been replaced.
 func (n *Node) logVouches(ctx context.Context) {
-	pace.Every(ctx, historyPoll, func() {
+	pace.Every(ctx, incarnationPoll, func() {
 		if n.Ledger.Ready() != nil {
 			return
 		}

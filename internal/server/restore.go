@@ -19,7 +19,7 @@ import (
 const stagingDir = "restoring"
 
 // Restore is Create for a cluster that goes on from a backup. All founders end up with the same state: the backup's,
-// in the history that their files declare. Those files may be used more than once, so the nodes begin another before they serve.
+// in the incarnation that their files declare. Those files may be used more than once, so the nodes begin another before they serve.
 func Restore(cfg *config.Node, env Env, backup io.Reader) error {
 	return RestoreWithRevocations(cfg, env, backup, nil)
 }
@@ -98,9 +98,9 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, later *wire.
 		}
 	}
 	s.FoundOnBackup(exchange.Genesis{
-		AdminTokenHash: cfg.AdminTokenHash, History: cfg.Restore.History, Time: cfg.Restore.Time, Provisional: true, BackupTime: head.Time,
+		AdminTokenHash: cfg.AdminTokenHash, Incarnation: cfg.Restore.Incarnation, Time: cfg.Restore.Time, Provisional: true, BackupTime: head.Time,
 		Level: cfg.FoundingLevel,
-		From:  fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.History, head.Time.Format("2006-01-02 15:04:05 MST")),
+		From:  fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.Incarnation, head.Time.Format("2006-01-02 15:04:05 MST")),
 	})
 	if later != nil {
 		s.PlanRevocations(later)

@@ -20,7 +20,7 @@ type Revocations struct {
 	Authority Digest    `json:"authority"`
 	Time      time.Time `json:"time"`
 	AuditPoint
-	// Ancestors says how much of each earlier history this one goes on from.
+	// Ancestors says how much of each earlier incarnation this one goes on from.
 	Ancestors []AuditPoint `json:"ancestors,omitempty"`
 	Users     []UserAccess `json:"users,omitempty"`
 	// EndedTokens may never be given to anyone again.
@@ -32,15 +32,15 @@ type Revocations struct {
 	Former []ExchangeAccess `json:"former,omitempty"`
 }
 
-// AuditPoint is a length of the audit log in a history.
+// AuditPoint is a length of the audit log in an incarnation.
 type AuditPoint struct {
-	History uint32 `json:"history" hash:"History"`
-	Acts    uint64 `json:"acts" hash:"Acts"`
+	Incarnation uint32 `json:"history" hash:"History"`
+	Acts        uint64 `json:"acts" hash:"Acts"`
 }
 
 // Follows says whether the list's cluster had every act up to p. Any other list could bring ended tokens back.
 func (r *Revocations) Follows(p AuditPoint) bool {
-	covers := func(q AuditPoint) bool { return q.History == p.History && q.Acts >= p.Acts }
+	covers := func(q AuditPoint) bool { return q.Incarnation == p.Incarnation && q.Acts >= p.Acts }
 	return covers(r.AuditPoint) || slices.ContainsFunc(r.Ancestors, covers)
 }
 

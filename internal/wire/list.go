@@ -198,7 +198,7 @@ func (l *SharedList) Apply(number uint64, changes []Change) *SharedList {
 }
 
 // applyBeside is Apply, but starts from the block of another list wherever that has some of the changes already and
-// nothing later. The result is right only if both lists are of one shard in one history, so the caller must check its digest.
+// nothing later. The result is right only if both lists are of one shard in one incarnation, so the caller must check its digest.
 func (l *SharedList) applyBeside(other *SharedList, number uint64, changes []Change) *SharedList {
 	next := *l
 	next.number = number

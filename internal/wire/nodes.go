@@ -29,22 +29,22 @@ type SignedRequest struct {
 
 // CommandPoint is a place in the order of the administrator's commands.
 type CommandPoint struct {
-	History uint32 `json:"history"`
+	Incarnation uint32 `json:"history"`
 	// Commands counts those that have been decided, whether or not they changed anything.
 	Commands uint64 `json:"commands"`
 }
 
-func (p CommandPoint) String() string { return fmt.Sprintf("%d.%d", p.History, p.Commands) }
+func (p CommandPoint) String() string { return fmt.Sprintf("%d.%d", p.Incarnation, p.Commands) }
 
 // ParseCommandPoint is the inverse of String.
 func ParseCommandPoint(text string) (*CommandPoint, error) {
 	first, second, _ := strings.Cut(text, ".")
-	history, historyErr := strconv.ParseUint(first, 10, 32)
+	incarnation, incarnationErr := strconv.ParseUint(first, 10, 32)
 	commands, commandsErr := strconv.ParseUint(second, 10, 64)
-	if historyErr != nil || commandsErr != nil {
+	if incarnationErr != nil || commandsErr != nil {
 		return nil, Refuse(Malformed, "%s must be a history and a count of commands, such as 1.27", AfterHeader)
 	}
-	return &CommandPoint{History: uint32(history), Commands: commands}, nil
+	return &CommandPoint{Incarnation: uint32(incarnation), Commands: commands}, nil
 }
 
 // Placement says where a node is to be. Repeating the same request is harmless.
@@ -56,7 +56,8 @@ type Placement struct {
 	Zone string `json:"zone,omitempty"`
 	// Replace gives the name of an existing node to a new machine.
 	Replace bool `json:"replace,omitempty"`
-	// Succession is that of the old machine's certificate, if the caller has its file. A replacement ends it, whichever history has issued it.
+	// Succession is that of the old machine's certificate, if the caller has its file.
+	// A replacement ends it, whichever incarnation has issued it.
 	Succession uint64 `json:"succession,omitzero"`
 	// Epoch, unless 0, is that of the membership which the caller has seen. It travels in the query, which level 0 ignores.
 	Epoch uint64 `json:"-"`
@@ -87,8 +88,8 @@ type Zone struct {
 // EpochBits is how many of a succession's low bits hold an epoch of the membership.
 const EpochBits = 21
 
-// FirstSuccessionIn is below every succession since the override that began a history, and above those from before it.
-func FirstSuccessionIn(history uint32) uint64 { return uint64(history) << EpochBits }
+// FirstSuccessionIn is below every succession since the override that began an incarnation, and above those from before it.
+func FirstSuccessionIn(incarnation uint32) uint64 { return uint64(incarnation) << EpochBits }
 
 // SuccessionLimit is above every succession that a request may name, or that the authority signs on a node's word.
 //
@@ -96,7 +97,7 @@ func FirstSuccessionIn(history uint32) uint64 { return uint64(history) << EpochB
 // be ended after that. So it rises every second by as much as one change of nodes can add, and stays below 2^53.
 func SuccessionLimit(now time.Time) uint64 {
 	const fixed, perSecond = 1 << 52, 1 << EpochBits
-	if second, ok := HistoryAt(now, 0); ok {
+	if second, ok := IncarnationAt(now, 0); ok {
 		return fixed + uint64(second)*perSecond
 	}
 	return fixed
@@ -108,7 +109,7 @@ type Retirements struct {
 	// a name counts only if its succession is at least this number, so a new machine is given exactly that.
 	Retired map[string]uint64 `json:"retired"`
 	// Survivors has the voters of a cluster that has been overridden, or has removed the survivor of an override, with a succession
-	// that no rival history has retired by now. A node of such a history takes their word only from a certificate that carries it.
+	// that no rival incarnation has retired by now. A node of such an incarnation takes their word only from a certificate that carries it.
 	Survivors map[string]uint64 `json:"survivors,omitempty"`
 }
 
@@ -117,7 +118,7 @@ type Override struct {
 	Confirm bool `json:"confirm"`
 	// Proof shows that the caller has that node's file. An override is not carried out without it.
 	Proof Digest `json:"proof,omitzero"`
-	// After is a history that the caller knows to have begun. The override is refused unless the node's clock is past it.
+	// After is an incarnation that the caller knows to have begun. The override is refused unless the node's clock is past it.
 	After uint32 `json:"after,omitzero"`
 }
 
@@ -131,14 +132,14 @@ type OverridePlan struct {
 	// content is on no node that answers, and that would therefore be declared lost.
 	LiveUploads int `json:"live_uploads"`
 	LostUploads int `json:"lost_uploads"`
-	// History is the one that the override has begun, if it was confirmed.
-	History uint32 `json:"history,omitzero"`
+	// Incarnation is the one that the override has begun, if it was confirmed.
+	Incarnation uint32 `json:"history,omitzero"`
 }
 
-// HistoryAt numbers a history by the second at which it is declared. Nothing on a disk or in a backup can tell how
+// IncarnationAt numbers an incarnation by the second at which it is declared. Nothing on a disk or in a backup can tell how
 // often it has been gone on from before, and a note kept elsewhere may be lost in the same disaster. A clock can.
-// The clock is wrong if that number is not above the earlier history's.
-func HistoryAt(now time.Time, earlier uint32) (history uint32, ok bool) {
+// The clock is wrong if that number is not above the earlier incarnation's.
+func IncarnationAt(now time.Time, earlier uint32) (incarnation uint32, ok bool) {
 	seconds := int64(now.Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) / time.Second)
 	return uint32(seconds), seconds > int64(earlier) && seconds < 1<<31
 }

@@ -26,8 +26,8 @@ type Cut struct {
 type Backup struct {
 	Node string    `json:"node"`
 	Time time.Time `json:"time"`
-	// History is the one that the backup was taken in.
-	History uint32 `json:"history"`
+	// Incarnation is the one that the backup was taken in.
+	Incarnation uint32 `json:"history"`
 	// Level is the least that a release must know to restore it.
 	Level Level `json:"level,omitempty"`
 	// Uploads counts the live receipts. The backup has the content of each, unless no node had it.

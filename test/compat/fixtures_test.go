@@ -134,7 +134,7 @@ func serveBackupAt(t *testing.T, path string, level wire.Level) *node {
 	}
 	// The machine that made the fixtures may have had a clock that is ahead of this one's.
 	restore := config.Restore{Backup: summary.Checksum, Time: summary.Time.Add(time.Hour)}
-	restore.History, _ = wire.HistoryAt(restore.Time, summary.History)
+	restore.Incarnation, _ = wire.IncarnationAt(restore.Time, summary.Incarnation)
 	cfg, admin := setUpNode(t, func(n *config.Node) { n.Restore = &restore })
 	cfg.FoundingLevel = level
 	require(t, server.Restore(cfg, env, bytes.NewReader(must(os.ReadFile(path)))))

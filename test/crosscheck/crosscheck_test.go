@@ -196,11 +196,11 @@ func TestJudgeFindsPlantedFaults(t *testing.T) {
 	expect("afterwards: a new history uses no number twice", append(slices.Clone(real.Ops), &doubted))
 	expect("API what a power cut left half written is not damage", nil, record.Fault{SetAside: []string{"log"}})
 
-	// The real restore passes for a wrong one if the backup is said to be from another time, or the history to be another.
+	// The real restore passes for a wrong one if the backup is said to be from another time, or the incarnation to be another.
 	for rule, change := range map[string]func(){
 		"a new history has all that was seen before its backup or override began": func() { restored.From, restored.To = real.End, real.End },
 		"a new history begins at one instant of the old":                          func() { restored.From, restored.To = real.Begin, real.Begin },
-		"a new history uses no number twice":                                      func() { restored.History++ },
+		"a new history uses no number twice":                                      func() { restored.Incarnation++ },
 	} {
 		restored = real.Sequels[0]
 		change()

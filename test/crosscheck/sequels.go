@@ -32,7 +32,7 @@ func playMoments(c *cluster.Cluster, l *run) error {
 	return nil
 }
 
-// playSequels ends the cluster's history by an override, and then restores so many of the backups that were taken under load.
+// playSequels ends the cluster's incarnation by an override, and then restores so many of the backups that were taken under load.
 func playSequels(c *cluster.Cluster, l *run, restores int) error {
 	play := func(s record.Sequel, begin func(context.Context) error) error {
 		log.Print(s.Name)
@@ -46,7 +46,7 @@ func playSequels(c *cluster.Cluster, l *run, restores int) error {
 		return err
 	}
 	var err error
-	if len(c.Moments) == 0 { // or the first history has ended already, and the judge holds every sequel against that one
+	if len(c.Moments) == 0 { // or the first incarnation has ended already, and the judge holds every sequel against that one
 		err = play(record.Sequel{Name: "an override", From: record.Now(), To: record.Now()}, c.Override)
 	}
 	for i := 1; i <= restores && err == nil; i++ {

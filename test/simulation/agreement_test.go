@@ -381,7 +381,7 @@ func TestANodeThatIsRestoredWithItsMarkerUnderTheSameLeaderIsFencedAndCatchesUp(
 		if !w.runUntil(time.Second, fenced) {
 			w.fail("answered", "%s has not noticed that its disk is old", n.Name)
 		}
-		n.process.mustHold = uint64(len(w.history))
+		n.process.mustHold = uint64(len(w.incarnation))
 		w.settle(20 * time.Second)
 		if n.process.replica.Mismatches() == 0 {
 			w.fail("status", "%s has not raised the alarm", n.Name)

@@ -148,7 +148,7 @@ func (n *nemesis) loseDisk(target *node) {
 	}
 	if n.chance(15) { // to just before its last payload, with its log as it is
 		what, d = "take the last payload from ", target.disk.clone()
-		if i := slices.IndexFunc(n.uploads, func(u upload) bool { return u.index+3 > uint64(len(n.history)) }); i >= 0 {
+		if i := slices.IndexFunc(n.uploads, func(u upload) bool { return u.index+3 > uint64(len(n.incarnation)) }); i >= 0 {
 			delete(d.payloads, n.uploads[i].payload)
 		}
 		d.tally = 0

@@ -159,7 +159,7 @@ func (n *node) start() {
 	p.check()
 	p.openPayloads()
 	if _, sound := p.replica.Sound(); !sound {
-		p.mustHold = uint64(len(w.history))
+		p.mustHold = uint64(len(w.incarnation))
 	}
 	p.do(p.tick)
 }

@@ -13,8 +13,8 @@ import (
 
 // oracle remembers all that any node ever took for committed.
 type oracle struct {
-	history    []*pb.Entry
-	membership *roster.Membership
+	incarnation []*pb.Entry
+	membership  *roster.Membership
 	// leaders has the process that led each term.
 	leaders map[uint64]uint64
 	// uploads has the payloads that have receipts, less those that have been declared lost.
@@ -35,13 +35,13 @@ type upload struct{ payload, index uint64 }
 
 func (w *world) checkCommitted(p *process, entries []*pb.Entry) {
 	for _, e := range entries {
-		if i := int(e.GetIndex()); i <= len(w.history) {
-			if first := w.history[i-1]; !w.divergent && (first.GetTerm() != e.GetTerm() || !bytes.Equal(first.GetData(), e.GetData())) {
+		if i := int(e.GetIndex()); i <= len(w.incarnation) {
+			if first := w.incarnation[i-1]; !w.divergent && (first.GetTerm() != e.GetTerm() || !bytes.Equal(first.GetData(), e.GetData())) {
 				w.fail("lost entry", "%s committed entry %d of term %d in place of one of term %d", p.Name, i, e.GetTerm(), first.GetTerm())
 			}
 			continue
 		}
-		w.history = append(w.history, e)
+		w.incarnation = append(w.incarnation, e)
 		if m := replica.MembershipOf(e); m != nil {
 			w.membership = m
 			w.logf("    entry %d of term %d: %+v", e.GetIndex(), e.GetTerm(), m.Members)

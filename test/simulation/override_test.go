@@ -123,7 +123,7 @@ func (l *lineages) checkProcess(p *process) {
 	}
 	if by := p.disk.divergence.OverriddenBy; by > lineage {
 		l.heard[p.node] = max(l.heard[p.node], by)
-		if l.began[by]+historyUnit < l.began[lineage] {
+		if l.began[by]+incarnationUnit < l.began[lineage] {
 			w.fail("old history", "%s gives up lineage %x for the earlier %x", p.Name, lineage, by)
 		}
 	}
@@ -136,8 +136,8 @@ func (l *lineages) checkProcess(p *process) {
 	}
 }
 
-// historyUnit stands for the second by which histories are numbered.
-const historyUnit = 10 * ms
+// incarnationUnit stands for the second by which incarnations are numbered.
+const incarnationUnit = 10 * ms
 
 // override says whether the node has accepted one.
 func (n *node) override() (accepted bool) {
@@ -146,7 +146,7 @@ func (n *node) override() (accepted bool) {
 		return false
 	}
 	p.do(func() {
-		accepted = p.replica.Override(inDoubt, []byte("a new history"), roster.Remains{History: uint32(w.now / historyUnit)}) == nil
+		accepted = p.replica.Override(inDoubt, []byte("a new history"), roster.Remains{Incarnation: uint32(w.now / incarnationUnit)}) == nil
 	})
 	if !accepted {
 		return false
@@ -381,18 +381,18 @@ func TestNodesThatReturnTogetherHearOfAnOverrideBeforeTheyServe(t *testing.T) {
 			w.way(survivor, n).clogged = w.now + 700*ms
 			n.start()
 		}
-		servesOldHistory := func(n *node) bool { return n.ready() && n.process.replica.Known().Lineage == 0 }
-		if w.runUntil(3*time.Second, func() bool { return slices.ContainsFunc(others, servesOldHistory) }) {
+		servesOldIncarnation := func(n *node) bool { return n.ready() && n.process.replica.Known().Lineage == 0 }
+		if w.runUntil(3*time.Second, func() bool { return slices.ContainsFunc(others, servesOldIncarnation) }) {
 			w.fail("old history", "the nodes serve what the override has given up")
 		}
 	})
 }
 
-// overrideIn waits until the node accepts an override that begins a history.
-func (n *node) overrideIn(history uint32) {
+// overrideIn waits until the node accepts an override that begins an incarnation.
+func (n *node) overrideIn(incarnation uint32) {
 	accepted := func() (ok bool) {
 		n.process.do(func() {
-			ok = n.process.replica.Override(inDoubt, make([]byte, 8), roster.Remains{History: history}) == nil
+			ok = n.process.replica.Override(inDoubt, make([]byte, 8), roster.Remains{Incarnation: incarnation}) == nil
 		})
 		return ok
 	}

@@ -112,7 +112,7 @@ func (p *process) loadState() {
 	p.state = newState()
 	mark := replica.Origin()
 	// Where a script has made replicas differ, the oracle's history has ended, and payloads are not its subject.
-	for _, e := range p.w.history[:min(int(p.mark.At.Index), len(p.w.history))] {
+	for _, e := range p.w.incarnation[:min(int(p.mark.At.Index), len(p.w.incarnation))] {
 		mark.Advance(e)
 		p.w.applyEntry(p.state, e, mark.Membership)
 	}

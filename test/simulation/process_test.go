@@ -311,7 +311,7 @@ func (p *process) restore(offer replica.Offer, mark replica.Mark) {
 type read struct{ round, floor uint64 }
 
 func (p *process) read() {
-	floor := uint64(len(p.w.history))
+	floor := uint64(len(p.w.incarnation))
 	if l := p.w.lineages; l != nil {
 		floor = l.applied[p.replica.Known().Lineage]
 	}

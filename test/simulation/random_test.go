@@ -102,7 +102,7 @@ func playSeedsWith(t *testing.T, play func(uint64, sabotage) (*world, error), fr
 	var failures, entries, terms, vouches int
 	var hours float64
 	searchWith(play, from, count, "", func(seed uint64, w *world, err error) bool {
-		entries, terms, hours = entries+len(w.history), terms+len(w.leaders), hours+w.now.Hours()
+		entries, terms, hours = entries+len(w.incarnation), terms+len(w.leaders), hours+w.now.Hours()
 		vouches += w.vouches
 		if err != nil {
 			failures++

@@ -36,8 +36,8 @@ func eachSeed(t *testing.T, size int, roundTrip time.Duration, script func(w *wo
 // silent demands that the nodes answer nothing, and that nothing is committed, for a good while.
 func (w *world) silent(nodes ...*node) {
 	w.run(3 * time.Second)
-	committed := len(w.history)
-	if w.runUntil(10*time.Second, func() bool { return len(w.history) > committed || slices.ContainsFunc(nodes, (*node).ready) }) {
+	committed := len(w.incarnation)
+	if w.runUntil(10*time.Second, func() bool { return len(w.incarnation) > committed || slices.ContainsFunc(nodes, (*node).ready) }) {
 		w.fail("answered", "without a sound majority")
 	}
 }

@@ -24,7 +24,7 @@ func TestAProposalThatASnapshotCoversIsAnsweredAtOnce(t *testing.T) {
 			floor := w.unique()
 			follower.do(follower.upload)
 			w.run(50 * ms)
-			committed := uint64(len(w.history))
+			committed := uint64(len(w.incarnation))
 			for range 20 { // until the leader's log has moved on
 				for range 10 {
 					leader.process.do(leader.process.upload)

@@ -214,9 +214,9 @@ func TestTheLeaderStaysIfEveryDiskIsSlowBesideADeadNode(t *testing.T) {
 			for _, n := range w.nodes {
 				n.syncTime = 1500 * ms
 			}
-			committed := len(w.history)
-			if terms := w.termsWithin(20*time.Second, leader); terms > 0 || len(w.history) == committed {
-				w.fail("churn", "%d terms began, and %d entries were committed", terms, len(w.history)-committed)
+			committed := len(w.incarnation)
+			if terms := w.termsWithin(20*time.Second, leader); terms > 0 || len(w.incarnation) == committed {
+				w.fail("churn", "%d terms began, and %d entries were committed", terms, len(w.incarnation)-committed)
 			}
 		})
 	}

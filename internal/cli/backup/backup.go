@@ -1,4 +1,4 @@
-// Package backup fetches a backup from a cluster, checks one, and declares the history that goes on from it.
+// Package backup fetches a backup from a cluster, checks one, and declares the incarnation that goes on from it.
 package backup
 
 import (
@@ -138,7 +138,7 @@ func (w *steadyWriter) Write(b []byte) (int, error) {
 	return n, err
 }
 
-// Declare numbers a new history that goes on from a backup. It takes up to a second, so that the next gets another.
+// Declare numbers a new incarnation that goes on from a backup. It takes up to a second, so that the next gets another.
 func Declare(s Summary) (config.Restore, error) {
 	now := time.Now().UTC().Truncate(time.Second).Add(time.Second)
 	restore, err := declareAt(s, now)
@@ -149,10 +149,10 @@ func Declare(s Summary) (config.Restore, error) {
 func declareAt(s Summary, now time.Time) (config.Restore, error) {
 	// The nodes' clock and this one need not agree to the second.
 	const tolerance = time.Minute
-	history, ok := wire.HistoryAt(now, s.History)
+	incarnation, ok := wire.IncarnationAt(now, s.Incarnation)
 	if !ok || now.Add(tolerance).Before(s.Time) {
 		return config.Restore{}, fmt.Errorf("this machine's clock says %s, which does not fit a backup taken at %s in history %d\n"+
-			"Next: set the clock; it numbers the new history", now.Format(time.RFC3339), s.Time.Format(time.RFC3339), s.History)
+			"Next: set the clock; it numbers the new history", now.Format(time.RFC3339), s.Time.Format(time.RFC3339), s.Incarnation)
 	}
-	return config.Restore{Backup: s.Checksum, History: history, Time: now}, nil
+	return config.Restore{Backup: s.Checksum, Incarnation: incarnation, Time: now}, nil
 }

@@ -41,7 +41,7 @@ func TestAFileWhoseStateHasAnEarlierFormatIsNotUsable(t *testing.T) {
 func TestAClockThatCannotBeRightDeclaresNothing(t *testing.T) {
 	taken := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Add(1000 * time.Hour)
 	first, err := declareAt(Summary{Backup: wire.Backup{Time: taken}}, taken.Add(time.Hour))
-	if err != nil || first.History != 1001*3600 {
+	if err != nil || first.Incarnation != 1001*3600 {
 		t.Fatalf("declared %+v, %v", first, err)
 	}
 	for why, test := range map[string]struct {
@@ -49,7 +49,7 @@ func TestAClockThatCannotBeRightDeclaresNothing(t *testing.T) {
 		now    time.Time
 	}{
 		"before the backup":  {wire.Backup{Time: taken}, taken.Add(-time.Hour)},
-		"before its history": {wire.Backup{Time: taken, History: first.History}, first.Time},
+		"before its history": {wire.Backup{Time: taken, Incarnation: first.Incarnation}, first.Time},
 		"never set":          {wire.Backup{}, time.Unix(0, 0)},
 		"a century ahead":    {wire.Backup{Time: taken}, taken.AddDate(100, 0, 0)},
 	} {

@@ -234,7 +234,7 @@ func (c *Client) commandAt(ctx context.Context, node int, method, path string, i
 // overtakenAt gives the point in a refusal as overtaken.
 func overtakenAt(err error) wire.CommandPoint {
 	numbers := wire.AsRefusal(err).Numbers
-	return wire.CommandPoint{History: uint32(numbers["history"]), Commands: numbers["commands"]}
+	return wire.CommandPoint{Incarnation: uint32(numbers["history"]), Commands: numbers["commands"]}
 }
 
 func (c *Client) callAt(ctx context.Context, node int, method, path string, in any) ([]byte, error) {

@@ -62,7 +62,7 @@ func missingActs(ctx context.Context, m *fsm.Machine, cluster *client.Client) (a
 	}
 	acts, err = m.Acts()
 	return slices.DeleteFunc(acts, func(ours wire.Act) bool {
-		// A history that the disk began is nothing for an operator to repeat.
+		// An incarnation that the disk began is nothing for an operator to repeat.
 		return strings.HasPrefix(ours.What, "began history ") || slices.ContainsFunc(theirs, func(a wire.Act) bool {
 			return a.Time.Equal(ours.Time) && a.Exchange == ours.Exchange && a.What == ours.What
 		})
@@ -85,7 +85,7 @@ func (c *comparison) missingReceipts() ([]Receipt, error) {
 	past, _ := c.exchange.Past(c.shard)
 	for number := c.exchange.NewestNumber(c.shard); number > 0; number-- {
 		ours, err := past.Version(c.archive, number)
-		if refusal := wire.AsRefusal(err); refusal != nil && refusal.Reason == wire.NoVersion { // a history began here
+		if refusal := wire.AsRefusal(err); refusal != nil && refusal.Reason == wire.NoVersion { // an incarnation began here
 			number, err = past.Before(c.archive, number+1)
 			if err == nil {
 				ours, err = past.Version(c.archive, number)

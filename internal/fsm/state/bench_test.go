@@ -28,7 +28,7 @@ type network struct {
 func newNetwork() *network {
 	n := &network{State: exchange.New(), random: rand.New(rand.NewPCG(1, 2))}
 	n.zipf = rand.NewZipf(n.random, 1.1, 1, 3999)
-	n.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1_800_000_000})
+	n.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1_800_000_000})
 	settings := wire.Settings{Name: "x", Shards: 4000, ItemsPerShard: 1, GenerationPeriod: wire.Duration(3 * time.Second), StalenessBound: new(uint32(6))}
 	settings.SiteQuotaBytes = exchange.MaxQuotaBytes
 	for class := range 14 {
@@ -115,7 +115,7 @@ func BenchmarkSave(b *testing.B) {
 		took := timed(func() {
 			for shard := uint32(100); shard < 4000; shard += 39 {
 				past, _ := n.Exchanges[0].Past(shard)
-				floor, newest := uint64(n.History)<<22, uint64(0)
+				floor, newest := uint64(n.Incarnation)<<22, uint64(0)
 				for site := range uint32(634) {
 					t, _ := n.Exchanges[0].Trail(shard, site)
 					newest = max(newest, t.Version)

@@ -25,7 +25,7 @@ func saveWindows(to rowWriter, c *exchange.Changes) error {
 			return cmp.Or(cmp.Compare(a.Exchange, b.Exchange), cmp.Compare(a.UntilMs, b.UntilMs), cmp.Compare(a.First, b.First))
 		})
 	}
-	// Closed comes first: a new history closes every window, and the latest may then be opened again.
+	// Closed comes first: a new incarnation closes every window, and the latest may then be opened again.
 	// A withdrawal likewise closes the windows that it changes, and saves them anew.
 	var closed []keyRange
 	for _, w := range c.Closed {

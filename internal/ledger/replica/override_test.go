@@ -145,8 +145,8 @@ func startEmpty(m *roster.Membership) *Replica {
 
 // The node has been readmitted after one override, and meets a rival one before it has any entry.
 func TestANodeWithoutALogTakesNothingFromOneOverrideIntoAnother(t *testing.T) {
-	first := trio.Override("a", roster.Remains{History: 1}, at(1, 2), 0)
-	rival := trio.Override("b", roster.Remains{History: 2}, at(1, 2), 0)
+	first := trio.Override("a", roster.Remains{Incarnation: 1}, at(1, 2), 0)
+	rival := trio.Override("b", roster.Remains{Incarnation: 2}, at(1, 2), 0)
 	meetRival := func(r *Replica) {
 		r.Receive(trio.Members[1].Address(), Message{Lineage: rival.Lineage, Report: &Report{Epoch: rival.Epoch, Membership: rival}})
 	}
@@ -191,7 +191,7 @@ func TestANodeThatIsRejoiningAfterAnOverrideIsNotTakenForAFork(t *testing.T) {
 func TestAnOverrideIsRefusedBesideANodeWithoutAVoteThatHasTheLogOfAnEarlierOverride(t *testing.T) {
 	r := startWith("c", 2, Divergence{})
 	waitOutTheStart(r)
-	next := trio.Override("a", roster.Remains{History: 10}, at(1, 2), 0)
+	next := trio.Override("a", roster.Remains{Incarnation: 10}, at(1, 2), 0)
 	r.Receive(trio.Members[1].Address(), Message{Lineage: next.Lineage, Report: &Report{
 		Answer: fence.Answer{Term: 3, Last: at(3, 1000), Commit: at(3, 1000)}, Trust: fence.Sound, Epoch: next.Epoch, Membership: next, Process: 7,
 	}})

@@ -44,7 +44,7 @@ func (r *Replica) Outsiders() (outsiders []roster.Address) {
 // That also ends once the node has heard a leader that serves.
 func (r *Replica) SetAskingOutsiders(asking bool) { r.askingOutsiders = asking }
 
-// Notice tells an outsider which history this node has. shutOut says that this node refuses that machine's certificate.
+// Notice tells an outsider which incarnation this node has. shutOut says that this node refuses that machine's certificate.
 func (r *Replica) Notice(shutOut bool) Message {
 	return Message{Lineage: r.known.Lineage, Report: &Report{
 		Answer: fence.Answer{Commit: r.log.at(r.log.commit)}, Epoch: r.known.Epoch, Membership: r.known,

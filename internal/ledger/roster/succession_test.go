@@ -30,7 +30,7 @@ func checkFileEnds(t *testing.T, hasFile bool) {
 	} {
 		certificate := h.givenUp.Retired["c"]
 		end := Change{Verb: h.verb, Node: Member{Name: "c", Peer: "c3"}, EvenIfUnknown: true, Second: now + 3700}
-		overridden := h.disk.Override("a", Remains{History: now + 3600}, Position{}, 1)
+		overridden := h.disk.Override("a", Remains{Incarnation: now + 3600}, Position{}, 1)
 		if hasFile {
 			end.Ends = certificate
 		} else {

@@ -9,8 +9,8 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
-// On historyService the caller sends nothing, and gets a notice.
-const historyService = "ledger/history/1"
+// On incarnationService the caller sends nothing, and gets a notice.
+const incarnationService = "ledger/history/1"
 
 // OutsiderLimit allows for the loss of one packet, and leaves an election time to end within 3 s.
 // A machine that takes longer counts as switched off. Only tests change it.
@@ -28,7 +28,7 @@ func (t *Transport) AskOutsider(outsider roster.Address) {
 		if err != nil {
 			return nil, err
 		}
-		c, err := greet(ctx, raw, outsider.Name, historyService)
+		c, err := greet(ctx, raw, outsider.Name, incarnationService)
 		if err != nil {
 			return nil, err
 		}

@@ -46,7 +46,7 @@ type Receiver interface {
 	// Correction takes a report of a machine that has been removed or replaced, and believes none of it.
 	// It returns what to tell that machine, unless it knows already.
 	Correction(report replica.Message) (replica.Message, bool)
-	// Notice returns what to tell a machine that asks which history this node has. shutOut says that its certificate has ended.
+	// Notice returns what to tell a machine that asks which incarnation this node has. shutOut says that its certificate has ended.
 	Notice(shutOut bool) (replica.Message, bool)
 }
 
@@ -89,8 +89,8 @@ func (t *Transport) Listen(receiver Receiver) {
 		t.handle(lane, func(from roster.Address, c net.Conn) { t.receive(route{from, lane}, c) })
 		t.network.HandleRetired(lane, func(_ string, c net.Conn) { t.correctRetired(lane, c) })
 	}
-	t.network.Handle(historyService, func(_ string, c net.Conn) { t.giveNotice(c, false) })
-	t.network.HandleRetired(historyService, func(_ string, c net.Conn) { t.giveNotice(c, true) })
+	t.network.Handle(incarnationService, func(_ string, c net.Conn) { t.giveNotice(c, false) })
+	t.network.HandleRetired(incarnationService, func(_ string, c net.Conn) { t.giveNotice(c, true) })
 }
 
 // Close ends every connection, and waits until nothing more is being handed over.

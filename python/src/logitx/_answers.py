@@ -133,6 +133,6 @@ def parse_standing(body: Mapping[str, Any]) -> Standing:
     return Standing(**{**known_fields(Standing, body), "weights": weights, "warnings": warnings, "mutes": mutes})
 
 
-def is_undone_growth(reason: object, histories: int) -> bool:
+def is_undone_growth(reason: object, incarnations: int) -> bool:
     """A client sends only what fits. So after a restore, these refusals last only until the operator appends again."""
-    return reason in ("wrong_shape", "unknown_shard") and histories > 1
+    return reason in ("wrong_shape", "unknown_shard") and incarnations > 1

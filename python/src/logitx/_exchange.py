@@ -67,7 +67,7 @@ class Credentials:
     token: str = field(repr=False)
     exchange: Exchange
     clock: dict[str, Any]
-    """The exchange's generation, with its proof, and its history at enrolment."""
+    """The exchange's generation, with its proof, and its incarnation at enrolment."""
     identity: int
     """Differs between exchanges of one name, and survives a restore. It is 0 for one that was created at level 0."""
     manifest: str | None

@@ -198,14 +198,14 @@ class Sender:
 
     def _declare_again(self) -> None:
         """A restored cluster may have forgotten which models do not learn. Their revisions stay as they are."""
-        histories = self._spool.note("histories")
-        if histories == self._spool.note("declared_in"):
+        incarnations = self._spool.note("histories")
+        if incarnations == self._spool.note("declared_in"):
             return
         models = [_declaration(m, m["asked"]) for m in self._backlog.to_declare_again(revisions.AT_ONCE)]
         if models and _is_level_0(self._link.ask("GET", "/site").json()):  # a restore can have changed the level
             with suppress(RefusedError):  # their uploads will be told why
                 self._link.ask("POST", "/models", json={"above": 0, "models": models})
-        self._spool.remember("declared_in", histories)
+        self._spool.remember("declared_in", incarnations)
 
     def _is_hopeless(self, model: sqlite3.Row) -> bool:
         s = self._standing

@@ -13,7 +13,7 @@ import (
 )
 
 // momentScenes stop every node under load, and copy the disks. The others then go on without the survivor at first, and give
-// away the numbers of what it had in doubt. Once that history has been recorded, the run goes back, and overrides the survivor.
+// away the numbers of what it had in doubt. Once that incarnation has been recorded, the run goes back, and overrides the survivor.
 // They are played only when they are named, and not beside changes of the members.
 var momentScenes = map[string]func(*scene){
 	"override-leader":   func(s *scene) { s.moment(true) },

@@ -80,7 +80,7 @@ def newest(rig, node):
 
 
 def override(rig, node):
-    """Gives an instant before the new history. A node refuses while it believes in a majority, or has just started."""
+    """Gives an instant before the new incarnation. A node refuses if it believes in a majority, or has just started."""
     step(rig, "node", "override", name(node), limit_s=30)
     began = time.time()
     step(rig, "node", "override", name(node), "--confirm", limit_s=10)
@@ -359,7 +359,7 @@ def members(rig):
 
 
 def restore(rig, backup):
-    """Takes steps 1 to 4 of "Restore", and gives an instant before the new history."""
+    """Takes steps 1 to 4 of "Restore", and gives an instant before the new incarnation."""
     rig.stop(list(rig.processes))
     for node in rig.nodes:
         rig.data(node).rename(rig.data(node).with_name("aside"))

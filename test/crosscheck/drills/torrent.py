@@ -108,7 +108,7 @@ class Torrent:
         return body["fate"] if body["digest"] == told.digest else "another upload"
 
     def finish(self, undone=(), allowed=("live", "replaced")):
-        """Each span of `undone` begins where receipts may have been given up, and ends when the next history began."""
+        """Each span of `undone` begins where receipts may have been given up, and ends with the next incarnation."""
         self.done.set()
         for thread in self.threads:
             thread.join()

@@ -73,7 +73,7 @@ type history struct {
 	lastSeen     map[int]float64 // the start of the last read that found each generation current
 	withdrawals  map[int]*withdrawal
 	faults       []record.Fault
-	old          *history // in a sequel, the first history, whose full disks may explain a version that is kept
+	old          *history // in a sequel, that of the first incarnation, whose full disks may explain a version that is kept
 	calibrations *calibrations
 	scores       []*record.Op // those that were recorded or may have been, by their ends
 }

@@ -22,7 +22,7 @@ const (
 	scoresPerGeneration, scoresKept = 3, 8
 )
 
-// calibrations is what all the histories of one exchange have in common.
+// calibrations is what all the incarnations of one exchange have in common.
 type calibrations struct {
 	maps   map[int]rule.Calibration // by id, as first given
 	fitted map[design]score

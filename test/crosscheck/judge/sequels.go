@@ -18,7 +18,7 @@ const (
 	lastMomentS = 1.0
 )
 
-// A sequel judges a history that began with a restore or an override. It finds the instant of the first history from which
+// A sequel judges an incarnation that began with a restore or an override. It finds the instant of the first incarnation from which
 // that one goes on, and then holds it to every rule, as if the rest of the first had never been.
 type sequel struct {
 	*Verdict
@@ -33,8 +33,8 @@ func (v *Verdict) sequels(ops []*record.Op) (all []*sequel) {
 	for _, s := range v.record.Sequels {
 		all = append(all, &sequel{Verdict: &Verdict{Rules: map[string]*Tally{}, record: v.record}, Sequel: s,
 			ops: make([][]*record.Op, len(v.record.Exchanges)), firstLost: math.Inf(1)})
-		all[len(all)-1].expect(s.History > before, newNumbers, nil, "history %d follows %d", s.History, before)
-		before = s.History
+		all[len(all)-1].expect(s.Incarnation > before, newNumbers, nil, "history %d follows %d", s.Incarnation, before)
+		before = s.Incarnation
 	}
 	for _, op := range ops {
 		if op.Sequel > 0 && op.Kind != record.Probe {
@@ -55,9 +55,9 @@ func (s *sequel) check(exchange int, old *history) {
 	for _, op := range ops {
 		switch {
 		case op.Reason != "":
-		case op.Version < record.HistorySpan:
+		case op.Version < record.IncarnationSpan:
 			kept[op.Shard] = max(kept[op.Shard], op.Version)
-		case s.Struck && s.FirstInDoubt() <= op.Version && op.Version <= s.History*record.HistorySpan:
+		case s.Struck && s.FirstInDoubt() <= op.Version && op.Version <= s.Incarnation*record.IncarnationSpan:
 			doubted[op.Shard] = max(doubted[op.Shard], op.Version-s.FirstInDoubt()+1)
 		}
 	}
@@ -80,7 +80,7 @@ func (s *sequel) certain() float64 {
 	return s.From
 }
 
-// checkEnds holds the last version that each shard has kept against the old history.
+// checkEnds holds the last version that each shard has kept against the old incarnation.
 func (s *sequel) checkEnds(old *history, kept, doubted []int) bool {
 	for i, number := range kept {
 		shard := &old.shards[i]
@@ -97,7 +97,7 @@ func (s *sequel) checkEnds(old *history, kept, doubted []int) bool {
 	return true
 }
 
-// inheritDoubts notes the receipts that were in doubt. Each must have been sent in the old history, before its node was stopped.
+// inheritDoubts notes the receipts that were in doubt. Each must have been sent in the old incarnation, before its node was stopped.
 // A version that had been seen by then may get a new number, and nothing else about it may change.
 func (s *sequel) inheritDoubts(h *history, ops []*record.Op) {
 	for _, op := range ops {
@@ -142,12 +142,12 @@ func (s *sequel) checkInstant(h *history, kept []int, ops []*record.Op) {
 	if i := slices.IndexFunc(ops, func(op *record.Op) bool { return op.Kind == record.Instant && op.Reason == "" }); i >= 0 {
 		first := ops[i]
 		for _, op := range ops { // under load, uploads may have come before that read, and their versions then show the generation
-			if s.Struck && op.Kind == record.Earlier && op.Reason == "" && op.Version > s.History*record.HistorySpan && op.Clock < first.Clock {
+			if s.Struck && op.Kind == record.Earlier && op.Reason == "" && op.Version > s.Incarnation*record.IncarnationSpan && op.Clock < first.Clock {
 				first = op
 			}
 		}
 		s.expect(first.Clock >= old.clock.at(s.From) && first.Clock-1 <= old.ceiling(s.To), oneInstant, first, "the generation was %d", old.clock.at(s.From))
-		// The history's own clock is judged only from that read on.
+		// The incarnation's own clock is judged only from that read on.
 		s.expect(float64(ops[i].Clock-first.Clock) <= 1+(ops[i].End-s.From)/old.x.PeriodS, oneInstant, ops[i], "the generation had been %d", first.Clock)
 	}
 }
@@ -161,7 +161,7 @@ func atMost(a, b []int) bool {
 	return true
 }
 
-// inherit gives the old history as far as it is kept.
+// inherit gives the old incarnation as far as it is kept.
 func (s *sequel) inherit(old *history, kept, doubted []int) *history {
 	h := newHistory(s.Verdict, old.x)
 	h.calibrations = old.calibrations
@@ -178,7 +178,7 @@ func (s *sequel) inherit(old *history, kept, doubted []int) *history {
 	}
 	for i, number := range kept {
 		shard := &h.shards[i]
-		shard.kept, shard.base = number, s.History*record.HistorySpan
+		shard.kept, shard.base = number, s.Incarnation*record.IncarnationSpan
 		shard.doubted, shard.firstInDoubt = doubted[i], s.FirstInDoubt()
 		shard.seen.raise(s.To, number+doubted[i])
 		for n := 1; n <= number; n++ {

@@ -34,9 +34,9 @@ type Load struct {
 	sites   [3][]*api.Client
 	readers [3]*api.Client
 	clocks  [3]atomic.Int64 // the generations, as last heard
-	kept    [3][]int        // in a sequel, each shard's last version of the first history
+	kept    [3][]int        // in a sequel, each shard's last version of the first incarnation
 	doubted [3][]int        // and how many after that an override has numbered apart
-	listed  [3]*listed      // what the present history's lists have shown
+	listed  [3]*listed      // what the present incarnation's lists have shown
 	work    sync.WaitGroup
 }
 
@@ -63,7 +63,7 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 		if err := admin.Insist(ctx, 0, func(node int) error { return l.create(node, x) }); err != nil {
 			return nil, fmt.Errorf("creating %s: %w", x.Name, err)
 		}
-		// Sites that name their exchange and show no proofs leave a new history at the generation of its backup.
+		// Sites that name their exchange and show no proofs leave a new incarnation at the generation of its backup.
 		var described struct{ Identity string }
 		if err := admin.Insist(ctx, 0, func(node int) error { return admin.JSON(node, "GET", api.Path(x.Name, ""), nil, &described) }); err != nil {
 			return nil, fmt.Errorf("asking about %s: %w", x.Name, err)

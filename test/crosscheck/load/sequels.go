@@ -37,7 +37,7 @@ func save(stream api.Stream, path string) error {
 	return errors.Join(err, stream.Save(out), out.Flush(), file.Close())
 }
 
-// past gives the operations of the first history.
+// past gives the operations of the first incarnation.
 func (l *Load) past() []*record.Op {
 	return slices.DeleteFunc(slices.Clone(l.Record.Snapshot()), func(op *record.Op) bool { return op.Sequel > 0 })
 }
@@ -92,14 +92,14 @@ func (l *Load) Press(ctx context.Context, sequel record.Sequel, override func(co
 	return err
 }
 
-// firstRevision keeps each history's new uploads apart from those of the others.
+// firstRevision keeps each incarnation's new uploads apart from those of the others.
 func (l *Load) firstRevision() int { return len(l.Record.Sequels) * 100_000 }
 
-// Resume does what sites do when the cluster has begun a new history: it finds what is left, and sends the rest again.
-// Then come the faults of meanwhile, and the record of that history is completed as the first was.
+// Resume does what sites do when the cluster has begun a new incarnation: it finds what is left, and sends the rest again.
+// Then come the faults of meanwhile, and the record of that incarnation is completed as the first was.
 func (l *Load) Resume(ctx context.Context, admin *api.Client, sequel record.Sequel, meanwhile func() error) error {
 	past := l.past()
-	var now struct{ History int }
+	var now struct{ Incarnation int }
 	if err := admin.Insist(ctx, 0, func(node int) error {
 		return admin.JSON(node, "GET", api.Path(l.Record.Exchanges[record.Busy].Name, "/generation"), nil, &now)
 	}); err != nil {
@@ -108,7 +108,7 @@ func (l *Load) Resume(ctx context.Context, admin *api.Client, sequel record.Sequ
 	if l.admin = admin; !sequel.Struck { // or Press has begun it
 		l.begin(sequel)
 	}
-	l.Record.Sequels[len(l.Record.Sequels)-1].History = now.History
+	l.Record.Sequels[len(l.Record.Sequels)-1].Incarnation = now.Incarnation
 	for _, step := range []func(*questions, []*record.Op, record.Sequel){l.findKept, l.askAgain, l.sendAgain, l.scoreAnew} {
 		q := l.questions(ctx)
 		if step(q, past, sequel); q.Wait() != nil {
@@ -121,7 +121,7 @@ func (l *Load) Resume(ctx context.Context, admin *api.Client, sequel record.Sequ
 	return l.Settle(ctx)
 }
 
-// findKept finds each shard's last version of the old history, and how many after it were in doubt.
+// findKept finds each shard's last version of the old incarnation, and how many after it were in doubt.
 func (l *Load) findKept(q *questions, _ []*record.Op, _ record.Sequel) {
 	for _, exchange := range l.lasting() {
 		q.ask(func(node int) error { _, err := l.instant(exchange, node); return err })
@@ -135,7 +135,7 @@ func (l *Load) findKept(q *questions, _ []*record.Op, _ record.Sequel) {
 						return err
 					}) != nil
 				}
-				l.kept[exchange][shard] = sort.Search(record.HistorySpan-1, func(i int) bool { return lacks(i + 1) })
+				l.kept[exchange][shard] = sort.Search(record.IncarnationSpan-1, func(i int) bool { return lacks(i + 1) })
 				for !lacks(l.sequel().FirstInDoubt() + l.doubted[exchange][shard]) {
 					l.doubted[exchange][shard]++
 				}
@@ -145,7 +145,7 @@ func (l *Load) findKept(q *questions, _ []*record.Op, _ record.Sequel) {
 	}
 }
 
-// askAgain tries what was settled before the new history's instant: the last receipts' fates, the last models, and revoked tokens.
+// askAgain tries what was settled before the new incarnation's instant: the last receipts' fates, the last models, and revoked tokens.
 func (l *Load) askAgain(q *questions, past []*record.Op, sequel record.Sequel) {
 	asked := map[string]int{}
 	for _, op := range slices.Backward(past) {
@@ -190,7 +190,7 @@ func (l *Load) sendAgain(q *questions, past []*record.Op, sequel record.Sequel) 
 	}
 }
 
-// scoreAnew has a new model of each site scored and listed. Its calibration must not get an id that the old history gave to another.
+// scoreAnew has a new model of each site scored and listed. Its calibration must not get an id that the old incarnation gave to another.
 func (l *Load) scoreAnew(q *questions, _ []*record.Op, _ record.Sequel) {
 	const aboveAllBefore = 10_000_000
 	for site := range l.options.Sites {
@@ -207,7 +207,7 @@ func (l *Load) scoreAnew(q *questions, _ []*record.Op, _ record.Sequel) {
 	}
 }
 
-// lasting names the exchanges of which the present history can still be asked everything.
+// lasting names the exchanges of which the present incarnation can still be asked everything.
 func (l *Load) lasting() []int {
 	if len(l.Record.Sequels) > 0 {
 		return []int{record.Busy, record.Pulse}
@@ -224,7 +224,7 @@ func (l *Load) following(exchange, shard, number int) int {
 		number = l.sequel().FirstInDoubt() - 1
 	}
 	if number == l.sequel().FirstInDoubt()-1+l.doubted[exchange][shard] {
-		number = l.sequel().History * record.HistorySpan
+		number = l.sequel().Incarnation * record.IncarnationSpan
 	}
 	return number + 1
 }

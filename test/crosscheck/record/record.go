@@ -110,11 +110,11 @@ type Fault struct {
 	SetAside []string `json:",omitempty"` // the files that nodes took for damaged, although no synced byte had changed
 }
 
-// A Sequel is a history that a restore or an override began. It goes on from an instant of the first, between From and To.
+// A Sequel is an incarnation that a restore or an override began. It goes on from an instant of the first, between From and To.
 type Sequel struct {
-	Name     string
-	From, To float64
-	History  int `json:"History"`
+	Name        string
+	From, To    float64
+	Incarnation int `json:"History"`
 
 	// These are of an override at a node that was stopped under load, at To.
 	Struck bool `json:",omitempty"`
@@ -122,10 +122,10 @@ type Sequel struct {
 }
 
 // FirstInDoubt is the number of a shard's first version that an override has kept without knowing it to be committed.
-func (s Sequel) FirstInDoubt() int { return s.History*HistorySpan - HistorySpan/2 + 1 }
+func (s Sequel) FirstInDoubt() int { return s.Incarnation*IncarnationSpan - IncarnationSpan/2 + 1 }
 
-// HistorySpan is how many version numbers a history has to itself.
-const HistorySpan = 1 << 22
+// IncarnationSpan is how many version numbers an incarnation has to itself.
+const IncarnationSpan = 1 << 22
 
 // A Record is one run.
 type Record struct {

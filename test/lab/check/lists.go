@@ -210,7 +210,7 @@ func (s *shard) checkCurrent(v *version, listed []*upload) {
 // An upload that counted twice shows here even if no reader saw it.
 func (s *shard) checkNumbering() {
 	spare := uint64(s.unresolved + len(s.withdrawals) + len(s.Mutes) + len(s.changes) + s.versionsOfLosses())
-	previous, coming := version{number: uint64(s.History) << 22, generation: 1}, s.receipts
+	previous, coming := version{number: uint64(s.Incarnation) << 22, generation: 1}, s.receipts
 	for _, v := range s.versions {
 		var receipts uint64
 		for ; len(coming) > 0 && coming[0].version <= v.number; coming = coming[1:] {

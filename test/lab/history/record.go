@@ -15,8 +15,8 @@ type Header struct {
 	// Exchange is as the cluster described it, with every default filled in. It also has the shards, and the LaterClasses, that the run appends.
 	Exchange     wire.Settings `json:"exchange"`
 	LaterClasses int           `json:"later_classes,omitempty"`
-	// History is the cluster's when the exchange was created. Its versions are numbered from above History * 2^22.
-	History uint32 `json:"history,omitempty"`
+	// Incarnation is the cluster's when the exchange was created. Its versions are numbered from above Incarnation * 2^22.
+	Incarnation uint32 `json:"history,omitempty"`
 	// Realistic is set if the values are like real predictions. Otherwise they are incompressible.
 	Realistic bool `json:"realistic,omitempty"`
 	// ValidationItems is the size of the exchange's validation set; 0 if it has none.

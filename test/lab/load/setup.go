@@ -54,7 +54,7 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 	}
 	l.header.Exchange = l.exchange.Settings // with the defaults filled in
 	l.planChanges()
-	l.header.History = l.exchange.History
+	l.header.Incarnation = l.exchange.Incarnation
 	l.header.Zones = len(l.layout.Zones)
 	l.recorder = history.NewRecorder(l.header)
 	if err := l.enrolReaders(ctx); err != nil {

@@ -49,7 +49,7 @@ func newWorld() *world {
 	if *dir != "" {
 		w.store = openStore("first")
 	}
-	w.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), History: 1_800_000_000, Level: wire.Level1})
+	w.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1_800_000_000, Level: wire.Level1})
 	for ex := range *exchanges {
 		settings := wire.Settings{
 			Name: fmt.Sprint("x", ex), Classes: classNames(), Shards: uint32(*shards), ItemsPerShard: 1,
@@ -121,7 +121,7 @@ var positives = bytes.Repeat([]byte{4}, classes)
 func (w *world) upload(ex, site int, shard uint32) {
 	e := w.Exchanges[ex]
 	u := exchange.Upload{
-		Exchange: e.ID, Site: uint32(site), Serial: w.History, Shard: shard,
+		Exchange: e.ID, Site: uint32(site), Serial: w.Incarnation, Shard: shard,
 		Revision: 1 + w.revisions[ex**sites+site], Generation: e.Generation, Positives: positives,
 	}
 	if site%100 < *expiring {

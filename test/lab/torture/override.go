@@ -18,7 +18,7 @@ import (
 
 // A Disaster is more than a cluster survives by itself. It ends with an override, and the steps that docs/troubleshooting.md gives.
 //
-// An override begins a new history and may give receipts up, which the rules for the clients' record do not allow. So a
+// An override begins a new incarnation and may give receipts up, which the rules for the clients' record do not allow. So a
 // disaster strikes the healed cluster after that record has been judged, and is held to what the override's plan says.
 // Onlookers judge what clients are told across it.
 type Disaster string

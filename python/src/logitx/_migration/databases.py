@@ -13,7 +13,7 @@ from .._exchange import Credentials, mark_of
 from .._frames import checksum, labels_checksum, write_answer
 from . import FORMAT
 
-_UNKNOWN_HISTORY = -1
+_UNKNOWN_INCARNATION = -1
 _COARSER_THAN_ANY = 1 << 30
 
 
@@ -45,7 +45,7 @@ def upgrade_spool(db: sqlite3.Connection, schema: str, directory: Path, credenti
     if _is_same_cluster(cluster, credentials):
         notes.put(db, "cluster", credentials.origin)
         if cluster != credentials.cluster:  # what it knew stands until the next answer, which may show otherwise
-            notes.put(db, "history", _UNKNOWN_HISTORY)
+            notes.put(db, "history", _UNKNOWN_INCARNATION)
             notes.put(db, "credentials_clock", credentials.clock)
 
 

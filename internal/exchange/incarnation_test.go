@@ -14,12 +14,12 @@ func TestAHistoryThatUndoesNothingKeepsTheContentOfReplacedReceipts(t *testing.T
 		replaced := Receipt{Fate: Replaced, Version: 1, End: 2, EndedAtS: trail.Row.AcceptedAtS, AcceptedAtS: trail.Row.AcceptedAtS}
 		return s.Exchanges[0].PastWindow()(&trail, &replaced)
 	}
-	s.Apply(Command{BeginHistory: &BeginHistory{After: 0, History: 7}})
-	s.Apply(Command{BeginHistory: &BeginHistory{After: 0, History: 8}}) // another node's request for the same
-	if s.History != 7 || pastWindow() {
-		t.Errorf("the history is %d, and the content is given up: %v", s.History, pastWindow())
+	s.Apply(Command{BeginIncarnation: &BeginIncarnation{After: 0, Incarnation: 7}})
+	s.Apply(Command{BeginIncarnation: &BeginIncarnation{After: 0, Incarnation: 8}}) // another node's request for the same
+	if s.Incarnation != 7 || pastWindow() {
+		t.Errorf("the history is %d, and the content is given up: %v", s.Incarnation, pastWindow())
 	}
-	s.Found(Genesis{History: 9})
+	s.Found(Genesis{Incarnation: 9})
 	if !pastWindow() {
 		t.Error("the content is offered after a restore, whose backup lacks it")
 	}
@@ -28,7 +28,7 @@ func TestAHistoryThatUndoesNothingKeepsTheContentOfReplacedReceipts(t *testing.T
 func TestACommandInDoubtIsNumberedBetweenTheTwoHistories(t *testing.T) {
 	const old, earlierOverride, next = 7, 8, 9
 	s := hashedState(1, 1)
-	s.Apply(Command{BeginHistory: &BeginHistory{History: old}})
+	s.Apply(Command{BeginIncarnation: &BeginIncarnation{Incarnation: old}})
 	upload := func(revision uint64, prefixes ...[]byte) uint64 {
 		u := Upload{Revision: revision, Generation: s.Exchanges[0].Generation, Positives: []byte{1, 2}}
 		c, err := Decode(append(slices.Concat(prefixes...), Command{Record: &Record{StampMs: s.ClockMs, Uploads: []Upload{u}}}.Encode()...))
@@ -39,7 +39,7 @@ func TestACommandInDoubtIsNumberedBetweenTheTwoHistories(t *testing.T) {
 	}
 	first := upload(3, InDoubt(next), InDoubt(earlierOverride))
 	second := upload(4, InDoubt(next))
-	s.Found(Genesis{History: next})
+	s.Found(Genesis{Incarnation: next})
 	after := upload(5)
 	if first <= earlierOverride<<versionBits+1<<20 || second != first+1 || second > next<<versionBits || after != next<<versionBits+1 {
 		t.Errorf("the versions are %#x and %#x, and then %#x", first, second, after)
@@ -66,7 +66,7 @@ func TestOnlyARestoreEndsTheWindow(t *testing.T) {
 		before, _ := e.Trail(0, 0)
 		u := Upload{Revision: before.Revision + 1, Generation: e.Generation, Positives: []byte{1, 2}, Digest: wire.HashToken("later")}
 		s.Apply(Command{Record: &Record{StampMs: s.ClockMs, Uploads: []Upload{u}}})
-		s.Found(Genesis{History: 9, Provisional: c.restore})
+		s.Found(Genesis{Incarnation: 9, Provisional: c.restore})
 		replaced := before.Receipt
 		replaced.Fate, replaced.End, replaced.EndedAtS = Replaced, replaced.Version+1, s.clockS()
 		offered, retained := !e.PastWindow()(&before, &replaced), e.Retains(0, AppendEnded(nil, &replaced))

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// These tests are of the number of the history, which keeps version numbers from being used twice.
+// These tests are of the number of the incarnation, which keeps version numbers from being used twice.
 
 // backedUpAndGone leaves the backup monday of a cluster of one node that has been killed, and returns that node's host.
 func (d desk) backedUpAndGone() (host string) {
@@ -58,25 +58,25 @@ func TestARestoreRefusesAClockThatIsBehindAnEarlierRestore(t *testing.T) {
 	d := newDesk(t)
 	host := d.backedUpAndGone()
 	d.run("restore --backup monday --authority authority.json --dir setup2 " + host)
-	declared := must(config.Load(d.file("setup2/node1.json"))).Restore.History
+	declared := must(config.Load(d.file("setup2/node1.json"))).Restore.Incarnation
 
 	// The operator may give either file to the next restore.
 	for _, file := range []string{"authority.json", "setup2/authority.json"} {
-		if noted := must(config.LastHistory(d.file("%s", file))); noted != declared {
+		if noted := must(config.LastIncarnation(d.file("%s", file))); noted != declared {
 			t.Errorf("%s notes history %d, and %d was declared", file, noted, declared)
 		}
-		ensure(config.NoteHistory(d.file("%s", file), declared+3600)) // as if that clock had been an hour ahead
+		ensure(config.NoteIncarnation(d.file("%s", file), declared+3600)) // as if that clock had been an hour ahead
 		d.fails("restore --backup monday --authority "+file+" --dir setup3 "+host, "version numbers would fall", "set the clock")
 	}
 }
 
-// A rise of the history is the one signal at which a client looks its receipts up again.
+// A rise of the incarnation's number is the one signal at which a client looks its receipts up again.
 func TestSitesAreToldOnceANodeWithOtherReceiptsHasBeenOutvoted(t *testing.T) {
 	f := newForkWithShorterC(t)
-	history := func() uint32 { return must(f.site.Exchange(f.Context(), "xray")).History }
-	before := history()
+	incarnation := func() uint32 { return must(f.site.Exchange(f.Context(), "xray")).Incarnation }
+	before := incarnation()
 	f.returnC()
-	if !within(20*time.Second, func() bool { return history() > before }) {
+	if !within(20*time.Second, func() bool { return incarnation() > before }) {
 		t.Errorf("the cluster has outvoted the only node with the receipts %v, and sites still see history %d", f.forgotten, before)
 	}
 }
@@ -87,8 +87,8 @@ func TestAnOverrideIsNotedForLaterRestoresAndRefusesAClockThatIsBehind(t *testin
 	end(nodes[1], syscall.SIGKILL)
 	end(nodes[2], syscall.SIGKILL)
 	original := d.read("authority.json")
-	ahead, _ := wire.HistoryAt(time.Now().Add(time.Hour), 0)
-	ensure(config.NoteHistory(authority, ahead))
+	ahead, _ := wire.IncarnationAt(time.Now().Add(time.Hour), 0)
+	ensure(config.NoteIncarnation(authority, ahead))
 	await(t, "the override to be refused for its clock", func() bool {
 		_, stderr, err := d.try("node override node1 --confirm")
 		if err == nil {
@@ -101,7 +101,7 @@ func TestAnOverrideIsNotedForLaterRestoresAndRefusesAClockThatIsBehind(t *testin
 	d.overrideAt(1)
 	site := d.client("site.json")
 	d.upload(site, 0, 0, 1)
-	if noted, history := must(config.LastHistory(authority)), must(site.Exchange(t.Context(), "xray")).History; noted != history {
-		t.Errorf("history %d has begun, and the authority's file notes %d", history, noted)
+	if noted, incarnation := must(config.LastIncarnation(authority)), must(site.Exchange(t.Context(), "xray")).Incarnation; noted != incarnation {
+		t.Errorf("history %d has begun, and the authority's file notes %d", incarnation, noted)
 	}
 }

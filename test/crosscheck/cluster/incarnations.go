@@ -41,7 +41,7 @@ func (c *Cluster) Restore(ctx context.Context, backup string) error {
 	return c.await(ctx)
 }
 
-// Relay wipes each zone in turn, so that nothing is left of the disks with which a history began.
+// Relay wipes each zone in turn, so that nothing is left of the disks with which an incarnation began.
 func (c *Cluster) Relay(ctx context.Context) error {
 	for _, zone := range c.zones {
 		c.kill(zone)
