@@ -101,8 +101,8 @@ func abuseRetiredFile(t *testing.T, retire func(d desk, old *config.Node)) {
 
 	// It claims to lead after an override that took over every entry.
 	self := roster.Member{Name: cfg.Name, Peer: cfg.Self().Peer, Replica: 1 << 20, Voter: true}
-	forged := &roster.Membership{Epoch: 1000, Lineage: 1, Members: []roster.Member{self}, Forks: map[uint64]roster.Position{0: {Term: 1 << 40, Index: 1 << 40}}}
-	claim := replica.Message{Lineage: 1, Report: &replica.Report{Epoch: forged.Epoch, Membership: forged, Leads: true}}
+	forged := &roster.Membership{Epoch: 1000, LogIncarnation: 1, Members: []roster.Member{self}, Forks: map[uint64]roster.Position{0: {Term: 1 << 40, Index: 1 << 40}}}
+	claim := replica.Message{LogIncarnation: 1, Report: &replica.Report{Epoch: forged.Epoch, Membership: forged, Leads: true}}
 	for range 10 {
 		calls.Send([]replica.Envelope{{To: node1, Message: claim}, {To: node2, Message: claim}})
 		time.Sleep(200 * time.Millisecond)

@@ -118,7 +118,7 @@ func (l *Ledger) Unapplied() (commands [][]byte) {
 // the node answers again when it has fetched the payloads that it lacks, or they have been declared lost.
 func (l *Ledger) Override(ctx context.Context, inDoubt, command []byte, found roster.Remains) error {
 	known := l.KnownMembership()
-	before := known.Lineage
+	before := known.LogIncarnation
 	found.Retired = known.RetiredWith(l.cfg.Retired)
 	if l.cfg.Network.SelfIsRetired() { // the operator has chosen this very machine all the same
 		delete(found.Retired, l.cfg.Self.Name)
@@ -129,7 +129,7 @@ func (l *Ledger) Override(ctx context.Context, inDoubt, command []byte, found ro
 			err = &Refusal{err}
 		}
 	})
-	for err == nil && (l.Membership().Lineage <= before || !l.Follows()) {
+	for err == nil && (l.Membership().LogIncarnation <= before || !l.Follows()) {
 		if !pace.Sleep(ctx, replica.TickInterval) {
 			err = ctx.Err()
 		}

@@ -23,7 +23,7 @@ func (l *Ledger) watchOutsiders() {
 	l.askOutsiders(noticesArriveIn)
 	l.step(func(r *replica.Replica) { r.SetAskingOutsiders(false) })
 	for pace.Sleep(l.ctx, askOutsidersEvery) {
-		if l.Membership().Lineage != 0 {
+		if l.Membership().LogIncarnation != 0 {
 			l.askOutsiders(0)
 		}
 	}

@@ -13,16 +13,17 @@ import (
 )
 
 const (
-	// On spareService the caller sends nothing. It gets the peer's lineage if the cluster can do without its disk, and otherwise nothing.
+	// On spareService the caller sends nothing.
+	// It gets the peer's log incarnation if the cluster can do without its disk, and otherwise nothing.
 	spareService = "ledger/spare/2"
 	spareTimeout = 3 * time.Second
 )
 
 // CanBeSpared is for a node that cannot start. It says whether one of its peers sees a majority that has kept its disks,
 // and that could therefore give this node back whatever it lost. The nodes that an override has left behind could not, even if
-// they have yet to hear of it, so the answer must be from a lineage as late as any that the ledger in dir has been in.
+// they have yet to hear of it, so the answer must be from a log incarnation as late as any that the ledger in dir has been in.
 func CanBeSpared(ctx context.Context, disk vfs.FS, dir string, network *peer.Network, peers []Member) bool {
-	ours, err := latestLineage(disk, dir)
+	ours, err := latestLogIncarnation(disk, dir)
 	if err != nil {
 		return false
 	}
@@ -50,9 +51,9 @@ func CanBeSpared(ctx context.Context, disk vfs.FS, dir string, network *peer.Net
 
 func (l *Ledger) serveSpare(from string, conn net.Conn) {
 	var can bool
-	var lineage uint64
-	l.step(func(r *replica.Replica) { can, lineage = r.CanSpare(from), r.Known().Lineage })
+	var logIncarnation uint64
+	l.step(func(r *replica.Replica) { can, logIncarnation = r.CanSpare(from), r.Known().LogIncarnation })
 	if can {
-		_ = binary.Write(conn, binary.LittleEndian, lineage) // to the caller a failure is a no
+		_ = binary.Write(conn, binary.LittleEndian, logIncarnation) // to the caller a failure is a no
 	}
 }

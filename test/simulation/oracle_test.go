@@ -102,7 +102,7 @@ func (w *world) checkProcess(p *process) {
 			w.checkInSync(p)
 		}
 	}
-	w.lineages.checkProcess(p)
+	w.logIncarnations.checkProcess(p)
 	if w.divergent {
 		return
 	}

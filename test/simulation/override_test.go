@@ -17,7 +17,7 @@ import (
 )
 
 // This file has the random runs in which an operator overrides, rightly or not, and often more than once. Each override
-// begins a lineage with a log of its own, so these runs have their own oracle. Their commands stand for no payloads.
+// begins a log incarnation with entries of its own, so these runs have their own oracle. Their commands stand for no payloads.
 
 // overrideStream is the stream of a seed's random numbers from which such a run is drawn.
 const overrideStream = 2
@@ -25,112 +25,112 @@ const overrideStream = 2
 // inDoubt goes before the commands that an override does not know to be committed.
 var inDoubt = exchange.InDoubt(1)
 
-// lineages is the oracle of a run with overrides. Its methods do nothing if it is nil.
-type lineages struct {
-	// logHashes has the log hash at each entry that any machine has applied, and applied the last such index of each lineage.
+// logIncarnations is the oracle of a run with overrides. Its methods do nothing if it is nil.
+type logIncarnations struct {
+	// logHashes has the log hash at each entry that any machine has applied, and applied the last such index of each log incarnation.
 	logHashes map[place]uint64
 	applied   map[uint64]uint64
-	// numbered has the log hash at each command that any machine has applied under the numbers of a lineage.
+	// numbered has the log hash at each command that any machine has applied under the numbers of a log incarnation.
 	numbered map[place]uint64
-	// leaders has the process that led each term of each lineage.
+	// leaders has the process that led each term of each log incarnation.
 	leaders map[place]uint64
 	// previous has, for the log hash at each of those entries, the one at the entry before.
 	previous map[uint64]uint64
-	// began has the time of each lineage's override.
+	// began has the time of each log incarnation's override.
 	began map[uint64]time.Duration
-	// fork has the index of each lineage's override.
+	// fork has the index of each log incarnation's override.
 	fork map[uint64]uint64
 	// discards are the ledgers that nodes have given up in order to rejoin.
 	discards []discard
-	// heard has the latest lineage that each disk's node has been told of.
+	// heard has the latest log incarnation that each disk's node has been told of.
 	heard map[*node]uint64
 }
 
-// place is an index, or a term, in a lineage.
-type place struct{ lineage, number uint64 }
+// place is an index, or a term, in a log incarnation.
+type place struct{ logIncarnation, number uint64 }
 
 type discard struct {
 	name string
 	mark replica.Mark
-	// lineage is the one that the node was to follow.
-	lineage uint64
+	// logIncarnation is the one that the node was to follow.
+	logIncarnation uint64
 }
 
-func (l *lineages) noteMessage(to *process, m replica.Message) {
+func (l *logIncarnations) noteMessage(to *process, m replica.Message) {
 	if l != nil && m.Report != nil && m.Report.Membership != nil && len(to.disk.log.Entries) > 0 && to.replica.Condition() == replica.Ready {
-		l.heard[to.node] = max(l.heard[to.node], m.Lineage)
+		l.heard[to.node] = max(l.heard[to.node], m.LogIncarnation)
 	}
 }
 
 // checkApplied takes an entry just after the machine has. An override commits the whole log of its node, so an entry
-// counts for the lineage that the node follows, whichever membership is in force at it.
-func (l *lineages) checkApplied(p *process, e *pb.Entry, previousHash uint64) {
+// counts for the log incarnation that the node follows, whichever membership is in force at it.
+func (l *logIncarnations) checkApplied(p *process, e *pb.Entry, previousHash uint64) {
 	if l == nil {
 		return
 	}
 	if _, _, command := replica.CommandOf(e); command != nil && !bytes.HasPrefix(command, inDoubt) {
-		at := place{p.mark.Membership.Lineage, e.GetIndex()}
+		at := place{p.mark.Membership.LogIncarnation, e.GetIndex()}
 		if logHash, ok := l.numbered[at]; ok && logHash != p.mark.LogHash {
-			p.w.fail("two meanings", "%s has applied another command %d than others under the numbers of lineage %x", p.Name, at.number, at.lineage)
+			p.w.fail("two meanings", "%s has applied another command %d than others under the numbers of lineage %x", p.Name, at.number, at.logIncarnation)
 		}
 		l.numbered[at] = p.mark.LogHash
 	}
 	l.previous[p.mark.LogHash] = previousHash
-	at := place{p.replica.Known().Lineage, p.mark.At.Index}
-	if p.disk.divergence.OverriddenBy > at.lineage || p.resetting {
+	at := place{p.replica.Known().LogIncarnation, p.mark.At.Index}
+	if p.disk.divergence.OverriddenBy > at.logIncarnation || p.resetting {
 		return
 	}
 	if logHash, ok := l.logHashes[at]; ok && logHash != p.mark.LogHash {
-		p.w.fail("lost entry", "%s has applied another entry %d than others of lineage %x", p.Name, at.number, at.lineage)
+		p.w.fail("lost entry", "%s has applied another entry %d than others of lineage %x", p.Name, at.number, at.logIncarnation)
 	}
 	l.logHashes[at] = p.mark.LogHash
-	l.applied[at.lineage] = max(l.applied[at.lineage], at.number)
+	l.applied[at.logIncarnation] = max(l.applied[at.logIncarnation], at.number)
 }
 
-// checkDiscards demands that no node has given up an applied entry which the lineage that it followed lacks.
-func (l *lineages) checkDiscards(w *world) {
+// checkDiscards demands that no node has given up an applied entry which the log incarnation that it followed lacks.
+func (l *logIncarnations) checkDiscards(w *world) {
 	for _, d := range l.discards {
-		index := l.applied[d.lineage]
-		if index < l.fork[d.lineage] {
+		index := l.applied[d.logIncarnation]
+		if index < l.fork[d.logIncarnation] {
 			continue // no machine has come as far as the override
 		}
-		logHash := l.logHashes[place{d.lineage, index}]
+		logHash := l.logHashes[place{d.logIncarnation, index}]
 		for ; index > d.mark.At.Index; index-- {
 			logHash = l.previous[logHash]
 		}
 		if logHash != d.mark.LogHash {
-			w.fail("lost entry", "%s discarded entry %d for lineage %x, which lacks it", d.name, d.mark.At.Index, d.lineage)
+			w.fail("lost entry", "%s discarded entry %d for lineage %x, which lacks it", d.name, d.mark.At.Index, d.logIncarnation)
 		}
 	}
 }
 
-func (l *lineages) checkProcess(p *process) {
+func (l *logIncarnations) checkProcess(p *process) {
 	if l == nil {
 		return
 	}
-	w, lineage := p.w, p.replica.Known().Lineage
+	w, logIncarnation := p.w, p.replica.Known().LogIncarnation
 	if p.replica.Mismatches() > 0 || p.outvoted() {
 		w.fail("false alarm", "%s takes a peer's log or state to differ from its own", p.Name)
 	}
 	if p.ready() {
-		if lineage < l.heard[p.node] {
-			w.fail("old history", "%s answers in lineage %x, and has been told of %x", p.Name, lineage, l.heard[p.node])
+		if logIncarnation < l.heard[p.node] {
+			w.fail("old history", "%s answers in lineage %x, and has been told of %x", p.Name, logIncarnation, l.heard[p.node])
 		}
-		if applied := p.mark.Membership.Lineage; applied != lineage {
-			w.fail("old history", "%s answers in lineage %x from a machine of lineage %x", p.Name, lineage, applied)
+		if applied := p.mark.Membership.LogIncarnation; applied != logIncarnation {
+			w.fail("old history", "%s answers in lineage %x from a machine of lineage %x", p.Name, logIncarnation, applied)
 		}
-		l.heard[p.node] = lineage
+		l.heard[p.node] = logIncarnation
 	}
-	if by := p.disk.divergence.OverriddenBy; by > lineage {
+	if by := p.disk.divergence.OverriddenBy; by > logIncarnation {
 		l.heard[p.node] = max(l.heard[p.node], by)
-		if l.began[by]+incarnationUnit < l.began[lineage] {
-			w.fail("old history", "%s gives up lineage %x for the earlier %x", p.Name, lineage, by)
+		if l.began[by]+incarnationUnit < l.began[logIncarnation] {
+			w.fail("old history", "%s gives up lineage %x for the earlier %x", p.Name, logIncarnation, by)
 		}
 	}
 	if p.replica.Leads() {
-		term := place{lineage, p.replica.Status().Term}
+		term := place{logIncarnation, p.replica.Status().Term}
 		if other, ok := l.leaders[term]; ok && other != p.replica.Process() {
-			w.fail("two leaders", "%s leads term %d of lineage %x, as another process has", p.Name, term.number, lineage)
+			w.fail("two leaders", "%s leads term %d of lineage %x, as another process has", p.Name, term.number, logIncarnation)
 		}
 		l.leaders[term] = p.replica.Process()
 	}
@@ -154,9 +154,9 @@ func (n *node) override() (accepted bool) {
 	writes := slices.Concat(p.syncing, p.writes)
 	entries := writes[len(writes)-1].Entries
 	m := replica.MembershipOf(entries[len(entries)-2])
-	w.lineages.began[m.Lineage] = w.now
-	w.lineages.fork[m.Lineage] = m.At.Index
-	w.logf("override at %s: lineage %x begins at entry %d", n.Name, m.Lineage, m.At.Index)
+	w.logIncarnations.began[m.LogIncarnation] = w.now
+	w.logIncarnations.fork[m.LogIncarnation] = m.At.Index
+	w.logf("override at %s: lineage %x begins at entry %d", n.Name, m.LogIncarnation, m.At.Index)
 	return true
 }
 
@@ -165,7 +165,7 @@ func playOverrides(seed uint64, s sabotage) (*world, error) {
 	w.rand = rand.New(rand.NewPCG(seed, overrideStream))
 	w.longSnapshots = rand.New(rand.NewPCG(seed, snapshotStream))
 	w.divergent = true
-	w.lineages = &lineages{
+	w.logIncarnations = &logIncarnations{
 		logHashes: map[place]uint64{}, applied: map[uint64]uint64{}, leaders: map[place]uint64{}, numbered: map[place]uint64{},
 		previous: map[uint64]uint64{}, began: map[uint64]time.Duration{}, fork: map[uint64]uint64{}, heard: map[*node]uint64{},
 	}
@@ -204,7 +204,7 @@ func overridingRun(w *world) {
 	}
 	w.lossPercent = 0
 	o.recover()
-	w.lineages.checkDiscards(w)
+	w.logIncarnations.checkDiscards(w)
 }
 
 func (w *world) loadWithoutPayloads() {
@@ -308,7 +308,7 @@ func (o *overrider) rollBack(target *node) {
 
 func (o *overrider) putDisk(n *node, d disk) {
 	n.replaceDisk(d)
-	delete(o.lineages.heard, n)
+	delete(o.logIncarnations.heard, n)
 }
 
 // setStrandedAside does what status tells the operator to do, once there is a cluster that answers.
@@ -323,7 +323,7 @@ func (o *overrider) setStrandedAside() {
 	}
 }
 
-// recovered says whether all nodes answer in one lineage, and have the votes that they are due.
+// recovered says whether all nodes answer in one log incarnation, and have the votes that they are due.
 func (o *overrider) recovered() bool {
 	if slices.ContainsFunc(o.nodes, func(n *node) bool { return !n.ready() }) {
 		return false
@@ -333,7 +333,7 @@ func (o *overrider) recovered() bool {
 	if m.Zoned() {
 		voters = len(m.Zones())
 	}
-	elsewhere := func(n *node) bool { return n.process.mark.Membership.Lineage != m.Lineage }
+	elsewhere := func(n *node) bool { return n.process.mark.Membership.LogIncarnation != m.LogIncarnation }
 	return len(m.Voters()) == voters && !slices.ContainsFunc(o.nodes, elsewhere)
 }
 
@@ -342,7 +342,7 @@ func (o *overrider) recover() {
 	w := o.world
 	for range 4 {
 		if w.runUntil(20*time.Second, o.recovered) {
-			before := o.lineages.applied[o.nodes[0].process.mark.Membership.Lineage]
+			before := o.logIncarnations.applied[o.nodes[0].process.mark.Membership.LogIncarnation]
 			if w.runUntil(10*time.Second, func() bool { return o.recovered() && o.nodes[0].process.mark.At.Index > before }) {
 				return
 			}
@@ -362,7 +362,7 @@ func (o *overrider) recover() {
 	what := "the cluster has not recovered"
 	for _, n := range w.nodes {
 		s := n.process.replica.Status()
-		what += fmt.Sprintf("\n%s, lineage %x, term %d, leader %q, voter %v: %s", n.Name, n.process.replica.Known().Lineage, s.Term, s.Leader, s.Voter, s.Why)
+		what += fmt.Sprintf("\n%s, lineage %x, term %d, leader %q, voter %v: %s", n.Name, n.process.replica.Known().LogIncarnation, s.Term, s.Leader, s.Voter, s.Why)
 	}
 	w.fail("stuck", "%s", what)
 }
@@ -381,7 +381,7 @@ func TestNodesThatReturnTogetherHearOfAnOverrideBeforeTheyServe(t *testing.T) {
 			w.way(survivor, n).clogged = w.now + 700*ms
 			n.start()
 		}
-		servesOldIncarnation := func(n *node) bool { return n.ready() && n.process.replica.Known().Lineage == 0 }
+		servesOldIncarnation := func(n *node) bool { return n.ready() && n.process.replica.Known().LogIncarnation == 0 }
 		if w.runUntil(3*time.Second, func() bool { return slices.ContainsFunc(others, servesOldIncarnation) }) {
 			w.fail("old history", "the nodes serve what the override has given up")
 		}

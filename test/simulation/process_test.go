@@ -109,7 +109,7 @@ func (p *process) carryOut(out replica.Output) {
 		way := w.way(p.node, w.at(e.To))
 		way.queue(w.now, e.Raft.GetEntries())
 		w.send(p.node, w.at(e.To), !e.Bulk() || way.bytesPerS > 0, func(to *process) {
-			w.lineages.noteMessage(to, e.Message)
+			w.logIncarnations.noteMessage(to, e.Message)
 			to.replica.Receive(p.Address(), e.Message)
 		})
 	}
@@ -117,8 +117,8 @@ func (p *process) carryOut(out replica.Output) {
 	p.sync()
 	if out.ResetMachine {
 		p.resetting = true
-		lineage := p.replica.Known().Lineage
-		p.toMachine(func() { p.resetMachine(lineage) })
+		logIncarnation := p.replica.Known().LogIncarnation
+		p.toMachine(func() { p.resetMachine(logIncarnation) })
 	}
 	if len(out.Committed) > 0 {
 		w.checkCommitted(p, out.Committed)
@@ -229,7 +229,7 @@ func (p *process) apply(entries []*pb.Entry) {
 		previousHash := p.mark.LogHash
 		p.mark.Advance(e)
 		p.check()
-		p.w.lineages.checkApplied(p, e, previousHash)
+		p.w.logIncarnations.checkApplied(p, e, previousHash)
 		command, outcome := p.w.applyEntry(p.state, e, p.mark.Membership)
 		process, number, _ := replica.CommandOf(e)
 		if process != p.replica.Process() {
@@ -247,9 +247,9 @@ func (p *process) apply(entries []*pb.Entry) {
 	p.replica.Applied(p.mark.At.Index)
 }
 
-func (p *process) resetMachine(lineage uint64) {
-	if l := p.w.lineages; l != nil {
-		l.discards = append(l.discards, discard{p.Name, p.mark, lineage})
+func (p *process) resetMachine(logIncarnation uint64) {
+	if l := p.w.logIncarnations; l != nil {
+		l.discards = append(l.discards, discard{p.Name, p.mark, logIncarnation})
 	}
 	p.resetting = false
 	p.mark = replica.Origin()
@@ -312,8 +312,8 @@ type read struct{ round, floor uint64 }
 
 func (p *process) read() {
 	floor := uint64(len(p.w.incarnation))
-	if l := p.w.lineages; l != nil {
-		floor = l.applied[p.replica.Known().Lineage]
+	if l := p.w.logIncarnations; l != nil {
+		floor = l.applied[p.replica.Known().LogIncarnation]
 	}
 	p.reads = append(p.reads, read{p.replica.Read(), floor})
 }
@@ -323,7 +323,7 @@ func (p *process) confirm(confirmed replica.ReadIndex) {
 		if r.round > confirmed.Round {
 			return false
 		}
-		if confirmed.Index < r.floor && (!p.w.divergent || p.w.lineages != nil) {
+		if confirmed.Index < r.floor && (!p.w.divergent || p.w.logIncarnations != nil) {
 			p.w.fail("stale read", "%s read at entry %d, though %d was committed", p.Name, confirmed.Index, r.floor)
 		}
 		p.answers++

@@ -58,8 +58,8 @@ type world struct {
 	vouches int
 	// longSnapshots, unless it is nil, draws how long each snapshot takes. It is a stream of its own.
 	longSnapshots *rand.Rand
-	// lineages is nil unless the run has overrides.
-	lineages *lineages
+	// logIncarnations is nil unless the run has overrides.
+	logIncarnations *logIncarnations
 	// A message takes delay, and up to jitter more.
 	delay, jitter time.Duration
 	lossPercent   int

@@ -113,9 +113,9 @@ func TestAnOverrideByAnotherForkDiscardsNothingHoweverLongItTakes(t *testing.T) 
 		ours.Tick()
 	}
 	next := *trio
-	next.Lineage = 1
-	next.Forks = map[uint64]roster.Position{trio.Lineage: survivor.log.last()}
-	ours.Receive(survivor.Self, Message{Lineage: next.Lineage, Report: &Report{Leads: true, Membership: &next}})
+	next.LogIncarnation = 1
+	next.Forks = map[uint64]roster.Position{trio.LogIncarnation: survivor.log.last()}
+	ours.Receive(survivor.Self, Message{LogIncarnation: next.LogIncarnation, Report: &Report{Leads: true, Membership: &next}})
 	if out := ours.Output(); out.ResetMachine || out.Divergence == nil || !out.Divergence.Outvoted {
 		t.Errorf("it resets its machine: %t, and remembers %+v", out.ResetMachine, out.Divergence)
 	}

@@ -42,9 +42,9 @@ type Notes struct {
 	Torn bool `json:",omitzero"`
 	// Holder may have the rollback marker of this disk, from a clean shutdown after which the node has not voted.
 	Holder string `json:",omitempty"`
-	// Recalled has, by replica id in Lineage, the commit index that each other voter has said to be on its disk.
-	Lineage  uint64            `json:"Lineage,omitzero"`
-	Recalled map[uint64]uint64 `json:",omitempty"`
+	// Recalled has, by replica id in LogIncarnation, the commit index that each other voter has said to be on its disk.
+	LogIncarnation uint64            `json:"Lineage,omitzero"`
+	Recalled       map[uint64]uint64 `json:",omitempty"`
 }
 
 // NoNotes stands for notes that are missing or cannot be read.
@@ -80,8 +80,8 @@ func (r *Replica) recall(p *peer, saved uint64) {
 	if !r.known.Votes(p.Voter) || saved == 0 {
 		return
 	}
-	if r.notes.Lineage != r.known.Lineage || r.notes.Recalled == nil {
-		r.notes.Lineage = r.known.Lineage
+	if r.notes.LogIncarnation != r.known.LogIncarnation || r.notes.Recalled == nil {
+		r.notes.LogIncarnation = r.known.LogIncarnation
 		r.notes.Recalled = map[uint64]uint64{}
 	}
 	if len(r.notes.Recalled) > len(r.known.Members) {
@@ -96,7 +96,7 @@ func (r *Replica) recall(p *peer, saved uint64) {
 
 func (r *Replica) recollectionOf(name string) Recollection {
 	member, _ := r.known.Named(name)
-	if saved := r.notes.Recalled[member.Replica]; saved != 0 && r.notes.Lineage == r.known.Lineage {
+	if saved := r.notes.Recalled[member.Replica]; saved != 0 && r.notes.LogIncarnation == r.known.LogIncarnation {
 		return Recollection{Replica: member.Replica, Saved: saved}
 	}
 	return Recollection{}

@@ -91,15 +91,15 @@ func (r *Replica) noteMembership() {
 	if self, ok := r.membership.Replica(r.id); ok {
 		r.fence.Committed(self, r.membership.At.Index)
 	}
-	if r.membership.Lineage > r.known.Lineage { // its own log has crossed an override
+	if r.membership.LogIncarnation > r.known.LogIncarnation { // its own log has crossed an override
 		r.known = r.membership
 	}
-	if r.membership.Lineage == r.known.Lineage {
+	if r.membership.LogIncarnation == r.known.LogIncarnation {
 		r.learn(r.membership)
 	}
 }
 
-// learn takes a committed membership of this node's lineage.
+// learn takes a committed membership of this node's log incarnation.
 func (r *Replica) learn(m *roster.Membership) {
 	if m.Epoch < r.known.Epoch {
 		return

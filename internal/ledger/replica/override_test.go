@@ -18,7 +18,7 @@ import (
 func discardsFor(t *testing.T, r *Replica, m *roster.Membership) bool {
 	t.Helper()
 	r.Output()
-	r.Receive(roster.Address{Name: "b", Peer: "b"}, Message{Lineage: m.Lineage, Report: &Report{Leads: true, Membership: m, Compared: new(r.claim())}})
+	r.Receive(roster.Address{Name: "b", Peer: "b"}, Message{LogIncarnation: m.LogIncarnation, Report: &Report{Leads: true, Membership: m, Compared: new(r.claim())}})
 	discards := r.Output().ResetMachine
 	if why := r.Status().Why; !discards && (!r.Status().NeedsOperator || !strings.Contains(why, "logitx node salvage")) {
 		t.Errorf("the node keeps its ledger, but says only %q", why)
@@ -135,11 +135,11 @@ func TestAnOverrideIsRefusedWhileASnapshotArrives(t *testing.T) {
 	}
 }
 
-// startEmpty starts c with an empty disk, and tells it of a lineage.
+// startEmpty starts c with an empty disk, and tells it of a log incarnation.
 func startEmpty(m *roster.Membership) *Replica {
 	config := Config{Self: trio.Members[2].Address(), Rand: rand.New(rand.NewPCG(1, 0)), Log: slog.New(slog.DiscardHandler)}
 	r := New(config, Blank(), Origin(), fence.Lost)
-	r.Receive(trio.Members[0].Address(), Message{Lineage: m.Lineage, Report: &Report{Epoch: m.Epoch, Membership: m}})
+	r.Receive(trio.Members[0].Address(), Message{LogIncarnation: m.LogIncarnation, Report: &Report{Epoch: m.Epoch, Membership: m}})
 	return r
 }
 
@@ -148,25 +148,25 @@ func TestANodeWithoutALogTakesNothingFromOneOverrideIntoAnother(t *testing.T) {
 	first := trio.Override("a", roster.Remains{Incarnation: 1}, at(1, 2), 0)
 	rival := trio.Override("b", roster.Remains{Incarnation: 2}, at(1, 2), 0)
 	meetRival := func(r *Replica) {
-		r.Receive(trio.Members[1].Address(), Message{Lineage: rival.Lineage, Report: &Report{Epoch: rival.Epoch, Membership: rival}})
+		r.Receive(trio.Members[1].Address(), Message{LogIncarnation: rival.LogIncarnation, Report: &Report{Epoch: rival.Epoch, Membership: rival}})
 	}
 	r := startEmpty(first)
-	r.Receive(trio.Members[0].Address(), Message{Lineage: first.Lineage, Claim: Claim{Index: 4, LogHash: 7}, Report: &Report{Epoch: first.Epoch}})
+	r.Receive(trio.Members[0].Address(), Message{LogIncarnation: first.LogIncarnation, Claim: Claim{Index: 4, LogHash: 7}, Report: &Report{Epoch: first.Epoch}})
 	r.readmitted(3)
 	meetRival(r)
 	if claim := r.peer("a").compared.claim; claim != (Claim{}) || !r.fence.Silent() {
 		t.Errorf("it will compare the rival's log with the claim %+v, and is silent until readmitted there: %v", claim, r.fence.Silent())
 	}
 
-	// The rival's entries must not be applied to a snapshot of the first lineage.
+	// The rival's entries must not be applied to a snapshot of the first log incarnation.
 	r = startEmpty(first)
 	r.readmitted(3)
 	mark := markAfter(append(Genesis(trio, trio.Members[0].Replica, []byte("genesis")).Entries, founding(2, 3, first, []byte("genesis"))...)...)
-	if !r.WantsSnapshot(Offer{Address: trio.Members[0].Address(), From: first.Members[0].Replica, To: r.id, Term: 3, Lineage: first.Lineage}, mark) {
+	if !r.WantsSnapshot(Offer{Address: trio.Members[0].Address(), From: first.Members[0].Replica, To: r.id, Term: 3, LogIncarnation: first.LogIncarnation}, mark) {
 		t.Fatal("the snapshot is not wanted")
 	}
 	meetRival(r)
-	if r.Known().Lineage == rival.Lineage {
+	if r.Known().LogIncarnation == rival.LogIncarnation {
 		t.Error("it follows the rival while a snapshot of the first lineage is replacing its machine")
 	}
 }
@@ -192,7 +192,7 @@ func TestAnOverrideIsRefusedBesideANodeWithoutAVoteThatHasTheLogOfAnEarlierOverr
 	r := startWith("c", 2, Divergence{})
 	waitOutTheStart(r)
 	next := trio.Override("a", roster.Remains{Incarnation: 10}, at(1, 2), 0)
-	r.Receive(trio.Members[1].Address(), Message{Lineage: next.Lineage, Report: &Report{
+	r.Receive(trio.Members[1].Address(), Message{LogIncarnation: next.LogIncarnation, Report: &Report{
 		Answer: fence.Answer{Term: 3, Last: at(3, 1000), Commit: at(3, 1000)}, Trust: fence.Sound, Epoch: next.Epoch, Membership: next, Process: 7,
 	}})
 	if plan, err := r.PlanOverride(); err == nil {

@@ -44,8 +44,8 @@ func (r *Replica) StateSource() (roster.Address, bool) {
 // HasCommitted says whether this node's own log has reached a mark, and committed it. A machine at such a mark is one
 // that this node would have come to by itself.
 func (r *Replica) HasCommitted(mark Mark) bool {
-	sameLineage := mark.Membership.Lineage == r.membership.Lineage
+	sameLogIncarnation := mark.Membership.LogIncarnation == r.membership.LogIncarnation
 	sameLog := mark.At.Index <= r.log.processed && r.log.has(mark.At) && r.log.hashAt(mark.At.Index) == mark.LogHash
 	// A contested node that took a peer's state would seem to confirm that state.
-	return r.frozen == 0 && sameLineage && sameLog && !r.contested()
+	return r.frozen == 0 && sameLogIncarnation && sameLog && !r.contested()
 }

@@ -14,7 +14,7 @@ func (r *Replica) Correction(m Message) (Message, bool) {
 	if r.frozen > 0 || r.known.Epoch == 0 {
 		return Message{}, false
 	}
-	if m.Lineage > r.known.Lineage { // see hearOfOwnRetirement
+	if m.LogIncarnation > r.known.LogIncarnation { // see hearOfOwnRetirement
 		report := &Report{Epoch: r.known.Epoch, Membership: r.known, Ready: r.Condition() == Ready}
 		return r.envelope(roster.Address{}, Message{Report: report}).Message, report.Ready
 	}
@@ -46,16 +46,16 @@ func (r *Replica) SetAskingOutsiders(asking bool) { r.askingOutsiders = asking }
 
 // Notice tells an outsider which incarnation this node has. shutOut says that this node refuses that machine's certificate.
 func (r *Replica) Notice(shutOut bool) Message {
-	return Message{Lineage: r.known.Lineage, Report: &Report{
+	return Message{LogIncarnation: r.known.LogIncarnation, Report: &Report{
 		Answer: fence.Answer{Commit: r.log.at(r.log.commit)}, Epoch: r.known.Epoch, Membership: r.known,
 		Ready: r.Condition() == Ready, Notice: true, ShutsOut: shutOut,
 	}}
 }
 
-// notifyRemoved has the leader of an override's lineage go on telling the removed and replaced machines of that override.
+// notifyRemoved has the leader of an override's log incarnation go on telling the removed and replaced machines of that override.
 // One that has removed this node in turn listens only if the operator has certified this node anew.
 func (r *Replica) notifyRemoved() {
-	if r.known.Lineage == 0 || !r.serves() {
+	if r.known.LogIncarnation == 0 || !r.serves() {
 		return
 	}
 	for _, to := range r.Outsiders() {
@@ -65,7 +65,7 @@ func (r *Replica) notifyRemoved() {
 	}
 }
 
-// hearOfOwnRetirement takes a report from an earlier lineage, and says whether this node has stopped for it.
+// hearOfOwnRetirement takes a report from an earlier log incarnation, and says whether this node has stopped for it.
 // Its sender gives way to an override, but not to one by a machine that it has removed, which anybody may have
 // made. So if it is serving, this node must give way, or both would go on.
 func (r *Replica) hearOfOwnRetirement(from string, report *Report) bool {

@@ -13,36 +13,36 @@ import (
 	"github.com/lanternway/logitx/internal/disk/integrity"
 )
 
-// lineageFile names an empty file in the ledger's directory for each override that the node has made or followed. A node
+// logIncarnationFile names an empty file in the ledger's directory for each override that the node has made or followed. A node
 // whose log or state is lost must still know of those, or it would rejoin the incarnation that the operator has given up.
 // The number is in the name, so that no bad sector of a file can hide or change it.
-const lineageFile = "lineage-%016x"
+const logIncarnationFile = "lineage-%016x"
 
-// latestLineage is the highest that noteLineage has recorded in dir, or 0.
-func latestLineage(disk vfs.FS, dir string) (latest uint64, err error) {
+// latestLogIncarnation is the highest that noteLogIncarnation has recorded in dir, or 0.
+func latestLogIncarnation(disk vfs.FS, dir string) (latest uint64, err error) {
 	names, err := disk.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, fmt.Errorf("listing %s: %w", dir, integrity.Unreadable(err))
 	}
 	for _, name := range names {
-		var lineage uint64
-		if _, err := fmt.Sscanf(name, lineageFile, &lineage); err == nil {
-			latest = max(latest, lineage)
+		var logIncarnation uint64
+		if _, err := fmt.Sscanf(name, logIncarnationFile, &logIncarnation); err == nil {
+			latest = max(latest, logIncarnation)
 		}
 	}
 	return latest, nil
 }
 
-// noteLineage returns once a lineage is recorded, or the ledger has been closed. Meanwhile the disk is a stalled one.
-func (l *Ledger) noteLineage(lineage uint64) {
+// noteLogIncarnation returns once a log incarnation is recorded, or the ledger has been closed. Meanwhile the disk is a stalled one.
+func (l *Ledger) noteLogIncarnation(logIncarnation uint64) {
 	const retryPause = time.Second
-	for lineage > l.notedLineage {
-		f, err := l.cfg.FS.Create(l.cfg.FS.PathJoin(l.cfg.Dir, fmt.Sprintf(lineageFile, lineage)), vfs.WriteCategoryUnspecified)
+	for logIncarnation > l.notedLogIncarnation {
+		f, err := l.cfg.FS.Create(l.cfg.FS.PathJoin(l.cfg.Dir, fmt.Sprintf(logIncarnationFile, logIncarnation)), vfs.WriteCategoryUnspecified)
 		if err == nil {
 			err = errors.Join(f.Sync(), f.Close(), dirs.Sync(l.cfg.FS, l.cfg.Dir))
 		}
 		if err == nil {
-			l.notedLineage = lineage
+			l.notedLogIncarnation = logIncarnation
 			return
 		}
 		l.cfg.Log.Error("cannot record an override just now; trying again", "error", err)
