@@ -100,7 +100,7 @@ func anotherDesk(t *testing.T) desk {
 	t.Cleanup(func() {
 		for _, path := range must(filepath.Glob(d.file("*.json"))) {
 			if cfg, err := config.Load(path); err == nil {
-				os.RemoveAll(cfg.WitnessDir)
+				os.RemoveAll(cfg.MarkerDir)
 			}
 		}
 		d.checkLogs()

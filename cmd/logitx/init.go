@@ -75,7 +75,7 @@ func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found fo
 		}
 		inMemory, trusts := false, false
 		admin, err := found(*dir, nodes, edit, func(n *config.Node) {
-			inMemory = inMemory || n.WitnessDir == ""
+			inMemory = inMemory || n.MarkerDir == ""
 			trusts = n.TrustDisk
 		})
 		if err != nil {
@@ -141,7 +141,7 @@ func nodeFlags(cmd *cobra.Command) func(*config.Node) {
 		n.MonitorListen = *monitor
 		n.TrustDisk = *trust
 		name := strings.NewReplacer("{name}", n.Name)
-		n.WitnessDir = name.Replace(*marker)
+		n.MarkerDir = name.Replace(*marker)
 		n.DataDir, n.PublicCertFile, n.PublicKeyFile = name.Replace(*data), name.Replace(*cert), name.Replace(*key)
 	}
 }

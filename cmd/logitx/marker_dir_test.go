@@ -19,7 +19,7 @@ func TestANodeDoesNotWriteItsMarkerThroughALinkThatSomebodyHasPlanted(t *testing
 	d.run("init --dir . --data-dir {name} " + addresses[0].Public + "," + addresses[0].Peer)
 	d.run("create --config node1.json")
 	before := d.read("node1.json")
-	markerDir := must(config.Load(d.file("node1.json"))).WitnessDir
+	markerDir := must(config.Load(d.file("node1.json"))).MarkerDir
 	defer os.RemoveAll(markerDir)
 	ensure(os.RemoveAll(markerDir))
 	ensure(os.Mkdir(markerDir, 0o777))

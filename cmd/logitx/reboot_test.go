@@ -35,7 +35,7 @@ func (d desk) foundThree() (nodes []*local.Process) {
 // loseMemory does to a stopped node what a reboot does.
 func (d desk) loseMemory(node int) {
 	cfg := must(config.Load(d.file("node%d.json", node)))
-	ensure(os.RemoveAll(cfg.WitnessDir))
+	ensure(os.RemoveAll(cfg.MarkerDir))
 }
 
 func TestAMarkerOnTheDatasFileSystemIsRefused(t *testing.T) {

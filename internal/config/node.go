@@ -39,8 +39,8 @@ type Node struct {
 	Name    string `json:"name"`
 
 	DataDir string `json:"data_dir"`
-	// WitnessDir must not be restored along with DataDir, so it is in memory or on another device.
-	WitnessDir string `json:"witness_dir,omitempty"`
+	// MarkerDir must not be restored along with DataDir, so it is in memory or on another device.
+	MarkerDir string `json:"witness_dir,omitempty"`
 	// TrustDisk lets the node resume after a power cut with any majority, unless its anchor or a peer shows its disk to be old. In
 	// the simulation two nodes of three then answered within 3.7 s, where they otherwise wait for the third or for a vouch. It is off
 	// because a restored image of a disk can pass both tests, and then lose receipts. Turn it on only if no image or snapshot of the
@@ -102,15 +102,15 @@ func Load(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n.WitnessDir == "" {
-		n.WitnessDir = filepath.Join("/dev/shm", "logitx-"+n.Cluster+"-"+n.Name)
+	if n.MarkerDir == "" {
+		n.MarkerDir = filepath.Join("/dev/shm", "logitx-"+n.Cluster+"-"+n.Name)
 	}
-	for _, p := range []*string{&n.DataDir, &n.WitnessDir, &n.PublicCertFile, &n.PublicKeyFile} {
+	for _, p := range []*string{&n.DataDir, &n.MarkerDir, &n.PublicCertFile, &n.PublicKeyFile} {
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(filepath.Dir(path), *p)
 		}
 	}
-	if within(n.DataDir, path) || within(n.DataDir, n.WitnessDir) {
+	if within(n.DataDir, path) || within(n.DataDir, n.MarkerDir) {
 		return nil, fmt.Errorf("%s: this file and witness_dir must both be outside data_dir, to outlive it", path)
 	}
 	return n, nil
@@ -142,7 +142,7 @@ func (n *Node) check() error {
 	switch {
 	case n.Cluster == "" || n.DataDir == "" || n.PeerListen == "" || n.PublicListen == "":
 		return errors.New("cluster, data_dir, peer_listen and public_listen must all be set")
-	case n.WitnessDir != "" && within(n.DataDir, n.WitnessDir):
+	case n.MarkerDir != "" && within(n.DataDir, n.MarkerDir):
 		return errors.New("the rollback marker's directory (witness_dir) must be outside data_dir, to outlive it")
 	case n.Self().Name == "":
 		return fmt.Errorf("node %q is not among its own nodes", n.Name)

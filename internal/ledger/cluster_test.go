@@ -118,7 +118,7 @@ func (n *node) start() {
 	n.machine, err = openMachine(fs, &n.lacking)
 	c.must(err)
 	n.Ledger, err = ledger.Open(ledger.Config{
-		FS: disks, Dir: "/data/ledger", WitnessDir: "/witness", Cluster: "test", Self: n.Member, Seeds: c.members(),
+		FS: disks, Dir: "/data/ledger", MarkerDir: "/witness", Cluster: "test", Self: n.Member, Seeds: c.members(),
 		Network: n.network, Machine: n.machine, StateDamage: n.machine.damage, KeepBytes: c.keepBytes, Fail: func(error) { n.failed.Store(true) },
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name),
 	})
@@ -173,7 +173,7 @@ func (c *holeConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// kill ends the process. Its memory-backed witness and its unsynced writes stay.
+// kill ends the process. Its memory-backed rollback marker and its unsynced writes stay.
 func (n *node) kill() {
 	if n.Ledger != nil {
 		n.stopJudging()
@@ -194,12 +194,12 @@ func (n *node) powerCut() {
 	n.c.must(n.disk.RemoveAll("/witness"))
 }
 
-// wipe empties the disk, and leaves the witness.
+// wipe empties the disk, and leaves the rollback marker.
 func (n *node) wipe() { n.rollBack(nil) }
 
 func (n *node) backup() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashCloneCfg{}) }
 
-// rollBack puts a backup in place of the disk, and leaves the witness.
+// rollBack puts a backup in place of the disk, and leaves the rollback marker.
 func (n *node) rollBack(backup *vfs.MemFS) {
 	n.kill()
 	disk := vfs.NewCrashableMem()

@@ -9,15 +9,15 @@ import (
 
 	"github.com/lanternway/logitx/internal/ledger/fence"
 	"github.com/lanternway/logitx/internal/ledger/logstore"
+	"github.com/lanternway/logitx/internal/ledger/marker"
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
-	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
 // Create makes the disk of a founding node. Every founder must be given the same
 // founders and genesis, which is the first command applied. A disk with a log is refused.
-func Create(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member, genesis []byte) error {
-	return create(fs, dir, witnessDir, cluster, self, founders, func(m *Membership, id uint64) (replica.Disk, error) {
+func Create(fs vfs.FS, dir, markerDir, cluster, self string, founders []Member, genesis []byte) error {
+	return create(fs, dir, markerDir, cluster, self, founders, func(m *Membership, id uint64) (replica.Disk, error) {
 		return replica.Genesis(m, id, genesis), nil
 	})
 }
@@ -28,8 +28,8 @@ func CheckFormat(fs vfs.FS, dir string) error { return logstore.CheckFormat(fs, 
 
 // CreateAfter is Create for founders whose machines do not start empty. fill must leave the machine durable at the
 // mark, and the same on every founder. The log begins after it, so a node without it is sent a snapshot.
-func CreateAfter(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member, fill func(Mark) error) error {
-	return create(fs, dir, witnessDir, cluster, self, founders, func(m *Membership, id uint64) (replica.Disk, error) {
+func CreateAfter(fs vfs.FS, dir, markerDir, cluster, self string, founders []Member, fill func(Mark) error) error {
+	return create(fs, dir, markerDir, cluster, self, founders, func(m *Membership, id uint64) (replica.Disk, error) {
 		m.At = roster.Position{Term: 1, Index: 1}
 		mark := replica.Mark{At: m.At, Membership: m}
 		disk := replica.Disk{State: replica.State{Replica: id, Term: m.At.Term, Commit: m.At.Index, Base: m.At}}
@@ -37,7 +37,7 @@ func CreateAfter(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Me
 	})
 }
 
-func create(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member, first func(*Membership, uint64) (replica.Disk, error)) (err error) {
+func create(fs vfs.FS, dir, markerDir, cluster, self string, founders []Member, first func(*Membership, uint64) (replica.Disk, error)) (err error) {
 	membership := roster.Found(founders)
 	member, ok := membership.Named(self)
 	if !ok {
@@ -51,7 +51,7 @@ func create(fs vfs.FS, dir, witnessDir, cluster, self string, founders []Member,
 	if !found.Empty {
 		return fmt.Errorf("%s already has a ledger", dir)
 	}
-	w, verdict, err := witness.Open(fs, witnessDir, dir, cluster, found.Stamps)
+	w, verdict, err := marker.Open(fs, markerDir, dir, cluster, found.Stamps)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (l *Ledger) DepositMarker(ctx context.Context, badLinks []string) (holder s
 	if err := l.renewAnchor(); err != nil { // the next process must know who may hold the marker
 		return "", err
 	}
-	stamp, err := l.witness.Surrender()
+	stamp, err := l.marker.Surrender()
 	if err != nil {
 		return "", err
 	}

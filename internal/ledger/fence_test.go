@@ -47,7 +47,7 @@ func TestRestartBesideADeadNode(t *testing.T) {
 	n := c.nodes[0]
 	n.lacking.Store(true) // payloads that it never claimed are no reason to wait
 	for range 2 {
-		c.must(n.Witness())
+		c.must(n.UpdateMarker())
 		epoch := n.Membership().Epoch
 		n.kill()
 		n.start()
@@ -136,7 +136,7 @@ func TestDiskFromBeforeAPayloadIsReadmitted(t *testing.T) {
 	n := c.nodes[0]
 	epoch := n.Membership().Epoch
 	tally := readFile(t, n.disk, "/data/ledger/tally")
-	c.must(n.Witness())
+	c.must(n.UpdateMarker())
 	n.kill()
 	writeFile(t, n.disk, "/data/ledger/tally", tally)
 	n.lacking.Store(true)

@@ -93,7 +93,7 @@ func (s *Store) write(g *segment, taken []*chunk) error {
 		return s.fail(fmt.Errorf("syncing %s: %w", s.path(g.mark, segmentKind), err))
 	}
 	g.syncedBytes.Store(new(g.end)) // before the test for a failure, so that noteSyncedBytes misses nothing that passes it
-	if err := s.witness.call(); err != nil {
+	if err := s.markerUpdater.call(); err != nil {
 		return s.fail(fmt.Errorf("witnessing a sync of payloads: %w", err))
 	}
 	if err := s.failed(); err != nil {
@@ -106,20 +106,20 @@ func (s *Store) write(g *segment, taken []*chunk) error {
 	return nil
 }
 
-type witness struct {
+type markerUpdater struct {
 	mu   sync.RWMutex
 	note func() error
 }
 
-// SetWitness has note called after each sync, before anyone is told of it. An error from it stops the store
-// as a failed sync does. Once SetWitness returns, the previous function is no longer running. note may be nil.
-func (s *Store) SetWitness(note func() error) {
-	s.witness.mu.Lock()
-	defer s.witness.mu.Unlock()
-	s.witness.note = note
+// SetMarkerUpdater has note called after each sync, before anyone is told of it. An error from it stops the store
+// as a failed sync does. Once SetMarkerUpdater returns, the previous function is no longer running. note may be nil.
+func (s *Store) SetMarkerUpdater(note func() error) {
+	s.markerUpdater.mu.Lock()
+	defer s.markerUpdater.mu.Unlock()
+	s.markerUpdater.note = note
 }
 
-func (w *witness) call() error {
+func (w *markerUpdater) call() error {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	if w.note == nil {

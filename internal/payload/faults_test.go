@@ -138,9 +138,9 @@ func TestAFailedWitnessStopsTheStore(t *testing.T) {
 	options.Fail = func(error) { failures++ }
 	s, err := Open(vfs.NewMem(), testDir, options)
 	must(t, err)
-	s.SetWitness(func() error { return syscall.EIO })
+	s.SetMarkerUpdater(func() error { return syscall.EIO })
 	first := s.Put(newItems(1, 1), 1)
-	s.SetWitness(nil)
+	s.SetMarkerUpdater(nil)
 	if first == nil || s.Put(newItems(1, 1), 1) == nil || s.Close() == nil || failures != 1 {
 		t.Fatalf("%v, and %d failures reported", first, failures)
 	}

@@ -38,7 +38,7 @@ func Create(cfg *config.Node, env Env) error {
 	}
 	// Every founder makes the same first entry, so it cannot carry a time.
 	genesis := exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: cfg.AdminTokenHash, Level: cfg.FoundingLevel}}.Encode()
-	return ledger.Create(env.FS, env.FS.PathJoin(cfg.DataDir, LedgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), genesis)
+	return ledger.Create(env.FS, env.FS.PathJoin(cfg.DataDir, LedgerDir), cfg.MarkerDir, cfg.Cluster, cfg.Name, members(cfg), genesis)
 }
 
 // PeersWithALog names the other nodes that answer, and have entries in their ledgers. Any of them may have counted on

@@ -42,7 +42,7 @@ func requireRefusedUntouched(t *testing.T, store, file string) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	cfg := &config.Node{Name: "node1", DataDir: dir, WitnessDir: t.TempDir()}
+	cfg := &config.Node{Name: "node1", DataDir: dir, MarkerDir: t.TempDir()}
 	err := Run(ctx, cfg, Env{Log: slog.New(slog.DiscardHandler), MarkerPlace: wire.MarkerOnDevice})
 	if err == nil || !strings.Contains(err.Error(), "has format "+file[len(file)-1:]) {
 		t.Errorf("the start ended with %v", err)

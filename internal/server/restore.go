@@ -53,7 +53,7 @@ func RestoreWithRevocations(cfg *config.Node, env Env, backup io.Reader, later *
 		return err
 	}
 	defer fs.RemoveAll(staging)
-	return ledger.CreateAfter(fs, fs.PathJoin(cfg.DataDir, LedgerDir), cfg.WitnessDir, cfg.Cluster, cfg.Name, members(cfg), func(at ledger.Mark) error {
+	return ledger.CreateAfter(fs, fs.PathJoin(cfg.DataDir, LedgerDir), cfg.MarkerDir, cfg.Cluster, cfg.Name, members(cfg), func(at ledger.Mark) error {
 		if err := stage(cfg, env, staging, backup, later, at); err != nil {
 			return fmt.Errorf("restoring the backup: %w", err)
 		}

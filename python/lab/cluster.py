@@ -56,8 +56,8 @@ class Cluster:
         for process in self._processes:
             process.wait()
         cluster = json.loads((self.directory / "node1.json").read_text())["cluster"]
-        for witness in Path("/dev/shm").glob(f"logitx-{cluster}-*"):
-            shutil.rmtree(witness)
+        for marker in Path("/dev/shm").glob(f"logitx-{cluster}-*"):
+            shutil.rmtree(marker)
 
     def run(self, *args: object) -> str:
         env = {**os.environ, "LOGITX_CREDENTIALS": str(self.admin)}

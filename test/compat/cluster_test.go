@@ -34,7 +34,7 @@ func newCluster(t *testing.T, r releases, hosts int) *cluster {
 		for number, p := range c.nodes {
 			_ = p.Kill() // it may have ended
 			<-p.Done
-			require(t, os.RemoveAll(c.config(number).WitnessDir))
+			require(t, os.RemoveAll(c.config(number).MarkerDir))
 			if t.Failed() {
 				t.Logf("the log of node%d ends with:\n%s", number, local.Tail(c.logFile(number), 12))
 			}
@@ -110,7 +110,7 @@ func (c *cluster) stop(number int, how syscall.Signal) {
 	}
 	<-c.nodes[number].Done
 	if how == reboot {
-		require(c.t, os.RemoveAll(c.config(number).WitnessDir))
+		require(c.t, os.RemoveAll(c.config(number).MarkerDir))
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 func (c *cluster) cutPower(numbers ...int) {
 	for _, number := range numbers {
 		c.stop(number, crash)
-		require(c.t, os.RemoveAll(c.config(number).WitnessDir))
+		require(c.t, os.RemoveAll(c.config(number).MarkerDir))
 	}
 }
 

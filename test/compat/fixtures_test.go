@@ -107,7 +107,7 @@ type node struct {
 
 func setUpNode(t *testing.T, edit func(*config.Node)) (*config.Node, wire.Credentials) {
 	dir := t.TempDir()
-	admin := must(config.Init(dir, must(local.Addresses(1)), func(n *config.Node) { n.WitnessDir = "marker" }, edit))
+	admin := must(config.Init(dir, must(local.Addresses(1)), func(n *config.Node) { n.MarkerDir = "marker" }, edit))
 	return must(config.Load(config.NodeFile(dir, "node1"))), admin
 }
 

@@ -23,7 +23,7 @@ func TestAMixedClusterReplacesANodeAndKeepsTheOldReleasesRemovals(t *testing.T) 
 		t.Helper()
 		ended := c.config(3).Succession
 		c.stop(3, crash)
-		require(t, os.RemoveAll(c.config(3).WitnessDir))
+		require(t, os.RemoveAll(c.config(3).MarkerDir))
 		for path, content := range stale {
 			require(t, os.WriteFile(path, content, 0o600))
 		}

@@ -120,7 +120,7 @@ func (n *node) found(command string, flags ...string) *api.Client {
 	memory, err := os.MkdirTemp("/dev/shm", "crosscheck-")
 	check(n.t, err)
 	n.t.Cleanup(func() { os.RemoveAll(memory) })
-	check(n.t, cluster.SetWitness(config, memory))
+	check(n.t, cluster.SetMarkerDir(config, memory))
 	n.run(n.binary, append([]string{"create", "--config", config}, flags...)...)
 	process := exec.Command(n.binary, "serve", "--config", config)
 	check(n.t, process.Start())

@@ -20,11 +20,11 @@ func (n *node) outvoted() bool { return n.disk.divergence.Outvoted }
 
 func (n *node) diverged() bool { return n.process.replica.Condition() == replica.Diverged }
 
-// fork has b and c commit for a while without their leader a. Then c dies, and b returns with a disk and a witness from
+// fork has b and c commit for a while without their leader a. Then c dies, and b returns with a disk and a rollback marker from
 // before, which the fence cannot see. It returns once a and b are serving, in the term that b and c had.
 func (w *world) fork(a, b, c *node, apart time.Duration) {
 	w.divergent = true
-	disk, witness := b.disk.clone(), b.witness
+	disk, marker := b.disk.clone(), b.marker
 	a.kill()
 	w.awaitAnswers(5*time.Second, b, c)
 	w.run(apart)
@@ -32,7 +32,7 @@ func (w *world) fork(a, b, c *node, apart time.Duration) {
 	c.kill()
 	// What the dead c has sent to the dead b can never reach b's next process, which has connections of its own.
 	w.way(c, b).resets++
-	b.disk, b.witness = disk, witness
+	b.disk, b.marker = disk, marker
 	a.start()
 	b.start()
 	w.awaitAnswers(10*time.Second, a, b)
@@ -230,7 +230,7 @@ func TestAFounderThatGoesOnAloneStopsWhenItHearsTheClusterThatItHadGrownInto(t *
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 1, ms, func(w *world, founder *node, _ []*node) {
-				disk, witness := founder.disk.clone(), founder.witness
+				disk, marker := founder.disk.clone(), founder.marker
 				others := []*node{w.add("b"), w.add("c")}
 				w.settle(10 * time.Second)
 				founder.kill()
@@ -240,11 +240,11 @@ func TestAFounderThatGoesOnAloneStopsWhenItHearsTheClusterThatItHadGrownInto(t *
 				w.awaitAnswers(5*time.Second, others...)
 
 				w.divergent = true
-				founder.disk, founder.witness = disk, witness
+				founder.disk, founder.marker = disk, marker
 				founder.start()
 				for range c.readmissions {
 					founder.kill()
-					founder.witness.trust = fence.Voting
+					founder.marker.trust = fence.Voting
 					founder.start()
 					founder.process.mustHold = 0 // the oracle's payloads are those of the other history
 					w.run(time.Second)
@@ -369,10 +369,10 @@ func TestANodeThatIsRestoredWithItsMarkerUnderTheSameLeaderIsFencedAndCatchesUp(
 	eachSeed(t, 3, ms, func(w *world, _ *node, others []*node) {
 		w.divergent = true
 		n := others[0]
-		disk, witness := n.disk.clone(), n.witness
+		disk, marker := n.disk.clone(), n.marker
 		w.run(time.Second)
 		n.replaceDisk(disk)
-		n.witness = witness
+		n.marker = marker
 		n.start()
 		fenced := func() bool {
 			_, sound := n.process.replica.Sound()
@@ -446,7 +446,7 @@ func TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfANode(t *testing.T) {
 		others := without(w.nodes, c)
 		a, b := others[0], others[1]
 		w.divergent = true
-		disk, witness, machine := b.disk.clone(), b.witness, c.disk.machine
+		disk, marker, machine := b.disk.clone(), b.marker, c.disk.machine
 		a.kill()
 		w.awaitAnswers(time.Second, c)
 		c.kill()
@@ -454,7 +454,7 @@ func TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfANode(t *testing.T) {
 		b.kill()
 		w.way(c, a).resets++
 		w.way(c, b).resets++
-		b.disk, b.witness = disk, witness
+		b.disk, b.marker = disk, marker
 		a.start()
 		b.start()
 		w.load(50)
@@ -474,7 +474,7 @@ func TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfTheNodeThatForgets(t *testing
 		others := without(w.nodes, b)
 		a, c := others[0], others[1]
 		w.divergent = true
-		disk, witness, machine := b.disk.clone(), b.witness, c.disk.machine
+		disk, marker, machine := b.disk.clone(), b.marker, c.disk.machine
 		a.kill()
 		w.awaitAnswers(time.Second, b)
 		c.kill()
@@ -482,7 +482,7 @@ func TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfTheNodeThatForgets(t *testing
 		b.kill()
 		w.way(b, a).resets++
 		w.way(c, b).resets++
-		b.disk, b.witness = disk, witness
+		b.disk, b.marker = disk, marker
 		a.start()
 		b.start()
 		w.load(50)
@@ -495,7 +495,7 @@ func TestAForkIsFoundEvenIfItIsOnlyTheLastReceiptOfTheNodeThatForgets(t *testing
 
 func TestAFounderThatStopsHasToldTheClusterOfItsFork(t *testing.T) {
 	eachSeed(t, 1, ms, func(w *world, founder *node, _ []*node) {
-		disk, witness := founder.disk.clone(), founder.witness
+		disk, marker := founder.disk.clone(), founder.marker
 		others := []*node{w.add("b"), w.add("c")}
 		w.settle(10 * time.Second)
 		founder.kill()
@@ -504,7 +504,7 @@ func TestAFounderThatStopsHasToldTheClusterOfItsFork(t *testing.T) {
 		restart(others...)
 		w.awaitAnswers(5*time.Second, others...)
 		w.divergent = true
-		founder.disk, founder.witness = disk, witness
+		founder.disk, founder.marker = disk, marker
 		founder.start()
 		w.awaitAnswers(5*time.Second, founder)
 		w.run(w.upTo(time.Second))

@@ -167,12 +167,12 @@ func TestEvidenceKeepsARestoredNodeOut(t *testing.T) {
 						if copied { // then nobody who is present recalls anything later
 							laggard.kill()
 						}
-						backup, marker := restored.disk.clone(), restored.witness
+						backup, savedMarker := restored.disk.clone(), restored.marker
 						w.run(2500 * ms)
 						w.leaveBehind(laggard)
 						restored.replaceDisk(backup)
 						if restored.powerCut(); withMarker {
-							restored.witness = marker
+							restored.marker = savedMarker
 							restored.markerRestored = !copied
 						}
 						why := "recalls"
@@ -200,11 +200,11 @@ func TestARestoredNodeTakesNoPartInAnElectionBeforeItHasHeardWhatIsRecalled(t *t
 	eachSeed(t, 3, ms, func(w *world, _ *node, _ []*node) {
 		nodes := w.shuffled(w.members())
 		restored, laggard := nodes[0], nodes[1]
-		image, marker := restored.disk.clone(), restored.witness
+		image, savedMarker := restored.disk.clone(), restored.marker
 		w.run(2500 * ms)
 		w.leaveBehind(laggard)
 		restored.replaceDisk(image)
-		restored.witness = marker
+		restored.marker = savedMarker
 		w.way(laggard, restored).losesReports = true
 		restored.start()
 		laggard.start()

@@ -17,7 +17,7 @@ type node struct {
 	roster.Member
 	w       *world
 	disk    disk
-	witness testimony
+	marker  testimony
 	process *process
 	backups []disk
 	// images are the backups that were taken while the machine was off after a clean shutdown.
@@ -43,7 +43,7 @@ type node struct {
 // disk is all that a backup covers.
 type disk struct {
 	log replica.Disk
-	// stamp is the last write's, and before the witness's at that time.
+	// stamp is the last write's, and before the rollback marker's at that time.
 	stamp, before uint64
 	// machine stands for a state: the oracle has checked that every history is the same.
 	machine  replica.Mark
@@ -106,31 +106,31 @@ func (w *world) addresses() (addresses []roster.Address) {
 
 func (n *node) create(log replica.Disk) {
 	n.disk.log, n.disk.stamp, n.Replica = log, n.w.unique(), log.Replica
-	n.witness = testimony{stamp: n.disk.stamp, trust: fence.Sound}
+	n.marker = testimony{stamp: n.disk.stamp, trust: fence.Sound}
 	n.disk.notes = replica.Notes{Finding: replica.InPlace}
 	n.backUp()
 }
 
 func (n *node) backUp() {
 	backup := n.disk.clone()
-	backup.marker = n.witness
+	backup.marker = n.marker
 	n.backups = append(n.backups, backup)
 }
 
-// verdict does what package witness does.
+// verdict does what package marker does.
 func (n *node) verdict() fence.Trust {
 	switch s := n.w.sabotage; {
-	case s == noFence, s == trustReboots && n.witness.trust < fence.Voting:
+	case s == noFence, s == trustReboots && n.marker.trust < fence.Voting:
 		return fence.Sound
-	case n.witness.trust < fence.Voting:
-		n.witness.stamp = 0
+	case n.marker.trust < fence.Voting:
+		n.marker.stamp = 0
 		return fence.Doubtful
-	case n.witness.stamp != n.disk.stamp && n.witness.stamp != n.disk.before:
+	case n.marker.stamp != n.disk.stamp && n.marker.stamp != n.disk.before:
 		return fence.Lost
-	case n.witness.tally != n.disk.tally && s != noTally:
-		n.witness.trust = fence.Voting
+	case n.marker.tally != n.disk.tally && s != noTally:
+		n.marker.trust = fence.Voting
 	}
-	return n.witness.trust
+	return n.marker.trust
 }
 
 func (n *node) start() {
@@ -166,7 +166,7 @@ func (n *node) start() {
 
 func (n *node) tally() {
 	n.disk.tally = n.w.unique()
-	n.witness.tally = n.disk.tally
+	n.marker.tally = n.disk.tally
 }
 
 // kill may leave the write under way on the disk, unwitnessed, and the machine ahead of its checkpoint.
@@ -195,7 +195,7 @@ func (n *node) hangUp() {
 
 func (n *node) powerCut() {
 	n.kill()
-	n.witness = testimony{}
+	n.marker = testimony{}
 }
 
 func (n *node) replaceDisk(d disk) {
@@ -207,11 +207,11 @@ func (n *node) replaceDisk(d disk) {
 	}
 	n.disk, n.unrecovered, n.everLost = d.clone(), true, true
 	// An image that matches a marker which an earlier restore has put back would be one that is restored with its marker.
-	markerIsOld := n.oldStamp != 0 && n.witness.stamp == n.oldStamp && (n.oldStamp == d.stamp || n.oldStamp == d.before)
+	markerIsOld := n.oldStamp != 0 && n.marker.stamp == n.oldStamp && (n.oldStamp == d.stamp || n.oldStamp == d.before)
 	if n.w.trustsDisks || n.w.hasOperator && n.w.chance(50) || markerIsOld {
 		n.copyFiles()
 		if d.marker.trust >= fence.Voting && n.w.chance(50) {
-			n.witness, n.oldStamp = d.marker, d.marker.stamp
+			n.marker, n.oldStamp = d.marker, d.marker.stamp
 		}
 	}
 	n.disk.marker = testimony{}

@@ -172,7 +172,7 @@ func (p *process) sync() {
 			return // the write may still reach the disk, when the process ends
 		}
 		p.persist()
-		p.witness.stamp, p.witness.trust = p.disk.stamp, p.syncing[n-1].Trust
+		p.marker.stamp, p.marker.trust = p.disk.stamp, p.syncing[n-1].Trust
 		if p.syncing = nil; p.w.sabotage != noSync {
 			p.replica.Saved(n)
 		}
@@ -183,7 +183,7 @@ func (p *process) persist() {
 	for _, write := range p.syncing {
 		p.disk.write(write)
 	}
-	p.disk.stamp, p.disk.before = p.w.unique(), p.witness.stamp
+	p.disk.stamp, p.disk.before = p.w.unique(), p.marker.stamp
 }
 
 // toMachine runs jobs in order, a little late.

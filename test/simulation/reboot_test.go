@@ -19,7 +19,7 @@ import (
 // depositTimeout is how long a node that is shutting down waits for its peers.
 const depositTimeout = 3 * time.Second
 
-// matcher does what package witness does for a returned marker. It must be called before the new process writes.
+// matcher does what package marker does for a returned marker. It must be called before the new process writes.
 func (n *node) matcher() func(stamp uint64) bool {
 	now, before := n.disk.stamp, n.disk.before
 	return func(stamp uint64) bool { return stamp == now || stamp == before || n.w.sabotage == noMatch }
@@ -76,7 +76,7 @@ func (n *node) leaveMarker(p *process, stopped func(holder string)) {
 }
 
 func (p *process) deposit() {
-	if p.surrendered || p.replica.Holder() == "" || p.witness.trust < fence.Voting {
+	if p.surrendered || p.replica.Holder() == "" || p.marker.trust < fence.Voting {
 		return
 	}
 	p.surrendered = true
@@ -84,9 +84,9 @@ func (p *process) deposit() {
 	if holder, ok := p.w.membership.Named(p.replica.Holder()); ok {
 		p.holders = append(p.holders, p.w.at(holder.Address()).process)
 	}
-	p.replica.Deposit(p.witness.stamp)
+	p.replica.Deposit(p.marker.stamp)
 	if p.w.sabotage != noErase {
-		p.witness.trust = fence.Doubtful
+		p.marker.trust = fence.Doubtful
 	}
 }
 
@@ -358,7 +358,7 @@ func TestOnlyOneNodeHoldsAMarker(t *testing.T) {
 
 func (w *world) startAndAwaitMarker(n *node) {
 	n.start()
-	if !w.runUntil(10*time.Second, func() bool { return n.witness.trust >= fence.Voting }) {
+	if !w.runUntil(10*time.Second, func() bool { return n.marker.trust >= fence.Voting }) {
 		w.stuck("the marker did not come back")
 	}
 }

@@ -173,7 +173,7 @@ func TestAMajorityKnownToBeOldWaits(t *testing.T) {
 			n.start()
 		}
 		w.silent(w.nodes...)
-		for _, n := range w.nodes { // the witnesses go, but not what they showed
+		for _, n := range w.nodes { // the rollback markers go, but not what they showed
 			n.powerCut()
 			n.start()
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternway/logitx/internal/ledger/marker"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
 func BenchmarkSave(b *testing.B) {
@@ -21,7 +21,7 @@ func BenchmarkSave(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer s.Close()
-	measure(b, func(w replica.Write) error { return s.Save([]replica.Write{w}, witness.Stamps{}) })
+	measure(b, func(w replica.Write) error { return s.Save([]replica.Write{w}, marker.Stamps{}) })
 }
 
 // measure saves what a node does at 25,000 uploads a second: three entries of 1,600 bytes a sync,

@@ -15,8 +15,8 @@ import (
 
 	"github.com/lanternway/logitx/internal/disk/dirs"
 	"github.com/lanternway/logitx/internal/disk/integrity"
+	"github.com/lanternway/logitx/internal/ledger/marker"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
 const testDir = "/data/ledger"
@@ -34,7 +34,7 @@ func filled(t *testing.T, fs vfs.FS) (*Store, *twin) {
 	must(t, dirs.Make(fs, testDir))
 	s, _ := open(t, fs, testDir)
 	for len(s.segments) < 4 {
-		must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, witness.Stamps{}))
+		must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, marker.Stamps{}))
 	}
 	return s, d
 }
@@ -114,7 +114,7 @@ func TestAStartGoesOnPastABadSectorOnlyIfNothingInItIsNeeded(t *testing.T) {
 	s, _ := open(t, sound, testDir)
 	s.segmentBytes = 4 * pageBytes
 	for len(s.segments) < 3 || s.offset < 2*pageBytes+pageBytes/2 {
-		must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, witness.Stamps{}))
+		must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, marker.Stamps{}))
 	}
 	last := uint64(len(d.Entries))
 	for i, seg := range s.segments {
@@ -161,11 +161,11 @@ func TestRunningOutOfDescriptorsOnlyDelaysASave(t *testing.T) {
 	for range 300 {
 		writes := []replica.Write{d.write()}
 		exhausted = true
-		err := s.Save(writes, witness.Stamps{})
+		err := s.Save(writes, marker.Stamps{})
 		exhausted = false
 		if MayRetry(err) {
 			delays++
-			err = s.Save(writes, witness.Stamps{})
+			err = s.Save(writes, marker.Stamps{})
 		}
 		must(t, err)
 		requireLog(t, disk, d)
@@ -181,7 +181,7 @@ func TestALogThatHasLostEntriesIsSetAside(t *testing.T) {
 	must(t, s.Close())
 	flipBit(t, disk, s.path(s.segments[1]), headerBytes)
 	mended, found := open(t, disk, testDir)
-	must(t, mended.Save([]replica.Write{{State: found.State}}, witness.Stamps{}))
+	must(t, mended.Save([]replica.Write{{State: found.State}}, marker.Stamps{}))
 	if names := setAsideNames(disk); !found.Damaged || len(names) != len(s.segments) {
 		t.Fatalf("damaged: %v; set aside: %v", found.Damaged, names)
 	}
@@ -189,7 +189,7 @@ func TestALogThatHasLostEntriesIsSetAside(t *testing.T) {
 
 func rewrite(t *testing.T, s *Store, d *twin) {
 	t.Helper()
-	must(t, s.Save([]replica.Write{{State: d.State, Replace: true, Entries: d.Entries}}, witness.Stamps{}))
+	must(t, s.Save([]replica.Write{{State: d.State, Replace: true, Entries: d.Entries}}, marker.Stamps{}))
 }
 
 func TestTheScrubHasADamagedLogWrittenAgain(t *testing.T) {

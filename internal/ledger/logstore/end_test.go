@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/ledger/marker"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
 func TestAStartTellsWhatItHasDroppedFromTheEnd(t *testing.T) {
@@ -30,13 +30,13 @@ func TestAStartTellsWhatItHasDroppedFromTheEnd(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			dir, d := t.TempDir(), &twin{rand: rand.New(rand.NewPCG(1, 0))}
 			s, _ := open(t, vfs.Default, dir)
-			must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, witness.Stamps{}))
+			must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, marker.Stamps{}))
 			must(t, s.Close())
 			s, _ = open(t, vfs.Default, dir)
 			var starts []int64
 			for range 4 {
 				starts = append(starts, s.offset)
-				must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, witness.Stamps{}))
+				must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, marker.Stamps{}))
 			}
 			must(t, s.Close())
 			path := s.path(s.segments[1])
@@ -49,7 +49,7 @@ func TestAStartTellsWhatItHasDroppedFromTheEnd(t *testing.T) {
 				t.Errorf("torn %v, damaged %v, lost %v", found.Torn, found.Damaged, found.Lost)
 			}
 			d.Disk = found.Disk
-			must(t, s.Save([]replica.Write{{State: d.State, Entries: d.append(1)}}, witness.Stamps{}))
+			must(t, s.Save([]replica.Write{{State: d.State, Entries: d.append(1)}}, marker.Stamps{}))
 			must(t, s.Close())
 			s, found = open(t, vfs.Default, dir)
 			if found.Torn || found.Damaged {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/ledger/marker"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
 // pageCache does what Linux does: the bytes of a failed sync can still be read, and no later sync writes them.
@@ -63,7 +63,7 @@ func TestARecordWhoseSyncFailedLeavesNoHoleAfterARestartAndAReboot(t *testing.T)
 		d, fs := &twin{rand: rand.New(rand.NewPCG(3, 0))}, &pageCache{FS: vfs.NewMem(), unwritten: map[string]map[int64]bool{}}
 		save := func(s *Store, entries int) {
 			t.Helper()
-			if err := s.Save([]replica.Write{{Entries: d.append(entries)}}, witness.Stamps{}); (err != nil) != fs.failing {
+			if err := s.Save([]replica.Write{{Entries: d.append(entries)}}, marker.Stamps{}); (err != nil) != fs.failing {
 				t.Fatal("saving:", err)
 			}
 			if err := s.Close(); err != nil {
@@ -71,7 +71,7 @@ func TestARecordWhoseSyncFailedLeavesNoHoleAfterARestartAndAReboot(t *testing.T)
 			}
 		}
 		s, _ := open(t, fs, "/log")
-		if err := s.Save([]replica.Write{{Entries: d.append(1)}}, witness.Stamps{}); err != nil {
+		if err := s.Save([]replica.Write{{Entries: d.append(1)}}, marker.Stamps{}); err != nil {
 			t.Fatal(err)
 		}
 		fs.failing = true

@@ -8,8 +8,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternway/logitx/internal/ledger/marker"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
 // A record is what one sync made durable:
@@ -26,7 +26,7 @@ type record struct {
 	cluster uint64
 	// number counts records without a gap, across segments.
 	number uint64
-	stamps witness.Stamps
+	stamps marker.Stamps
 	// last is the index of the log's last entry after this record.
 	last uint64
 	replica.Write

@@ -10,11 +10,11 @@ import (
 
 	"github.com/lanternway/logitx/internal/disk/dirs"
 	"github.com/lanternway/logitx/internal/disk/integrity"
+	"github.com/lanternway/logitx/internal/ledger/marker"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
-// After a power cut there is no witness, so a log that is not Lost is counted in the roll call, and its node votes.
+// After a power cut there is no rollback marker, so a log that is not Lost is counted in the roll call, and its node votes.
 func TestARescuedLogThatHasForgottenSyncedEntriesIsLost(t *testing.T) {
 	disk, d := vfs.NewCrashableMem(), &twin{rand: rand.New(rand.NewPCG(5, 0))}
 	must(t, dirs.Make(disk, testDir))
@@ -23,7 +23,7 @@ func TestARescuedLogThatHasForgottenSyncedEntriesIsLost(t *testing.T) {
 	for s.offset < 2*pageBytes+pageBytes/2 {
 		d.Term++
 		d.Vote = d.Term%3 + 1
-		must(t, s.Save([]replica.Write{{State: d.State, Entries: d.append(1)}}, witness.Stamps{}))
+		must(t, s.Save([]replica.Write{{State: d.State, Entries: d.append(1)}}, marker.Stamps{}))
 	}
 	bad := badSector{disk.CrashClone(vfs.CrashCloneCfg{}), s.path(s.segments[0]), 2 * pageBytes}
 	_, found, err := OpenWith(bad, testDir, "test", 0, quiet, Unreadable{Rescue: true})
@@ -68,7 +68,7 @@ func TestARescueGoesOnWithoutAFileOfWhichNothingCanBeRead(t *testing.T) {
 	s, _ := open(t, sound, testDir)
 	s.segmentBytes = pages * pageBytes
 	for len(s.segments) < 3 || s.offset < 2*maxHoles*pageBytes {
-		must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, witness.Stamps{}))
+		must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, marker.Stamps{}))
 	}
 	for i, seg := range s.segments {
 		disk := badFile{sound.CrashClone(vfs.CrashCloneCfg{}), s.path(seg), new(int)}

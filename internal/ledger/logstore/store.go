@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/disk/integrity"
+	"github.com/lanternway/logitx/internal/ledger/marker"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
 const (
@@ -88,7 +88,7 @@ type Store struct {
 
 // Save makes the writes durable, all or none. After an error of which MayRetry is false, nobody
 // knows what the disk holds, and the process must stop.
-func (s *Store) Save(writes []replica.Write, stamps witness.Stamps) error {
+func (s *Store) Save(writes []replica.Write, stamps marker.Stamps) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.rewriteUnsure(); err != nil {

@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternway/logitx/internal/ledger/marker"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -83,7 +83,7 @@ func TestPowerCutAtEveryOperationLeavesTheOldOrTheNew(t *testing.T) {
 		for range 1 + d.rand.IntN(3) {
 			writes = append(writes, d.write())
 		}
-		if err := s.Save(writes, witness.Stamps{Now: uint64(i)}); err != nil {
+		if err := s.Save(writes, marker.Stamps{Now: uint64(i)}); err != nil {
 			t.Fatal(err)
 		}
 		for _, crashed := range crashes {
@@ -110,7 +110,7 @@ func TestAFlippedBitBeforeTheLastRecordIsDamage(t *testing.T) {
 	var lastRecord int64
 	for range 4 {
 		lastRecord = s.offset
-		if err := s.Save([]replica.Write{{Entries: d.append(1)}}, witness.Stamps{}); err != nil {
+		if err := s.Save([]replica.Write{{Entries: d.append(1)}}, marker.Stamps{}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -126,7 +126,7 @@ func TestAFlippedBitBeforeTheLastRecordIsDamage(t *testing.T) {
 		if n := len(found.Entries); !found.Damaged || !found.Lost || !same(replica.Disk{Entries: found.Entries}, replica.Disk{Entries: d.Entries[:n]}) {
 			t.Fatalf("byte %d: found %+v", offset, found)
 		}
-		if err := mended.Save([]replica.Write{{State: found.State}}, witness.Stamps{}); err != nil {
+		if err := mended.Save([]replica.Write{{State: found.State}}, marker.Stamps{}); err != nil {
 			t.Fatal(err)
 		}
 		if _, again := open(t, damaged.CrashClone(vfs.CrashCloneCfg{}), "/log"); again.Damaged || !same(again.Disk, found.Disk) {
@@ -138,7 +138,7 @@ func TestAFlippedBitBeforeTheLastRecordIsDamage(t *testing.T) {
 func TestAnotherClustersLogIsRefused(t *testing.T) {
 	disk := vfs.NewMem()
 	s, _ := open(t, disk, "/log")
-	if s.Save([]replica.Write{{}}, witness.Stamps{}) != nil || s.Close() != nil {
+	if s.Save([]replica.Write{{}}, marker.Stamps{}) != nil || s.Close() != nil {
 		t.Fatal("could not save")
 	}
 	if _, _, err := Open(disk, "/log", "another", 0, quiet); err == nil || !strings.Contains(err.Error(), "another cluster") {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/lanternway/logitx/internal/disk/dirs"
 	"github.com/lanternway/logitx/internal/disk/integrity"
+	"github.com/lanternway/logitx/internal/ledger/marker"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/ledger/witness"
 )
 
 // badTail fails the reads of one file from an offset on, as ext4 does those of blocks whose first write has failed.
@@ -49,7 +49,7 @@ func TestALogOpensWithoutATailThatWasNeverAcknowledged(t *testing.T) {
 		disk, d := vfs.NewCrashableMem(), &twin{rand: rand.New(rand.NewPCG(5, 0))}
 		must(t, dirs.Make(disk, testDir))
 		s, _ := open(t, disk, testDir)
-		must(t, s.Save([]replica.Write{{Entries: d.append(3)}}, witness.Stamps{Now: 1}))
+		must(t, s.Save([]replica.Write{{Entries: d.append(3)}}, marker.Stamps{Now: 1}))
 		firstBad := (s.offset/pageBytes + 1) * pageBytes
 		if inNewSegment {
 			s.segmentBytes, firstBad = 1, 0
@@ -57,20 +57,20 @@ func TestALogOpensWithoutATailThatWasNeverAcknowledged(t *testing.T) {
 		failed := d.append(1)
 		d.Entries = d.Entries[:3:3]
 		failed[0].Data = bytes.Repeat([]byte{1}, 3*maxHoles*pageBytes)
-		must(t, s.Save([]replica.Write{{Entries: failed}}, witness.Stamps{Now: 2, Before: 1}))
+		must(t, s.Save([]replica.Write{{Entries: failed}}, marker.Stamps{Now: 2, Before: 1}))
 		must(t, s.Close())
 		bad := badTail{disk, s.path(s.segments[len(s.segments)-1]), firstBad}
 
-		for _, witnessed := range []uint64{0, 2} { // without a marker, or if it has seen that write, the bytes may be needed
-			if _, _, err := OpenWith(bad, testDir, "test", 0, quiet, Unreadable{Witnessed: witnessed}); !errors.Is(err, integrity.ErrUnreadable) {
-				t.Fatalf("with the stamp %d: %v", witnessed, err)
+		for _, marked := range []uint64{0, 2} { // without a marker, or if it has seen that write, the bytes may be needed
+			if _, _, err := OpenWith(bad, testDir, "test", 0, quiet, Unreadable{Marked: marked}); !errors.Is(err, integrity.ErrUnreadable) {
+				t.Fatalf("with the stamp %d: %v", marked, err)
 			}
 		}
-		s, found, err := OpenWith(bad, testDir, "test", 0, quiet, Unreadable{Witnessed: 1})
+		s, found, err := OpenWith(bad, testDir, "test", 0, quiet, Unreadable{Marked: 1})
 		if err != nil || found.Lost || !same(found.Disk, d.Disk) {
 			t.Fatalf("got %d entries, lost %v, and the error %v", len(found.Entries), found.Lost, err)
 		}
-		must(t, s.Save([]replica.Write{{Entries: d.append(2)}}, witness.Stamps{Now: 3, Before: 1}))
+		must(t, s.Save([]replica.Write{{Entries: d.append(2)}}, marker.Stamps{Now: 3, Before: 1}))
 		must(t, s.Close())
 		for _, fs := range []vfs.FS{bad, disk} { // the tail may stay bad, or read again
 			s, found := open(t, fs, testDir)

@@ -68,7 +68,7 @@ func (r *Replica) suspect() bool { return r.notes.Finding == Copied || r.notes.F
 
 // clearFindings forgets what was known of the disk before the node became a voting one, once a crash cannot undo that.
 func (r *Replica) clearFindings() {
-	if r.fence.Trust() >= fence.Voting && r.writes.witnessed >= fence.Voting {
+	if r.fence.Trust() >= fence.Voting && r.writes.marked >= fence.Voting {
 		r.notes.Finding = InPlace
 		r.notes.Holder = ""
 		r.notes.Torn = false
@@ -121,7 +121,7 @@ func (r *Replica) face(from string, recalled Recollection) {
 	r.Log.Error("this node's disk is older than a peer recalls it; it takes no part until it has caught up",
 		"peer", from, "recalled", recalled.Saved, "last", r.log.lastIndex())
 	r.fence = fence.New(fence.Doubtful, r.nonce())
-	r.writes.witnessed = min(r.writes.witnessed, fence.Doubtful)
+	r.writes.marked = min(r.writes.marked, fence.Doubtful)
 	r.vouched = false
 	r.reportSoon = true
 	r.saveChanges()

@@ -29,21 +29,21 @@ import (
 // node is a store and its copies on a real socket, with a ledger that the test plays.
 type node struct {
 	*Copies
-	replica    uint64
-	membership *atomic.Pointer[ledger.Membership]
-	disk       *vfs.MemFS
-	stall      sync.RWMutex // held to stop its syncs
-	fenced     atomic.Bool
-	readsFail  atomic.Bool
-	unreadable atomic.Bool // set to fail its reads
-	witnessed  atomic.Int64
+	replica       uint64
+	membership    *atomic.Pointer[ledger.Membership]
+	disk          *vfs.MemFS
+	stall         sync.RWMutex // held to stop its syncs
+	fenced        atomic.Bool
+	readsFail     atomic.Bool
+	unreadable    atomic.Bool // set to fail its reads
+	markerUpdates atomic.Int64
 	// outages is odd while the node is cut off. A connection made before an outage never carries anything again.
 	outages atomic.Int64
 }
 
 func (n *node) Membership() *ledger.Membership { return n.membership.Load() }
 func (n *node) Replica() (uint64, bool)        { return n.replica, !n.fenced.Load() }
-func (n *node) Witness() error                 { n.witnessed.Add(1); return nil }
+func (n *node) UpdateMarker() error            { n.markerUpdates.Add(1); return nil }
 
 // startNodes uses memory for disks, unless dir is given.
 func startNodes(t testing.TB, count int, dir string) []*node {

@@ -29,8 +29,8 @@ type Cluster interface {
 	// Membership may be nil on a node that knows nothing yet.
 	Membership() *ledger.Membership
 	Replica() (id uint64, sound bool)
-	// Witness is called after each sync of payloads, before anyone is told of it.
-	Witness() error
+	// UpdateMarker is called after each sync of payloads, before anyone is told of it.
+	UpdateMarker() error
 }
 
 // Copies is one node's part in keeping the cluster's payloads.
@@ -74,7 +74,7 @@ func New(self string, store *payload.Store, network *peer.Network, cluster Clust
 		repairPermit: repairPermit, readsForPeers: semaphore.NewWeighted(maxReadsForPeers),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	store.SetWitness(cluster.Witness)
+	store.SetMarkerUpdater(cluster.UpdateMarker)
 	network.Handle(pushService, c.servePushes)
 	network.Handle(fetchService, c.serveFetches)
 	network.Handle(pinService, c.servePins)
@@ -90,7 +90,7 @@ func (c *Copies) Close() error {
 	c.stop()
 	c.mu.Unlock()
 	c.background.Wait()
-	c.store.SetWitness(nil)
+	c.store.SetMarkerUpdater(nil)
 	return nil
 }
 

@@ -258,7 +258,7 @@ func (c *Copies) outcomeOf(err error) (replica uint64, _ outcome) {
 		return replica, diskFull
 	case errors.Is(err, payload.ErrWrongContent):
 		return replica, wrongContent
-	case err != nil, c.ctx.Err() != nil: // after Close a sync has no witness
+	case err != nil, c.ctx.Err() != nil: // after Close a sync is not noted in the rollback marker
 		return replica, lost
 	case !sound:
 		return replica, unsound

@@ -27,7 +27,7 @@ func TestSaveReturnsAMajorityThatHasThem(t *testing.T) {
 					t.Errorf("%d nodes: replicas %v, %v", count, replicas, err)
 				}
 				for _, replica := range replicas {
-					if holder := nodes[replica-1]; !holder.has(items) || holder.witnessed.Load() == 0 {
+					if holder := nodes[replica-1]; !holder.has(items) || holder.markerUpdates.Load() == 0 {
 						t.Errorf("replica %d was counted without the items, or without its witness", replica)
 					}
 				}

@@ -28,7 +28,7 @@ type Cluster struct {
 	root     string // holds the disks and logs
 	dir      string // holds the files of the last init or restore
 	zoned    bool
-	memory   string  // holds the witnesses
+	memory   string  // holds the rollback markers
 	zones    [][]int // what fails together: each node alone, if there are no zones
 	network  *network
 	nodes    []*exec.Cmd
@@ -69,7 +69,7 @@ func (c *Cluster) found(command []string, flags ...string) {
 	}
 	c.keep(run(c.binary, args...))
 	for _, n := range c.all() {
-		c.keep(SetWitness(c.config(n), c.witness(n)))
+		c.keep(SetMarkerDir(c.config(n), c.marker(n)))
 		c.keep(run(c.binary, append([]string{"create", "--config", c.config(n)}, flags...)...))
 	}
 	if c.Err == nil {
@@ -78,8 +78,8 @@ func (c *Cluster) found(command []string, flags ...string) {
 	}
 }
 
-// SetWitness has a node keep its witness in dir.
-func SetWitness(file, dir string) error {
+// SetMarkerDir has a node keep its rollback marker in dir.
+func SetMarkerDir(file, dir string) error {
 	data, err := os.ReadFile(file)
 	var config api.Object
 	if err = errors.Join(err, json.Unmarshal(data, &config), os.MkdirAll(dir, 0o700)); err != nil {
@@ -120,7 +120,7 @@ func (c *Cluster) path(node int, suffix string) string {
 
 func (c *Cluster) config(node int) string { return filepath.Join(c.dir, nodeName(node)+".json") }
 
-func (c *Cluster) witness(node int) string { return filepath.Join(c.memory, fmt.Sprint(node)) }
+func (c *Cluster) marker(node int) string { return filepath.Join(c.memory, fmt.Sprint(node)) }
 
 func (c *Cluster) start(nodes []int) {
 	for _, n := range nodes {

@@ -54,8 +54,8 @@ func (c *Cluster) inflict(nodes []int, h harm) {
 			c.keep(flipBits(c.path(n, "/data"+h.rot)))
 		}
 		if h.reset {
-			c.keep(os.RemoveAll(c.witness(n)))
-			c.keep(os.Mkdir(c.witness(n), 0o700))
+			c.keep(os.RemoveAll(c.marker(n)))
+			c.keep(os.Mkdir(c.marker(n), 0o700))
 		}
 	}
 }

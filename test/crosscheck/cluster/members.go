@@ -49,7 +49,7 @@ func (c *Cluster) enlist(verb string, node int, zone string) {
 	c.enlisted++
 	c.keep(os.Remove(c.config(node)))
 	c.operate(verb, nodeName(node), fmt.Sprintf("%s,%[1]s:%d%s", address(node), 7500+c.enlisted, zone), "--dir", c.dir, "--data-dir", c.path(node, "/data"))
-	c.keep(SetWitness(c.config(node), c.witness(node)))
+	c.keep(SetMarkerDir(c.config(node), c.marker(node)))
 }
 
 func (c *Cluster) renew(node int) {

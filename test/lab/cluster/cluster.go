@@ -80,7 +80,7 @@ type Options struct {
 type Cluster struct {
 	options Options
 	hooks   hooks
-	// dir is on the disk. memoryDir stands for the machines' memory, and has the witnesses.
+	// dir is on the disk. memoryDir stands for the machines' memory, and has the rollback markers.
 	dir, memoryDir string
 	switches       *switches
 	begun          atomic.Uint64
@@ -153,7 +153,7 @@ func (c *Cluster) found() (err error) {
 		}
 		addresses = append(addresses, n.address)
 	}
-	if c.admin, err = config.Init(c.dir, addresses, c.placeWitness); err != nil {
+	if c.admin, err = config.Init(c.dir, addresses, c.placeMarker); err != nil {
 		return err
 	}
 	var founding errgroup.Group
@@ -201,9 +201,9 @@ func (c *Cluster) AddNode() (number int, address config.Address, err error) {
 	n, err := c.newNode()
 	if err == nil {
 		c.admin.Addresses = append(slices.Clip(c.admin.Addresses), n.address.Public)
-		_, err = config.AddNode(c.dir, n.address, others, c.placeWitness)
+		_, err = config.AddNode(c.dir, n.address, others, c.placeMarker)
 		err = errors.Join(err, config.Introduce(c.dir, n.address, others))
-		err = errors.Join(err, os.Mkdir(n.dataDir(), 0o700), os.Mkdir(c.witnessDir(n.address.Name), 0o700), config.WriteJSON(c.AdminFile(), c.admin))
+		err = errors.Join(err, os.Mkdir(n.dataDir(), 0o700), os.Mkdir(c.markerDir(n.address.Name), 0o700), config.WriteJSON(c.AdminFile(), c.admin))
 	}
 	c.mu.Unlock()
 	if err != nil {
@@ -212,10 +212,10 @@ func (c *Cluster) AddNode() (number int, address config.Address, err error) {
 	return n.number, n.address, n.change(func() {})
 }
 
-func (c *Cluster) placeWitness(cfg *config.Node) { cfg.WitnessDir = c.witnessDir(cfg.Name) }
-func (c *Cluster) switchesFile() string          { return filepath.Join(c.memoryDir, "switches") }
+func (c *Cluster) placeMarker(cfg *config.Node) { cfg.MarkerDir = c.markerDir(cfg.Name) }
+func (c *Cluster) switchesFile() string         { return filepath.Join(c.memoryDir, "switches") }
 
-func (c *Cluster) witnessDir(name string) string {
+func (c *Cluster) markerDir(name string) string {
 	if c.options.MarkerOnDevice {
 		return filepath.Join(c.dir, name+".device")
 	}

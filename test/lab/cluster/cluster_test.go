@@ -141,7 +141,7 @@ func TestOverlappingFaultsHoldUntilTheLastEnds(t *testing.T) {
 	if left := must(os.ReadDir(c.nodes[1].dataDir())); c.Running(2) || len(left) > 0 {
 		t.Errorf("in the wipe, running is %v and the disk has %v", c.Running(2), left)
 	}
-	if _, err := os.Stat(c.witnessDir("node2")); err == nil {
+	if _, err := os.Stat(c.markerDir("node2")); err == nil {
 		t.Error("the witness outlived a power cut")
 	}
 	ensure(wipe.End())

@@ -97,7 +97,7 @@ func (l launch) env(cfg *config.Node, s *switches) server.Env {
 	if l.Record {
 		data := disk.NewRecorder(cfg.DataDir, l.UndoDir, l.MaxAge)
 		if l.MarkerPlace == wire.MarkerOnDevice {
-			data.FS = markerRecorder(cfg.WitnessDir)
+			data.FS = markerRecorder(cfg.MarkerDir)
 		}
 		env.FS = data
 	}

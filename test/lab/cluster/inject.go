@@ -162,7 +162,7 @@ func (n *node) damage(f Fault, began time.Time, random *rand.Rand) (err error) {
 
 // damageMarker does what a fault does to the rollback marker of a node that is down.
 func (n *node) damageMarker(f Fault, random *rand.Rand) error {
-	dir := n.cluster.witnessDir(n.address.Name)
+	dir := n.cluster.markerDir(n.address.Name)
 	onDevice := n.cluster.options.MarkerOnDevice
 	switch {
 	case onDevice && f.Do == PowerCut:

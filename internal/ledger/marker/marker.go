@@ -1,7 +1,7 @@
-// Package witness shows whether a disk is the one that a node last wrote to. After each
+// Package marker has the rollback marker, which shows whether a disk is the one that a node last wrote to. After each
 // sync, and before any reply, a random stamp that went to the disk is copied to a place
 // that no backup covers: memory, or another device.
-package witness
+package marker
 
 import (
 	"encoding/binary"
@@ -22,17 +22,17 @@ import (
 const markerFile = "witness"
 
 // Stamps go to the disk with each write. They are random, not counted: a count on a
-// restored disk could catch up with the witness's.
+// restored disk could catch up with the rollback marker's.
 type Stamps struct {
 	Now uint64
-	// Before is the stamp that the witness held at the time, and still holds after a crash between the two.
+	// Before is the stamp that the rollback marker held at the time, and still holds after a crash between the two.
 	Before uint64
 }
 
-func (s Stamps) cover(witnessed uint64) bool { return s.Now == witnessed || s.Before == witnessed }
+func (s Stamps) cover(marked uint64) bool { return s.Now == marked || s.Before == marked }
 
-// Witness is safe for concurrent use, but only one goroutine may stamp the log.
-type Witness struct {
+// Marker is safe for concurrent use, but only one goroutine may stamp the log.
+type Marker struct {
 	fs           vfs.FS
 	dir, cluster string
 	// tally stands in for payload files, which carry no stamps. It need not be synced: if it
@@ -53,9 +53,9 @@ type Witness struct {
 // since the stamp that was handed out does not cover it.
 var ErrSurrendered = errors.New("the rollback marker has been left with another node")
 
-// Open returns the witness, and its verdict on a disk whose log ends with these stamps.
-func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Witness, fence.Trust, error) {
-	w := &Witness{fs: fs, dir: dir, cluster: cluster, found: log, trust: fence.Doubtful}
+// Open returns the rollback marker, and its verdict on a disk whose log ends with these stamps.
+func Open(fs vfs.FS, dir, diskDir, cluster string, log Stamps) (*Marker, fence.Trust, error) {
+	w := &Marker{fs: fs, dir: dir, cluster: cluster, found: log, trust: fence.Doubtful}
 	var err error
 	if w.file, err = openMarker(fs, dir); err != nil {
 		return nil, 0, fmt.Errorf("opening the witness: %w", err)
@@ -93,7 +93,7 @@ func LastStamp(fs vfs.FS, dir, cluster string) uint64 {
 		return 0 // Open reports it
 	}
 	defer f.Close()
-	words, _ := (&Witness{cluster: cluster}).read(f, 3)
+	words, _ := (&Marker{cluster: cluster}).read(f, 3)
 	if words == nil {
 		return 0
 	}
@@ -116,14 +116,14 @@ func open(fs vfs.FS, dir, name string) (vfs.File, error) {
 }
 
 // Next returns the stamps for the next write to the log.
-func (w *Witness) Next() Stamps {
+func (w *Marker) Next() Stamps {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return Stamps{Now: rand.Uint64(), Before: w.log}
 }
 
 // Logged records that the write with these stamps is durable, and what the node had shown by then.
-func (w *Witness) Logged(s Stamps, trust fence.Trust) error {
+func (w *Marker) Logged(s Stamps, trust fence.Trust) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.surrendered {
@@ -134,7 +134,7 @@ func (w *Witness) Logged(s Stamps, trust fence.Trust) error {
 }
 
 // Stored records that payloads have been synced.
-func (w *Witness) Stored() error {
+func (w *Marker) Stored() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := rand.Uint64()
@@ -145,7 +145,7 @@ func (w *Witness) Stored() error {
 
 // Surrender makes the marker void, and returns the log's stamp for another node to keep during a reboot.
 // The next process finds no marker here, even if the machine does not reboot after all.
-func (w *Witness) Surrender() (stamp uint64, err error) {
+func (w *Marker) Surrender() (stamp uint64, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.trust < fence.Voting {
@@ -160,11 +160,11 @@ func (w *Witness) Surrender() (stamp uint64, err error) {
 }
 
 // Matches says whether a stamp from Surrender fits the log as it was at Open. It does no I/O and takes no lock.
-func (w *Witness) Matches(stamp uint64) bool { return w.found.cover(stamp) }
+func (w *Marker) Matches(stamp uint64) bool { return w.found.cover(stamp) }
 
 // testify syncs, which costs nothing in memory and is needed on a device: an outdated
-// witness would vouch for an outdated disk.
-func (w *Witness) testify() error {
+// rollback marker would vouch for an outdated disk.
+func (w *Marker) testify() error {
 	err := w.write(w.file, w.log, w.payloads, uint64(w.trust))
 	if err == nil {
 		err = w.file.SyncData()
@@ -176,19 +176,19 @@ func (w *Witness) testify() error {
 }
 
 // SyncTally is for calling now and then. It makes the check of payloads after a power cut rarer.
-func (w *Witness) SyncTally() error { return w.tally.SyncData() }
+func (w *Marker) SyncTally() error { return w.tally.SyncData() }
 
-// Close leaves the witness as a crash would.
-func (w *Witness) Close() error { return errors.Join(w.file.Close(), w.tally.Close()) }
+// Close leaves the rollback marker as a crash would.
+func (w *Marker) Close() error { return errors.Join(w.file.Close(), w.tally.Close()) }
 
 var table = crc64.MakeTable(crc64.ECMA)
 
 // checksum covers the cluster, so that what another has left behind counts for nothing.
-func (w *Witness) checksum(data []byte) uint64 {
+func (w *Marker) checksum(data []byte) uint64 {
 	return crc64.Update(crc64.Checksum([]byte(w.cluster), table), table, data)
 }
 
-func (w *Witness) write(f vfs.File, words ...uint64) error {
+func (w *Marker) write(f vfs.File, words ...uint64) error {
 	data := make([]byte, 0, 32)
 	for _, word := range words {
 		data = binary.LittleEndian.AppendUint64(data, word)
@@ -198,7 +198,7 @@ func (w *Witness) write(f vfs.File, words ...uint64) error {
 }
 
 // read returns no words unless the file holds n of this cluster's. A file that cannot be read is an error.
-func (w *Witness) read(f vfs.File, n int) ([]uint64, error) {
+func (w *Marker) read(f vfs.File, n int) ([]uint64, error) {
 	data, words := make([]byte, 8*n+8), make([]uint64, n)
 	got, err := f.ReadAt(data, 0)
 	if got < len(data) && !errors.Is(err, io.EOF) {

@@ -1,4 +1,4 @@
-package witness
+package marker
 
 import (
 	"errors"
@@ -14,7 +14,7 @@ import (
 // written, so the new marker says no more than the old one would have.
 //
 // An error means that the next start may find no marker.
-func (w *Witness) RestoreIfMissing() (restored bool, err error) {
+func (w *Marker) RestoreIfMissing() (restored bool, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	held, err := w.file.Stat()
@@ -47,7 +47,7 @@ func (w *Witness) RestoreIfMissing() (restored bool, err error) {
 
 // checkStillOn keeps a marker from being written under the mount point of a device that has been unmounted.
 // A backup might cover it there, and the marker on the device would fall behind.
-func (w *Witness) checkStillOn(device uint64) error {
+func (w *Marker) checkStillOn(device uint64) error {
 	dir := w.dir
 	info, err := w.fs.Stat(dir)
 	for errors.Is(err, iofs.ErrNotExist) && dir != w.fs.PathDir(dir) {

@@ -1,4 +1,4 @@
-package witness
+package marker
 
 import (
 	"errors"
@@ -15,7 +15,7 @@ import (
 
 func TestVerdicts(t *testing.T) {
 	fs := vfs.NewMem()
-	open := func(cluster, diskDir string, log Stamps) (*Witness, fence.Trust) {
+	open := func(cluster, diskDir string, log Stamps) (*Marker, fence.Trust) {
 		w, trust, err := Open(fs, "/witness", diskDir, cluster, log)
 		if err != nil {
 			t.Fatal(err)
@@ -28,7 +28,7 @@ func TestVerdicts(t *testing.T) {
 			t.Errorf("%s: trust %d, want %d", what, got, want)
 		}
 	}
-	logged := func(w *Witness, trust fence.Trust) Stamps {
+	logged := func(w *Marker, trust fence.Trust) Stamps {
 		stamps := w.Next()
 		if w.Stored() != nil || w.Logged(stamps, trust) != nil {
 			t.Fatal("could not write")
@@ -39,7 +39,7 @@ func TestVerdicts(t *testing.T) {
 	w, _ := open("x", "/disk", Stamps{})
 	expect("a node that has not caught up", "x", "/disk", logged(w, fence.Doubtful), fence.Doubtful)
 	old := logged(w, fence.Sound)
-	abandoned := w.Next() // synced and backed up, but never witnessed
+	abandoned := w.Next() // synced and backed up, but never noted in the marker
 	expect("a crash before the witness is written", "x", "/disk", abandoned, fence.Sound)
 	current := logged(w, fence.Sound)
 	expect("a restart", "x", "/disk", current, fence.Sound)
@@ -102,14 +102,14 @@ func TestAMarkerThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
 // The reboot is called off, so the void marker is still there when an old disk is put in. Every start writes to the log.
 func TestAStartOnAnOldDiskDoesNotMakeItMatchADepositedMarker(t *testing.T) {
 	fs := vfs.NewMem()
-	start := func(log Stamps) *Witness {
+	start := func(log Stamps) *Marker {
 		w, _, err := Open(fs, "/witness", "/disk", "x", log)
 		if err != nil {
 			t.Fatal(err)
 		}
 		return w
 	}
-	write := func(w *Witness, trust fence.Trust) Stamps {
+	write := func(w *Marker, trust fence.Trust) Stamps {
 		stamps := w.Next()
 		if err := w.Logged(stamps, trust); err != nil {
 			t.Fatal(err)
