@@ -69,7 +69,7 @@ func (w *bitWriter) emptyBlock() {
 	w.code(0, 1)
 }
 
-// costlyFrame has sound checksums and a permitted size. Its values are hundreds of empty blocks.
+// costlyFrame has valid checksums and a permitted size. Its values are hundreds of empty blocks.
 func costlyFrame(classes, items int) []byte {
 	var w bitWriter
 	for len(w.bytes) < 4*classes*items {
@@ -106,9 +106,9 @@ func repeatFrame(d desk, site *client.Client, next []byte, start <-chan struct{}
 
 // Revoking is the remedy that docs/design/security.md gives against a site that misbehaves. It must end what the site has open.
 func TestRevokingASiteEndsItsOpenUploadRequests(t *testing.T) {
-	sound := func(site *client.Client) []byte { return frame(site, 1, 2, 500) }
+	intact := func(site *client.Client) []byte { return frame(site, 1, 2, 500) }
 	malformed := func(*client.Client) []byte { return costlyFrame(14, 500) }
-	for name, makeFrame := range map[string]func(*client.Client) []byte{"sound frames": sound, "malformed frames": malformed} {
+	for name, makeFrame := range map[string]func(*client.Client) []byte{"sound frames": intact, "malformed frames": malformed} {
 		t.Run(name, func(t *testing.T) {
 			d, _ := pinnedNodes(t, 1)
 			rogue, start := d.client("rogue.json"), make(chan struct{})

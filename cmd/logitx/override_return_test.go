@@ -161,7 +161,7 @@ func TestANodeFromAnotherForkKeepsItsLedgerIfItWasDownDuringAnOverride(t *testin
 	f.nodes[f.c] = f.serve(f.c)
 	await(t, "the third node to rejoin or to stop", func() bool {
 		own := f.nodeStatus(f.c)
-		return own.State == wire.NodeSound || own.NeedsOperator
+		return own.State == wire.NodeHealthy || own.NeedsOperator
 	})
 	if !f.nodeStatus(f.c).NeedsOperator {
 		t.Fatalf("only node%d had the receipts %v and a revocation, and it has discarded its ledger and rejoined:\n%s", f.c, f.forgotten, f.summary())

@@ -214,7 +214,7 @@ func TestAFounderGivesNoSecondVoteUntilItsFileNamesTheNewcomer(t *testing.T) {
 
 	d.run(fmt.Sprintf("node add node2 %s,%s --dir . --data-dir {name} --timeout 2m", addresses[1].Public, addresses[1].Peer))
 	d.serve(2)
-	await(t, "node2 to catch up", func() bool { return d.nodeStatus(2).State == wire.NodeSound })
+	await(t, "node2 to catch up", func() bool { return d.nodeStatus(2).State == wire.NodeHealthy })
 	if within(3*time.Second, func() bool { return d.nodeStatus(2).Voter }) {
 		t.Fatal("node2 votes, and an old disk of node1 would not know to ask it")
 	}

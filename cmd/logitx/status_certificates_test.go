@@ -31,7 +31,7 @@ func TestStatusCountsANodeWhoseCertificateItRefusesAsLost(t *testing.T) {
 		stdout, _, _ := d.try("status --json")
 		s = wire.Status{}
 		seen, _ := statusAt(t, admin, 1)
-		return seen.Healthy && json.Unmarshal([]byte(stdout), &s) == nil && len(s.Nodes) == 3 && s.Nodes[2].State == wire.NodeSound &&
+		return seen.Healthy && json.Unmarshal([]byte(stdout), &s) == nil && len(s.Nodes) == 3 && s.Nodes[2].State == wire.NodeHealthy &&
 			s.Serving && (s.Healthy || strings.Contains(stdout, "certificate of node3"))
 	})
 	if words := strings.Join(s.Summary, "\n"); s.Healthy || s.Survives != 0 || strings.Contains(words, "can survive") {

@@ -162,13 +162,13 @@ func TestTheStateHashCoversEverySavedField(t *testing.T) {
 
 func TestOnePassFindsAnyChangedSlot(t *testing.T) {
 	const sites, shards = 700, 3
-	sound := hashedState(sites, shards)
-	passOver(sound)
+	intact := hashedState(sites, shards)
+	passOver(intact)
 	for _, slot := range []int{0, sites - 1, sites, 3 * sites / 2, sites*shards - 1} {
 		s := hashedState(sites, shards)
 		s.Exchanges[0].shards[slot/sites].weights(slot%sites, 4)[3]++
 		passOver(s)
-		if s.Hashes.Checks != sound.Hashes.Checks || s.Hashes.State == sound.Hashes.State {
+		if s.Hashes.Checks != intact.Hashes.Checks || s.Hashes.State == intact.Hashes.State {
 			t.Errorf("a change to slot %d goes unnoticed", slot)
 		}
 	}

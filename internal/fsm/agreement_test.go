@@ -104,7 +104,7 @@ func requireSameState(t *testing.T, a, b *rig) {
 	}
 }
 
-// searchSomething requires that a sound archive is never taken for one that has lost a row.
+// searchSomething requires that an intact archive is never taken for one that has lost a row.
 func searchSomething(t *testing.T, r *rig, random *rand.Rand) {
 	t.Helper()
 	for _, e := range r.state.Exchanges {

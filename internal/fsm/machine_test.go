@@ -73,7 +73,7 @@ func (r *rig) apply(c exchange.Command) exchange.Outcome {
 }
 
 // A wiped node is readmitted at one index, and gets a snapshot of a later one. Torture found
-// such a node sound with no payloads at all, since they counted as needed only from the snapshot on.
+// such a node healthy with no payloads at all, since they counted as needed only from the snapshot on.
 func TestASnapshotsPayloadsAreNeededByEarlierEntries(t *testing.T) {
 	leader := newRig(t, alone(), wire.Settings{Shards: 1})
 	content := wire.NewContent(1, []byte{1}, []byte{7})

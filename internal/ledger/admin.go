@@ -19,7 +19,7 @@ type Change = roster.Change
 const (
 	// Add makes a new machine a member. It gets a vote by itself once it has caught up, payloads included.
 	Add = roster.Add
-	// Remove takes a node out, dead or alive, unless too few sound ones would remain.
+	// Remove takes a node out, dead or alive, unless too few healthy ones would remain.
 	Remove = roster.Remove
 	// Replace gives a member's name to a new machine, at the same address or another, and ends the old one's certificate.
 	Replace = roster.Replace

@@ -68,5 +68,5 @@ func create(fs vfs.FS, dir, markerDir, cluster, self string, founders []Member, 
 		return err
 	}
 	notes := anchored{Notes: replica.Notes{Finding: replica.InPlace}, Logged: store.End()}
-	return errors.Join(w.Stored(), w.SyncTally(), w.Logged(stamps, fence.Sound), writeAnchor(fs, dir, notes, true))
+	return errors.Join(w.Stored(), w.SyncTally(), w.Logged(stamps, fence.Trusted), writeAnchor(fs, dir, notes, true))
 }

@@ -142,7 +142,7 @@ func TestDiskFromBeforeAPayloadIsReadmitted(t *testing.T) {
 	n.lacking.Store(true)
 	n.start()
 	n.says("fetching the uploads")
-	if _, sound := n.Ledger.Replica(); sound || n.Membership().Epoch == epoch || !errors.Is(n.Ready(), ledger.ErrFenced) {
+	if _, healthy := n.Ledger.Replica(); healthy || n.Membership().Epoch == epoch || !errors.Is(n.Ready(), ledger.ErrFenced) {
 		t.Fatalf("its claims count still: %+v", n.Status())
 	}
 	n.kill() // a restart is no way round

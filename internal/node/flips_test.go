@@ -13,7 +13,7 @@ import (
 )
 
 // twoViews is one crowd, whose shard is followed, as seen from two nodes of three.
-func twoViews(t *testing.T) (spoilt, sound *crowd) {
+func twoViews(t *testing.T) (spoilt, intact *crowd) {
 	t.Parallel()
 	const sites = 160 // ten in each pool, so that every pool has sums
 	nodes := startNodes(t, 3, node.ListThresholds{SentAsChanges: sites, Followed: sites})
@@ -64,8 +64,8 @@ func TestABitThatFlipsInCachedLabelsIsFound(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	spoilt, sound := twoViews(t)
-	want := sound.answers()
+	spoilt, intact := twoViews(t)
+	want := intact.answers()
 	spoilt.answers()
 	for _, path := range spoilt.FlipKept("") {
 		spoilt.FlipKept(path)
@@ -83,12 +83,12 @@ func TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	spoilt, sound := twoViews(t)
+	spoilt, intact := twoViews(t)
 	spoilt.answers()
 	for i, path := range spoilt.FlipKept("") {
 		spoilt.FlipKept(path)
 		spoilt.upload(spoilt.sites[:2], uint64(2+i), byte(40+i))
-		if !slices.EqualFunc(spoilt.answers(), sound.answers(), bytes.Equal) {
+		if !slices.EqualFunc(spoilt.answers(), intact.answers(), bytes.Equal) {
 			t.Fatalf("after a flip in %s, the node serves another next version than its peer", path)
 		}
 	}

@@ -8,11 +8,11 @@ import (
 )
 
 func TestWhatAnOperatorCanDoNext(t *testing.T) {
-	upgraded := wire.NodeStatus{Name: "new", State: wire.NodeSound, Build: wire.ThisBuild()}
+	upgraded := wire.NodeStatus{Name: "new", State: wire.NodeHealthy, Build: wire.ThisBuild()}
 	in := func(state string) wire.NodeStatus {
 		return wire.NodeStatus{Name: "other", State: state, Build: wire.ThisBuild()}
 	}
-	old := wire.NodeStatus{Name: "other", State: wire.NodeSound}
+	old := wire.NodeStatus{Name: "other", State: wire.NodeHealthy}
 	const newest = wire.NewestLevel
 	for _, c := range []struct {
 		level, logged          wire.Level
@@ -24,8 +24,8 @@ func TestWhatAnOperatorCanDoNext(t *testing.T) {
 		{0, 0, wire.NodeStatus{Name: "other", State: wire.NodeUnreachable}, false, true, "other does not answer"},
 		{0, 0, in(wire.NodeDiverged), false, true, "other has diverged"},
 		{0, 0, in(wire.NodeCatchingUp), true, true, "logitx upgrade finalize"},
-		{0, newest, in(wire.NodeSound), true, false, "no node can go back"},
-		{newest, newest, in(wire.NodeSound), false, false, "which is the newest"},
+		{0, newest, in(wire.NodeHealthy), true, false, "no node can go back"},
+		{newest, newest, in(wire.NodeHealthy), false, false, "which is the newest"},
 		{newest, newest, old, false, false, "cannot catch up until it is upgraded"},
 	} {
 		u := DescribeUpgrade(c.level, c.logged, []wire.NodeStatus{upgraded, c.other})

@@ -27,10 +27,10 @@ func contents(t *testing.T, disk *vfs.MemFS, path string) []byte {
 func TestAFlippedBitCostsOnlyItsOwnRecord(t *testing.T) {
 	const size = 20
 	items := newItems(3, size)
-	sound, segment, index := sealedDisk(t, items)
+	intact, segment, index := sealedDisk(t, items)
 	for _, indexed := range []bool{true, false} {
 		for at := range 3 * (headerBytes + size) {
-			disk := crash(sound, 0, 0)
+			disk := crash(intact, 0, 0)
 			contents(t, disk, segment)[at] ^= 1 << (at % 8)
 			if !indexed {
 				must(t, disk.Remove(index))
@@ -51,10 +51,10 @@ func TestAFlippedBitCostsOnlyItsOwnRecord(t *testing.T) {
 
 func TestADamagedIndexCostsNothing(t *testing.T) {
 	items := newItems(40, 20)
-	sound, _, index := sealedDisk(t, items)
-	want := contents(t, sound, index)
+	intact, _, index := sealedDisk(t, items)
+	want := contents(t, intact, index)
 	for at := 0; at < len(want); at += 7 {
-		disk := crash(sound, 0, 0)
+		disk := crash(intact, 0, 0)
 		contents(t, disk, index)[at] ^= 1
 		s := openStill(t, disk)
 		requireHas(t, s, true, items...)
@@ -74,15 +74,15 @@ func TestADamagedIndexCostsNothing(t *testing.T) {
 
 func TestACutOrRemovedSegmentIsMissing(t *testing.T) {
 	items := newItems(4, 100)
-	sound, segment, index := sealedDisk(t, items)
+	intact, segment, index := sealedDisk(t, items)
 	for _, indexed := range []bool{true, false} {
 		for size := 0; size < 4*(headerBytes+100); size += 13 {
-			disk := crash(sound, 0, 0)
+			disk := crash(intact, 0, 0)
 			must(t, disk.Remove(segment))
 			if size > 0 {
 				f, err := disk.Create(segment, "")
 				must(t, err)
-				_, err = f.Write(slices.Clone(contents(t, sound, segment)[:size]))
+				_, err = f.Write(slices.Clone(contents(t, intact, segment)[:size]))
 				must(t, err)
 			}
 			if !indexed {

@@ -131,10 +131,10 @@ func TestAnUnreadableCopyThatNothingNeedsIsForgotten(t *testing.T) {
 // A segment without an index is one that was open at a crash, and nothing else says what it holds.
 func TestAnyFailedReadAtTheStartCostsNoPayload(t *testing.T) {
 	items := newItems(3, 100)
-	sound, _, index := sealedDisk(t, items)
+	intact, _, index := sealedDisk(t, items)
 	for _, indexed := range []bool{true, false} {
 		for nth, reached := int32(1), true; reached; nth++ {
-			disk := crash(sound, 0, 0)
+			disk := crash(intact, 0, 0)
 			if !indexed {
 				must(t, disk.Remove(index))
 			}

@@ -115,7 +115,7 @@ func parseRecord(b []byte, offset uint32) (r record, ok bool) {
 		le.Uint32(b[markBytes:]) == crc32c.Update(0, b[markBytes+checksumBytes:r.bytes()])
 }
 
-// scanRecords returns every sound record in a segment, whatever lies between them.
+// scanRecords returns every intact record in a segment, whatever lies between them.
 func scanRecords(b []byte, mark uint64) (records []record) {
 	needle := le.AppendUint64(nil, mark)
 	for at := 0; ; {

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternway/logitx/internal/disk/integrity"
 )
 
-// The scrub finds damage in payloads that nobody reads, while the peers' copies are still sound. It starts with
+// The scrub finds damage in payloads that nobody reads, while the peers' copies are still intact. It starts with
 // what was on the disk at Open. It reads the disk itself: the page cache would hide damage for as long as it lasts.
 
 // retryScrubAfter is the wait for a segment that could not be checked.

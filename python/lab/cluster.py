@@ -97,7 +97,7 @@ class Cluster:
         self._pids[node] = self._processes[-1].pid
 
     def replace(self, node: str) -> None:
-        """Gives a node's place to a new one at another address, and waits until that is sound."""
+        """Gives a node's place to a new one at another address, and waits until that is healthy."""
         with socket.create_server(("127.0.0.1", 0)) as public, socket.create_server(("127.0.0.1", 0)) as peer:
             host = ",".join(f"127.0.0.1:{s.getsockname()[1]}" for s in (public, peer))
         self.run("node", "replace", node, host, "--dir", self.directory, "--data-dir", f"{node}-new")

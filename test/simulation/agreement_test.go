@@ -161,21 +161,21 @@ func TestANodeWithoutAVoteIsCheckedToo(t *testing.T) {
 func TestTwoStatesThatDifferWaitEvenAcrossRestartsUntilALaggingNodeDecides(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
 		w.divergent = true
-		sound, lagging := others[0], others[1]
+		healthy, lagging := others[0], others[1]
 		lagging.kill()
 		w.run(time.Second)
 		leader.disk.flaw = 1
-		w.silent(leader, sound)
-		for _, n := range []*node{leader, sound} {
+		w.silent(leader, healthy)
+		for _, n := range []*node{leader, healthy} {
 			n.kill()
 			n.start()
 		}
-		if w.runUntil(5*time.Second, func() bool { return leader.ready() || sound.ready() || leader.outvoted() || sound.outvoted() }) {
+		if w.runUntil(5*time.Second, func() bool { return leader.ready() || healthy.ready() || leader.outvoted() || healthy.outvoted() }) {
 			w.fail("diverged", "a restart has settled the contest")
 		}
 		lagging.start()
 		w.awaitOutvoted(leader)
-		w.wantServing(sound, lagging)
+		w.wantServing(healthy, lagging)
 	})
 }
 
@@ -375,8 +375,8 @@ func TestANodeThatIsRestoredWithItsMarkerUnderTheSameLeaderIsFencedAndCatchesUp(
 		n.marker = marker
 		n.start()
 		fenced := func() bool {
-			_, sound := n.process.replica.Sound()
-			return !sound
+			_, healthy := n.process.replica.Healthy()
+			return !healthy
 		}
 		if !w.runUntil(time.Second, fenced) {
 			w.fail("answered", "%s has not noticed that its disk is old", n.Name)

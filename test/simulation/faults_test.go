@@ -246,7 +246,7 @@ func (w *world) leader() *node {
 	return nil
 }
 
-// settle demands that every member becomes a sound voter, unaided, and answers.
+// settle demands that every member becomes a healthy voter, unaided, and answers.
 func (w *world) settle(limit time.Duration) {
 	if !w.runUntil(limit, func() bool {
 		return w.settled() && !slices.ContainsFunc(w.members(), func(n *node) bool { return !n.ready() })

@@ -28,7 +28,7 @@ type node struct {
 	replayTime time.Duration
 	// badLinks names the peers that its table of health would say large messages do not reach.
 	badLinks []string
-	// unrecovered is set from the loss of any synced write until the node says that it is sound.
+	// unrecovered is set from the loss of any synced write until the node says that it is healthy.
 	unrecovered bool
 	// everLost is set for good by the first such loss.
 	everLost bool
@@ -106,7 +106,7 @@ func (w *world) addresses() (addresses []roster.Address) {
 
 func (n *node) create(log replica.Disk) {
 	n.disk.log, n.disk.stamp, n.Replica = log, n.w.unique(), log.Replica
-	n.marker = testimony{stamp: n.disk.stamp, trust: fence.Sound}
+	n.marker = testimony{stamp: n.disk.stamp, trust: fence.Trusted}
 	n.disk.notes = replica.Notes{Finding: replica.InPlace}
 	n.backUp()
 }
@@ -121,7 +121,7 @@ func (n *node) backUp() {
 func (n *node) verdict() fence.Trust {
 	switch s := n.w.sabotage; {
 	case s == noFence, s == trustReboots && n.marker.trust < fence.Voting:
-		return fence.Sound
+		return fence.Trusted
 	case n.marker.trust < fence.Voting:
 		n.marker.stamp = 0
 		return fence.Doubtful
@@ -158,7 +158,7 @@ func (n *node) start() {
 	p.renewAnchor()
 	p.check()
 	p.openPayloads()
-	if _, sound := p.replica.Sound(); !sound {
+	if _, healthy := p.replica.Healthy(); !healthy {
 		p.mustHold = uint64(len(w.incarnation))
 	}
 	p.do(p.tick)

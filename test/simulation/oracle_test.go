@@ -96,7 +96,7 @@ func (w *world) checkInSync(p *process) {
 }
 
 func (w *world) checkProcess(p *process) {
-	if _, sound := p.replica.Sound(); sound {
+	if _, healthy := p.replica.Healthy(); healthy {
 		p.unrecovered = false
 		if p.mustHold > 0 {
 			w.checkInSync(p)
@@ -122,7 +122,7 @@ func (w *world) checkProcess(p *process) {
 	w.leaders[term] = p.replica.Process()
 }
 
-// checkPayloads demands that the sound voters that lack a payload are no majority: or the
+// checkPayloads demands that the healthy voters that lack a payload are no majority: or the
 // loss of a minority more, which the operator is then entitled to, could take its last copy.
 func (w *world) checkPayloads() {
 	if w.membership.Zoned() {

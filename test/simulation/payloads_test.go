@@ -157,9 +157,9 @@ func (p *process) submit(number uint64) {
 		}
 		w.send(p.node, w.at(member.Address()), false, func(holder *process) {
 			holder.write(number, func() {
-				id, sound := holder.replica.Sound()
+				id, healthy := holder.replica.Healthy()
 				w.send(holder.node, p.node, false, func(caller *process) {
-					if caller != p || !sound || m.Covers(holders, slice) {
+					if caller != p || !healthy || m.Covers(holders, slice) {
 						return
 					}
 					if holders = append(holders, id); m.Covers(holders, slice) && p.ready() {

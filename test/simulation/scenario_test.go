@@ -189,7 +189,7 @@ func TestANodeWithACopyOfAnothersDiskDoesNotTakeThatNodesPart(t *testing.T) {
 		clone.replaceDisk(original.disk)
 		clone.powerCut()
 		clone.start()
-		if id, _ := clone.process.replica.Sound(); id == original.Replica {
+		if id, _ := clone.process.replica.Healthy(); id == original.Replica {
 			w.fail("two nodes", "%s has the id of %s", clone.Name, original.Name)
 		}
 		original.start()

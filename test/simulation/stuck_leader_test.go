@@ -236,7 +236,7 @@ func TestANodeWithoutAVoteThatRebootsOutOfTheLeadersReachIsReadmitted(t *testing
 		})]
 		w.separate(leader, rebooting)
 		w.rebootCleanly(0, rebooting)
-		if !w.runUntil(20*time.Second, func() bool { _, sound := rebooting.process.replica.Sound(); return sound }) {
+		if !w.runUntil(20*time.Second, func() bool { _, healthy := rebooting.process.replica.Healthy(); return healthy }) {
 			w.fail("fenced", "the node was not readmitted")
 		}
 	})

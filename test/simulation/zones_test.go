@@ -101,7 +101,7 @@ func TestNoReplacementLeavesASliceInOneZone(t *testing.T) {
 	}
 }
 
-// Sound tells the operator that another disk may go. With a voter short, that would be half of the votes.
+// A healthy state tells the operator that another disk may go. With a voter short, that would be half of the votes.
 func TestTheHeirOfAZonesVoterIsSoundOnlyOnceItVotes(t *testing.T) {
 	w := newZonedWorld(1, 6, 3, "")
 	if err := w.play(func(w *world) {

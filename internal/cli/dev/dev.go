@@ -145,7 +145,7 @@ func (c *cluster) supervise(ctx context.Context) error {
 	return nil
 }
 
-// whyNotReady is nil once every running node has answered a linearizable read, and sees the others as sound.
+// whyNotReady is nil once every running node has answered a linearizable read, and sees the others as healthy.
 func (c *cluster) whyNotReady(ctx context.Context, admin *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -158,7 +158,7 @@ func (c *cluster) whyNotReady(ctx context.Context, admin *client.Client) error {
 			continue
 		}
 		s, err := admin.StatusAt(ctx, i)
-		if err == nil && (!s.Readable || whole && len(s.Nodes) == len(c.nodes) && !allSound(s)) {
+		if err == nil && (!s.Readable || whole && len(s.Nodes) == len(c.nodes) && !allHealthy(s)) {
 			err = errors.New(strings.Join(s.Summary, " "))
 		}
 		if err == nil {
@@ -171,9 +171,9 @@ func (c *cluster) whyNotReady(ctx context.Context, admin *client.Client) error {
 	return nil
 }
 
-func allSound(s wire.Status) bool {
+func allHealthy(s wire.Status) bool {
 	for _, n := range s.Nodes {
-		if n.State != wire.NodeSound {
+		if n.State != wire.NodeHealthy {
 			return false
 		}
 	}

@@ -64,7 +64,7 @@ func (p *rowReader) readArchived(k, v []byte) (exchange.Row, error) {
 	return r, nil
 }
 
-// testIfArchived keeps a wrong row out of snapshots and backups, from which it would stop sound nodes.
+// testIfArchived keeps a wrong row out of snapshots and backups, from which it would stop healthy nodes.
 // It takes the row off the sums, unless they are nil.
 func (p *rowReader) testIfArchived(k, v []byte, left archiveSums) error {
 	if k[0] != kindArchived {

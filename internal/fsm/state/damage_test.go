@@ -69,9 +69,9 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 func TestAFailedReadAtTheStartIsNotDamage(t *testing.T) {
 	t.Parallel()
-	sound := flushedDisk(1)
+	intact := flushedDisk(1)
 	for nth, reached := int32(1), true; reached; nth++ {
-		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		disk := intact.CrashClone(vfs.CrashCloneCfg{})
 		var reads atomic.Int32
 		failure := []error{syscall.EIO, syscall.EMFILE, syscall.EACCES}[nth%3]
 		_, err := start(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -149,8 +149,8 @@ func TestANewerFormatOfPebbleIsRefusedAndLeftAlone(t *testing.T) {
 func TestAFlippedBitOrALostFileIsHarmlessOrDamage(t *testing.T) {
 	t.Parallel()
 	const last = 2
-	sound := flushedDisk(last)
-	tables := len(filesIn(sound, firstDB, tableSuffix))
+	intact := flushedDisk(last)
+	tables := len(filesIn(intact, firstDB, tableSuffix))
 	judge := func(disk *vfs.MemFS, what string, mayLookTorn bool) {
 		t.Helper()
 		index, err := start(disk)
@@ -165,13 +165,13 @@ func TestAFlippedBitOrALostFileIsHarmlessOrDamage(t *testing.T) {
 			t.Fatalf("%s: of %d tables, only %v were kept", what, tables, kept)
 		}
 	}
-	for _, name := range filesIn(sound, firstDB, "") {
-		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+	for _, name := range filesIn(intact, firstDB, "") {
+		disk := intact.CrashClone(vfs.CrashCloneCfg{})
 		check(disk.Remove(firstDB + name))
 		judge(disk, "without "+name, false)
-		size := int(must(sound.Stat(firstDB + name)).Size())
+		size := int(must(intact.Stat(firstDB + name)).Size())
 		for at := 0; at < size; at += 1 + size/16 {
-			disk := sound.CrashClone(vfs.CrashCloneCfg{})
+			disk := intact.CrashClone(vfs.CrashCloneCfg{})
 			must(disk.UnsafeGetFileDataBuffer(firstDB + name))[at] ^= 1 << (at % 8)
 			judge(disk, "a bit of "+name, strings.HasPrefix(name, "MANIFEST") && at > size/2)
 		}
@@ -179,8 +179,8 @@ func TestAFlippedBitOrALostFileIsHarmlessOrDamage(t *testing.T) {
 }
 
 func TestATornManifestIsNotDamage(t *testing.T) {
-	sound := flushedDisk(2)
-	manifest := must(sound.UnsafeGetFileDataBuffer(must(manifestPath(sound, firstDB))))
+	intact := flushedDisk(2)
+	manifest := must(intact.UnsafeGetFileDataBuffer(must(manifestPath(intact, firstDB))))
 	for size := len(manifest) / 2; size <= len(manifest); size++ {
 		zeroed := append(slices.Clone(manifest[:size]), make([]byte, len(manifest)-size)...)
 		if err := errors.Join(checkManifest("cut", manifest[:size]), checkManifest("zeroed", zeroed)); err != nil {
@@ -208,9 +208,9 @@ func snapshotAt(t *testing.T, index uint64) []byte {
 
 func TestARestoreChangesTheStateIfAndOnlyIfItSucceeds(t *testing.T) {
 	t.Parallel()
-	snapshot, sound := snapshotAt(t, 9), flushedDisk(2)
+	snapshot, intact := snapshotAt(t, 9), flushedDisk(2)
 	for nth, reached := int32(1), true; reached; nth++ {
-		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		disk := intact.CrashClone(vfs.CrashCloneCfg{})
 		var restoring atomic.Bool
 		var operations atomic.Int32
 		s := must(Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -43,15 +43,15 @@ func flipAtPercent(percent int) func(vfs.FS, string) {
 }
 
 func TestTwoDamagedStoresKeepTheArchiveThroughTheSnapshotOfOneThatLacksIt(t *testing.T) {
-	a, b, empty, sound := newFollower(t), newFollower(t), newFollower(t), newFollower(t)
+	a, b, empty, intact := newFollower(t), newFollower(t), newFollower(t), newFollower(t)
 	volumeRows = 1 << 20 // so that neither has the whole volume
-	for _, f := range []*follower{a, b, sound} {
+	for _, f := range []*follower{a, b, intact} {
 		for range 3 { // files that overlap
 			f.advance(3)
 			check(f.Flush())
 		}
 	}
-	empty.takeSnapshotOf(sound)
+	empty.takeSnapshotOf(intact)
 	a.spoilArchive(t, flipAtPercent(1))
 	// The other has a row that changed on its way to the disk.
 	var last []byte
@@ -59,7 +59,7 @@ func TestTwoDamagedStoresKeepTheArchiveThroughTheSnapshotOfOneThatLacksIt(t *tes
 	check(b.db.Set(last, []byte("no row"), pebble.NoSync))
 	b.condemnIfChanged(b.db, <-b.VerifyArchive(t.Context(), sched.Unlimited))
 
-	all := len(archiveOf(sound.Store))
+	all := len(archiveOf(intact.Store))
 	for _, f := range []*follower{a, b} {
 		f.takeSnapshotOf(empty)
 		if kept := len(archiveOf(f.Store)); kept < all/2 || kept == all || len(f.LackedVolumes()) != 1 || f.Damage() != nil {
@@ -68,62 +68,62 @@ func TestTwoDamagedStoresKeepTheArchiveThroughTheSnapshotOfOneThatLacksIt(t *tes
 	}
 	check(a.fetchFrom(t, b))
 	check(b.fetchFrom(t, a))
-	requireWhole(t, a, sound)
-	requireWhole(t, b, sound)
+	requireWhole(t, a, intact)
+	requireWhole(t, b, intact)
 }
 
 func TestADamagedStoreLacksOnlyItsBadVolume(t *testing.T) {
-	damaged, sound := newFollower(t), newFollower(t)
+	damaged, intact := newFollower(t), newFollower(t)
 	damaged.advance(8)
-	sound.advance(8)
+	intact.advance(8)
 	damaged.spoilArchive(t, flipAtPercent(1))
-	damaged.takeSnapshotOf(sound)
+	damaged.takeSnapshotOf(intact)
 	if lacked := damaged.LackedVolumes(); len(lacked) != 1 {
 		t.Errorf("it lacks the volumes %v", lacked)
 	}
-	check(damaged.fetchFrom(t, sound))
-	requireWhole(t, damaged, sound)
+	check(damaged.fetchFrom(t, intact))
+	requireWhole(t, damaged, intact)
 }
 
 // A node whose state had diverged may have rows that are intact, and that no other node has.
 func TestAnArchiveThatDoesNotAddUpGivesWayOnlyToAWholeOne(t *testing.T) {
 	for _, carried := range []bool{true, false} {
-		odd, sound, empty := newFollower(t), newFollower(t), newFollower(t)
+		odd, intact, empty := newFollower(t), newFollower(t), newFollower(t)
 		odd.advance(8)
-		sound.advance(8)
-		empty.takeSnapshotOf(sound)
+		intact.advance(8)
+		empty.takeSnapshotOf(intact)
 		var k, v []byte
 		check(scan(odd.db, kindArchived, func(key, value []byte) error { k, v = slices.Clone(key), slices.Clone(value); return nil }))
 		k[volumeKeyBytes-1] ^= 1
 		check(odd.db.Set(k, v, pebble.NoSync))
-		odd.takeSnapshotOf(sound)
-		if err := odd.fetchFrom(t, sound); !errors.Is(err, ErrArchiveDiffers) || !odd.NeedsWholeArchive() {
+		odd.takeSnapshotOf(intact)
+		if err := odd.fetchFrom(t, intact); !errors.Is(err, ErrArchiveDiffers) || !odd.NeedsWholeArchive() {
 			t.Fatalf("a row too many gives %v", err)
 		}
 		if carried {
-			_, rows, err := sound.SnapshotForPeer(math.MaxInt64)
+			_, rows, err := intact.SnapshotForPeer(math.MaxInt64)
 			check(err)
 			_, _, err = odd.Restore(rows)
 			check(err)
-			requireWhole(t, odd, sound)
+			requireWhole(t, odd, intact)
 			continue
 		}
-		odd.takeSnapshotOf(sound)
-		if kept := len(archiveOf(odd.Store)); kept < len(archiveOf(sound.Store)) || !slices.Equal(odd.LackedVolumes(), empty.LackedVolumes()) {
+		odd.takeSnapshotOf(intact)
+		if kept := len(archiveOf(odd.Store)); kept < len(archiveOf(intact.Store)) || !slices.Equal(odd.LackedVolumes(), empty.LackedVolumes()) {
 			t.Errorf("it has kept %d rows, and lacks the volumes %v", kept, odd.LackedVolumes())
 		}
 	}
 }
 
 func TestAStoreThatHasLostAFileOfItsArchiveKeepsTheOthers(t *testing.T) {
-	damaged, sound := newFollower(t), newFollower(t)
+	damaged, intact := newFollower(t), newFollower(t)
 	damaged.advance(8)
-	sound.advance(8)
+	intact.advance(8)
 	damaged.spoilArchive(t, func(fs vfs.FS, path string) {
 		flipAtPercent(1)(fs, path) // in case Pebble has it open
 		check(fs.Remove(path))
 	})
-	damaged.takeSnapshotOf(sound)
+	damaged.takeSnapshotOf(intact)
 	if lacked := damaged.LackedVolumes(); len(lacked) != 1 {
 		t.Errorf("it lacks the volumes %v", lacked)
 	}

@@ -110,7 +110,7 @@ func BenchmarkVerifyArchive(b *testing.B) {
 	b.ReportMetric(float64(s.db.head.Load().Archived)*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 }
 
-// The row was spoilt on its way to one node's files. A snapshot must not hand it on to a sound node, or to a backup.
+// The row was spoilt on its way to one node's files. A snapshot must not hand it on to a healthy node, or to a backup.
 func TestAnArchivedRowInWhichABitHasFlippedDoesNotTravelInASnapshot(t *testing.T) {
 	s, n := open(t, newFS()), newNetwork()
 	n.playSecond(2000)
@@ -126,9 +126,9 @@ func TestAnArchivedRowInWhichABitHasFlippedDoesNotTravelInASnapshot(t *testing.T
 	_, rows, err := s.Snapshot()
 	check(err)
 	defer rows.Close()
-	sound := open(t, newFS())
-	if _, _, err := sound.Restore(rows); err == nil {
-		t.Errorf("a sound node has taken the row, and now finds: %v", <-sound.VerifyArchive(t.Context(), sched.Unlimited))
+	intact := open(t, newFS())
+	if _, _, err := intact.Restore(rows); err == nil {
+		t.Errorf("a sound node has taken the row, and now finds: %v", <-intact.VerifyArchive(t.Context(), sched.Unlimited))
 	}
 	if s.db.damaged() == nil {
 		t.Error("the sender does not know that it needs another node's state")

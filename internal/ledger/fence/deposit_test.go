@@ -41,7 +41,7 @@ func TestWhatAVoterConfirms(t *testing.T) {
 		"a change of voters is committed":          {[]*roster.Membership{smaller}, false},
 		"another step follows a change of voters":  {[]*roster.Membership{since, smaller, readmit(smaller, "b", 44)}, false},
 	} {
-		if got := New(Sound, 1).Confirms(claim, asker, c.log[0], c.log[1:]); got != c.confirms {
+		if got := New(Trusted, 1).Confirms(claim, asker, c.log[0], c.log[1:]); got != c.confirms {
 			t.Errorf("%s: confirms is %v", name, got)
 		}
 		if New(Doubtful, 1).Confirms(claim, asker, c.log[0], c.log[1:]) {

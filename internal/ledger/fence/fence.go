@@ -20,8 +20,8 @@ const (
 	Doubtful
 	// Voting is a disk whose log keeps every promise, but which may lack payloads that it claimed.
 	Voting
-	// Sound is a disk that keeps every promise.
-	Sound
+	// Trusted is a disk that keeps every promise.
+	Trusted
 )
 
 // permit lets a node take part so far as no forgotten promise can be broken.
@@ -55,9 +55,9 @@ func New(trust Trust, ticket uint64) *Fence {
 // Trust is what has been shown so far.
 func (f *Fence) Trust() Trust { return f.trust }
 
-// Ticket is what the node asks the leader to commit, or 0 once it is sound.
+// Ticket is what the node asks the leader to commit, or 0 once it is healthy.
 func (f *Fence) Ticket() uint64 {
-	if f.trust == Sound {
+	if f.trust == Trusted {
 		return 0
 	}
 	return f.ticket
@@ -130,7 +130,7 @@ func (f *Fence) Admitted() bool { return f.admitted != 0 }
 // Whole tells the fence that the node holds every payload needed by entries up to index.
 func (f *Fence) Whole(index uint64) {
 	if f.trust == Voting && f.Admitted() && index >= f.admitted {
-		f.trust = Sound
+		f.trust = Trusted
 	}
 }
 

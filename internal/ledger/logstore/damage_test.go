@@ -59,11 +59,11 @@ func flipBit(t *testing.T, disk *vfs.MemFS, path string, offset int) {
 }
 
 func TestAnyFailedReadAtTheStartLeavesTheLogAsItWas(t *testing.T) {
-	sound := vfs.NewCrashableMem()
-	s, d := filled(t, sound)
+	intact := vfs.NewCrashableMem()
+	s, d := filled(t, intact)
 	must(t, s.Close())
 	for nth, reached := int32(1), true; reached; nth++ {
-		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		disk := intact.CrashClone(vfs.CrashCloneCfg{})
 		var reads atomic.Int32
 		_, found, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsRead && reads.Add(1) == nth {
@@ -109,9 +109,9 @@ func (f fileWithBadSector) ReadAt(b []byte, offset int64) (int, error) {
 }
 
 func TestAStartGoesOnPastABadSectorOnlyIfNothingInItIsNeeded(t *testing.T) {
-	sound, d := vfs.NewCrashableMem(), &twin{rand: rand.New(rand.NewPCG(5, 0))}
-	must(t, dirs.Make(sound, testDir))
-	s, _ := open(t, sound, testDir)
+	intact, d := vfs.NewCrashableMem(), &twin{rand: rand.New(rand.NewPCG(5, 0))}
+	must(t, dirs.Make(intact, testDir))
+	s, _ := open(t, intact, testDir)
 	s.segmentBytes = 4 * pageBytes
 	for len(s.segments) < 3 || s.offset < 2*pageBytes+pageBytes/2 {
 		must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, marker.Stamps{}))
@@ -120,7 +120,7 @@ func TestAStartGoesOnPastABadSectorOnlyIfNothingInItIsNeeded(t *testing.T) {
 	for i, seg := range s.segments {
 		for offset := int64(0); offset < seg.end; offset += pageBytes {
 			for _, applied := range []uint64{0, last} {
-				disk := sound.CrashClone(vfs.CrashCloneCfg{})
+				disk := intact.CrashClone(vfs.CrashCloneCfg{})
 				_, found, err := Open(badSector{disk, s.path(seg), offset}, testDir, "test", applied, quiet)
 				hidesTheEnd := i == len(s.segments)-1 && offset+pageBytes >= seg.end
 				if applied == 0 || hidesTheEnd {

@@ -63,15 +63,15 @@ func (f fileThatIsBad) ReadAt([]byte, int64) (int, error) {
 
 func TestARescueGoesOnWithoutAFileOfWhichNothingCanBeRead(t *testing.T) {
 	const pages = 20 * maxHoles
-	sound, d := vfs.NewCrashableMem(), &twin{rand: rand.New(rand.NewPCG(5, 0))}
-	must(t, dirs.Make(sound, testDir))
-	s, _ := open(t, sound, testDir)
+	intact, d := vfs.NewCrashableMem(), &twin{rand: rand.New(rand.NewPCG(5, 0))}
+	must(t, dirs.Make(intact, testDir))
+	s, _ := open(t, intact, testDir)
 	s.segmentBytes = pages * pageBytes
 	for len(s.segments) < 3 || s.offset < 2*maxHoles*pageBytes {
 		must(t, s.Save([]replica.Write{{Entries: d.append(1)}}, marker.Stamps{}))
 	}
 	for i, seg := range s.segments {
-		disk := badFile{sound.CrashClone(vfs.CrashCloneCfg{}), s.path(seg), new(int)}
+		disk := badFile{intact.CrashClone(vfs.CrashCloneCfg{}), s.path(seg), new(int)}
 		if _, _, err := Open(disk, testDir, "test", 0, quiet); !errors.Is(err, integrity.ErrUnreadable) {
 			t.Fatalf("without segment %d, Open gave %v", i, err)
 		}

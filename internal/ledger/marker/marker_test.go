@@ -38,11 +38,11 @@ func TestVerdicts(t *testing.T) {
 	expect("no witness", "x", "/disk", Stamps{}, fence.Doubtful)
 	w, _ := open("x", "/disk", Stamps{})
 	expect("a node that has not caught up", "x", "/disk", logged(w, fence.Doubtful), fence.Doubtful)
-	old := logged(w, fence.Sound)
+	old := logged(w, fence.Trusted)
 	abandoned := w.Next() // synced and backed up, but never noted in the marker
-	expect("a crash before the witness is written", "x", "/disk", abandoned, fence.Sound)
-	current := logged(w, fence.Sound)
-	expect("a restart", "x", "/disk", current, fence.Sound)
+	expect("a crash before the witness is written", "x", "/disk", abandoned, fence.Trusted)
+	current := logged(w, fence.Trusted)
+	expect("a restart", "x", "/disk", current, fence.Trusted)
 	expect("an old disk", "x", "/disk", old, fence.Lost)
 	expect("as many writes, but others", "x", "/disk", abandoned, fence.Lost)
 	expect("an empty disk", "x", "/empty", Stamps{}, fence.Lost)
@@ -77,10 +77,10 @@ func TestAMarkerOnADeviceIsCurrentAfterAPowerCut(t *testing.T) {
 	must(w.Stored())
 	must(w.SyncTally())
 	old := w.Next()
-	must(w.Logged(old, fence.Sound))
+	must(w.Logged(old, fence.Trusted))
 	current := w.Next()
-	must(w.Logged(current, fence.Sound))
-	expectAfterPowerCut("the current disk", current, fence.Sound)
+	must(w.Logged(current, fence.Trusted))
+	expectAfterPowerCut("the current disk", current, fence.Trusted)
 	expectAfterPowerCut("a disk from one write earlier", old, fence.Lost)
 
 	must(w.Stored())
@@ -117,8 +117,8 @@ func TestAStartOnAnOldDiskDoesNotMakeItMatchADepositedMarker(t *testing.T) {
 		return stamps
 	}
 	w := start(Stamps{})
-	old := write(w, fence.Sound)
-	write(w, fence.Sound)
+	old := write(w, fence.Trusted)
+	write(w, fence.Trusted)
 	deposited, err := w.Surrender()
 	if err != nil {
 		t.Fatal(err)
@@ -137,7 +137,7 @@ func TestASurrenderedMarkerIsGoneAndCoversNothingLater(t *testing.T) {
 	if _, err := w.Surrender(); err == nil {
 		t.Error("a marker that shows nothing was handed out")
 	}
-	if err := w.Logged(w.Next(), fence.Sound); err != nil {
+	if err := w.Logged(w.Next(), fence.Trusted); err != nil {
 		t.Fatal(err)
 	}
 	stamp, err := w.Surrender()
@@ -145,7 +145,7 @@ func TestASurrenderedMarkerIsGoneAndCoversNothingLater(t *testing.T) {
 		t.Fatal(err)
 	}
 	late := w.Next()
-	if err := w.Logged(late, fence.Sound); !errors.Is(err, ErrSurrendered) {
+	if err := w.Logged(late, fence.Trusted); !errors.Is(err, ErrSurrendered) {
 		t.Errorf("a write after the surrender got the error %v", err)
 	}
 
@@ -168,7 +168,7 @@ func TestATallyThatCannotBeReadOnlyHasThePayloadsChecked(t *testing.T) {
 		t.Fatal(err)
 	}
 	stamps := w.Next()
-	if err := errors.Join(w.Stored(), w.Logged(stamps, fence.Sound)); err != nil {
+	if err := errors.Join(w.Stored(), w.Logged(stamps, fence.Trusted)); err != nil {
 		t.Fatal(err)
 	}
 	fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {

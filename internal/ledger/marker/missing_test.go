@@ -36,13 +36,13 @@ func TestAMarkerIsRestoredOnlyWhereItWas(t *testing.T) {
 	} {
 		must(c.do())
 		stamps := w.Next()
-		must(w.Logged(stamps, fence.Sound))
+		must(w.Logged(stamps, fence.Trusted))
 		restored, err := w.RestoreIfMissing()
 		must(err)
 		next, trust, err := Open(vfs.Default, dir, diskDir, "x", stamps)
 		must(err)
 		must(next.Close())
-		if restored != c.restores || trust != fence.Sound {
+		if restored != c.restores || trust != fence.Trusted {
 			t.Errorf("%s: restored is %t, and the next start has the trust %d", c.what, restored, trust)
 		}
 	}

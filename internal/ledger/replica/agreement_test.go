@@ -23,7 +23,7 @@ func startWith(name string, commit uint64, d Divergence, more ...*pb.Entry) *Rep
 	disk.Term = 2
 	disk.Commit = commit
 	config := Config{Self: self.Address(), Divergence: d, Rand: rand.New(rand.NewPCG(self.Replica, 0)), Log: slog.New(slog.DiscardHandler)}
-	return New(config, disk, Origin(), fence.Sound)
+	return New(config, disk, Origin(), fence.Trusted)
 }
 
 // tell delivers one report.
@@ -63,7 +63,7 @@ func TestAForkIsFoundAfterTheLogHasBeenTrimmed(t *testing.T) {
 	forked := startWith("c", 3, Divergence{}, commandAt(2, 3, 8))
 	tell(forked, ahead)
 	tell(ahead, forked)
-	if _, counts := forked.Sound(); counts || forked.Condition() != Diverged {
+	if _, counts := forked.Healthy(); counts || forked.Condition() != Diverged {
 		t.Error("the node that is behind has not been told")
 	}
 }
@@ -159,7 +159,7 @@ func TestAVerdictOnTheStateIsNotTakenForOneOnTheLog(t *testing.T) {
 func TestANodeIsNotOutvotedBeforeSitesCanLearnOfItsFork(t *testing.T) {
 	alone := roster.Found([]roster.Member{{Name: "a", Peer: "a"}})
 	config := Config{Self: alone.Members[0].Address(), Rand: rand.New(rand.NewPCG(1, 0)), Log: slog.New(slog.DiscardHandler)}
-	leader := New(config, Genesis(alone, alone.Members[0].Replica, []byte("genesis")), Origin(), fence.Sound)
+	leader := New(config, Genesis(alone, alone.Members[0].Replica, []byte("genesis")), Origin(), fence.Trusted)
 	leader.noteLogDiffers("b")
 	waitOutTheStart(leader)
 	outvotes := func() bool {

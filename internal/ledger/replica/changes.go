@@ -102,21 +102,21 @@ func (r *Replica) nextMove() *roster.Membership {
 	return m.Move(r.current)
 }
 
-// current says whether a member is sound, and has every payload from before the last change.
+// current says whether a member is healthy, and has every payload from before the last change.
 func (r *Replica) current(member roster.Member) bool {
 	return r.holdsAllUpTo(member, r.membership.At.Index)
 }
 
-// holdsAllUpTo says whether a member is sound, and missed no payload of the entries up to index once it had applied them.
+// holdsAllUpTo says whether a member is healthy, and missed no payload of the entries up to index once it had applied them.
 func (r *Replica) holdsAllUpTo(member roster.Member, index uint64) bool {
 	report, ok := r.recent(member.Name)
-	return ok && report.Trust == fence.Sound && report.Whole >= index
+	return ok && report.Trust == fence.Trusted && report.Whole >= index
 }
 
 // hasAllWithinReach is current, for a member that misses only what no member can give. That will do for a vote, which takes
 // no copy away. With zones it will not, since the zone's old voter goes as soon as the new one votes.
 func (r *Replica) hasAllWithinReach(report Report) bool {
-	return !r.membership.Zoned() && report.Trust == fence.Sound && report.WithinReach >= r.membership.At.Index
+	return !r.membership.Zoned() && report.Trust == fence.Trusted && report.WithinReach >= r.membership.At.Index
 }
 
 // mayInherit says whether the heir of a zone's voter has the log. Its vote says nothing of payloads, so the
@@ -149,11 +149,11 @@ func (r *Replica) allow(next *roster.Membership, name string, askedAt int64, ind
 		return next, nil
 	}
 	enough := func(replicas []uint64) bool { return next.IsMajority(replicas) && next.Covers(replicas, givenUp) }
-	var sound, current []uint64
+	var healthy, current []uint64
 	// What was heard under a name speaks for the machine that has it now, not for one that is to replace it.
 	for _, member := range r.membership.Members {
-		if report, ok := r.recent(member.Name); ok && report.Trust == fence.Sound {
-			sound = append(sound, member.Replica)
+		if report, ok := r.recent(member.Name); ok && report.Trust == fence.Trusted {
+			healthy = append(healthy, member.Replica)
 		}
 		// A node that died just before the request still looks well.
 		if r.holdsAllUpTo(member, index) && r.ackedAt(member.Name) > askedAt {
@@ -161,7 +161,7 @@ func (r *Replica) allow(next *roster.Membership, name string, askedAt int64, ind
 		}
 	}
 	switch {
-	case !enough(sound) && r.now-r.leading.since > quorumTicks:
+	case !enough(healthy) && r.now-r.leading.since > quorumTicks:
 		return nil, fmt.Errorf("without %s, too few of the nodes would be sound and within reach", name)
 	case !enough(current): // the disk that is to go may have the last copy of a payload
 		return nil, nil

@@ -70,7 +70,7 @@ func (r *Replica) tickContact() {
 	if !r.inContact() {
 		r.contact.caughtUp, r.contact.target = false, 0
 	}
-	r.checkSound()
+	r.checkHealthy()
 }
 
 func (r *Replica) touch(at int64, settled, commit uint64) {

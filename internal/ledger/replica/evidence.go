@@ -87,9 +87,9 @@ func (r *Replica) recall(p *peer, saved uint64) {
 	if len(r.notes.Recalled) > len(r.known.Members) {
 		maps.DeleteFunc(r.notes.Recalled, func(replica, _ uint64) bool { return !r.known.Votes(replica) })
 	}
-	// A process that has heard this node's answer to it has faced the recollection. If it is sound all the same, a higher
+	// A process that has heard this node's answer to it has faced the recollection. If it is healthy all the same, a higher
 	// recollection can only be of a fork that was given up.
-	if passed := p.Trust == fence.Sound && r.echoesSince(&p.Report, p.metAt); passed || saved > r.notes.Recalled[p.Voter] {
+	if passed := p.Trust == fence.Trusted && r.echoesSince(&p.Report, p.metAt); passed || saved > r.notes.Recalled[p.Voter] {
 		r.notes.Recalled[p.Voter] = saved
 	}
 }

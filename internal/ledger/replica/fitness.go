@@ -94,7 +94,7 @@ func (report *Report) fitness() fitness {
 
 // fitness is this node's own, as the leader of a term.
 func (r *Replica) fitness(term uint64) fitness {
-	caughtUp := r.fence.Trust() == fence.Sound && !r.behind()
+	caughtUp := r.fence.Trust() == fence.Trusted && !r.behind()
 	f := fitness{
 		stays: !r.stopping && r.now >= r.leading.leavingUntil,
 		// No leader can catch up before its first commit.

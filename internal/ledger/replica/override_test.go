@@ -82,7 +82,7 @@ func TestAnOverrideIsRefusedBesideAServingNodeWithANewerLog(t *testing.T) {
 	// Node a leads and commits with b, which c does not hear.
 	newer := roster.Position{Term: 2, Index: 1000}
 	r.Receive(trio.Members[0].Address(), Message{Report: &Report{
-		Answer: fence.Answer{Term: 2, Last: newer, Commit: newer}, Trust: fence.Sound, Epoch: trio.Epoch, Ready: true, Leads: true, Serves: true,
+		Answer: fence.Answer{Term: 2, Last: newer, Commit: newer}, Trust: fence.Trusted, Epoch: trio.Epoch, Ready: true, Leads: true, Serves: true,
 	}})
 	if plan, err := r.PlanOverride(); err == nil {
 		t.Errorf("a is serving with 1000 entries, and c would go on: %s", plan[:strings.Index(plan, "Receipts")])
@@ -193,7 +193,7 @@ func TestAnOverrideIsRefusedBesideANodeWithoutAVoteThatHasTheLogOfAnEarlierOverr
 	waitOutTheStart(r)
 	next := trio.Override("a", roster.Remains{Incarnation: 10}, at(1, 2), 0)
 	r.Receive(trio.Members[1].Address(), Message{LogIncarnation: next.LogIncarnation, Report: &Report{
-		Answer: fence.Answer{Term: 3, Last: at(3, 1000), Commit: at(3, 1000)}, Trust: fence.Sound, Epoch: next.Epoch, Membership: next, Process: 7,
+		Answer: fence.Answer{Term: 3, Last: at(3, 1000), Commit: at(3, 1000)}, Trust: fence.Trusted, Epoch: next.Epoch, Membership: next, Process: 7,
 	}})
 	if plan, err := r.PlanOverride(); err == nil {
 		t.Errorf("b answers with 1000 entries of the later history, and c would go on: %.130s", plan)
@@ -292,7 +292,7 @@ func TestANoticeForARemovedMachineIsNotTakenForAMembersReport(t *testing.T) {
 	start := func(name string) *Replica {
 		self, _ := replaced.Named(name)
 		config := Config{Self: self.Address(), Rand: rand.New(rand.NewPCG(self.Replica, 0)), Log: slog.New(slog.DiscardHandler)}
-		return New(config, Genesis(replaced, self.Replica, []byte("genesis")), Origin(), fence.Sound)
+		return New(config, Genesis(replaced, self.Replica, []byte("genesis")), Origin(), fence.Trusted)
 	}
 	leader, successor := start("a"), start("b")
 	waitOutTheStart(leader)
@@ -326,7 +326,7 @@ func TestANodeStandsForElectionOnlyOnceItHasAskedTheOutsiders(t *testing.T) {
 	alone := roster.Found([]roster.Member{{Name: "a", Peer: "a"}})
 	self := alone.Members[0]
 	config := Config{Self: self.Address(), Rand: rand.New(rand.NewPCG(1, 0)), Log: slog.New(slog.DiscardHandler)}
-	r := New(config, Genesis(alone, self.Replica, []byte("genesis")), Origin(), fence.Sound)
+	r := New(config, Genesis(alone, self.Replica, []byte("genesis")), Origin(), fence.Trusted)
 	for _, asking := range []bool{true, false} {
 		r.SetAskingOutsiders(asking)
 		if waitOutTheStart(r); r.leads() == asking {

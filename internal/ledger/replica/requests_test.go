@@ -30,7 +30,7 @@ func overfullLeader(t *testing.T) *Replica {
 	alone := roster.Found([]roster.Member{{Name: "a", Peer: "a"}})
 	self := alone.Members[0]
 	config := Config{Self: self.Address(), KeepBytes: keepBytes, Rand: rand.New(rand.NewPCG(1, 0)), Log: slog.New(slog.DiscardHandler)}
-	r := New(config, Genesis(alone, self.Replica, []byte("genesis")), Origin(), fence.Sound)
+	r := New(config, Genesis(alone, self.Replica, []byte("genesis")), Origin(), fence.Trusted)
 	for range patienceTicks {
 		r.Tick()
 		commitQueued(r)

@@ -17,7 +17,7 @@ import (
 // No step waits for the old member, so a dead one is removed in the same way.
 
 // Move returns the membership after every step that can be taken now, or nil if there is none.
-// current says whether a member is sound, and misses nothing that it holds from before m.
+// current says whether a member is healthy, and misses nothing that it holds from before m.
 func (m *Membership) Move(current func(Member) bool) *Membership {
 	if !slices.ContainsFunc(m.Members, func(member Member) bool { return !member.Settled() }) {
 		return nil

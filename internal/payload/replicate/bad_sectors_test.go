@@ -78,7 +78,7 @@ func TestAWipedNodeGetsItsVoteBesideAnUploadThatNoNodeCanRead(t *testing.T) {
 	l.loseAllButAnUnreadableCopy(3, l.receiptOf(1, l.newFrame()))
 	l.receiptOf(2, l.newFrame())
 	l.must(l.begin(cluster.Wipe, 3).End())
-	l.must(l.WaitNode(l.ctx, 3, func(n wire.NodeStatus) bool { return n.State == wire.NodeSound && n.Voter }))
+	l.must(l.WaitNode(l.ctx, 3, func(n wire.NodeStatus) bool { return n.State == wire.NodeHealthy && n.Voter }))
 	l.begin(cluster.Kill, 1)
 	l.receiptOf(3, l.newFrame())
 }
@@ -119,7 +119,7 @@ func resumesBesideABadSector(t *testing.T, store string) {
 		if !cannotStart() {
 			l.must(sector.End())
 		}
-		l.must(l.WaitSound(l.ctx))
+		l.must(l.WaitHealthy(l.ctx))
 	}
 	l.awaitSetAside(1, store)
 	l.readAll(1)
@@ -136,7 +136,7 @@ func TestARestartDoesNotGiveUpTheLastCopyOfAnUploadThatCannotBeReadJustNow(t *te
 	}
 	l.must(l.begin(cluster.Kill, holder).End())
 	l.receiptOf(holder, l.newFrame())
-	// A node that reboots becomes sound only by a round of inquiry, which has either declared the loss or heard of the copy.
+	// A node that reboots becomes healthy only by a round of inquiry, which has either declared the loss or heard of the copy.
 	rebooted, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.Kill, Target: fmt.Sprint(others[0]), Reboot: true})
 	l.must(err)
 	l.must(rebooted.End())

@@ -28,7 +28,7 @@ import (
 type Cluster interface {
 	// Membership may be nil on a node that knows nothing yet.
 	Membership() *ledger.Membership
-	Replica() (id uint64, sound bool)
+	Replica() (id uint64, healthy bool)
 	// UpdateMarker is called after each sync of payloads, before anyone is told of it.
 	UpdateMarker() error
 }

@@ -172,7 +172,7 @@ func TestTheScrubMendsEveryStoreAndSaysWhereTheDamagedFilesAre(t *testing.T) {
 	// A node whose disk was still damaged would have no vote after a restart, and could not serve beside a dead one.
 	l.begin(cluster.Kill, 2)
 	l.must(l.begin(cluster.Kill, 1).End())
-	l.must(l.WaitSound(l.ctx))
+	l.must(l.WaitHealthy(l.ctx))
 	l.readAll(1)
 }
 
@@ -222,7 +222,7 @@ func TestErrorsAtEveryNodesStartCostNothing(t *testing.T) {
 			return nil
 		})
 		l.must(failing.End())
-		l.must(l.WaitSound(l.ctx))
+		l.must(l.WaitHealthy(l.ctx))
 	}
 	for node := 1; node <= 3; node++ {
 		l.readAll(node)

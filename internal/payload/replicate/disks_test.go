@@ -25,7 +25,7 @@ func TestAFlippedBitIsRepairedAndNeverServed(t *testing.T) {
 	l.readAll(2)
 	l.awaitCopies(2)
 
-	// The repaired copies are now the only sound ones.
+	// The repaired copies are now the only intact ones.
 	for shard := range l.receipted {
 		l.spoil(1, shard)
 		l.spoil(3, shard)
@@ -45,12 +45,12 @@ func TestAPayloadDamagedEverywhereIsNotServedAndStopsNothingElse(t *testing.T) {
 		l.spoil(node, lost)
 	}
 	for node := 1; node <= 3; node++ {
-		t.Log(l.read(node, lost)) // a refusal or errEmpty, unless a sound copy was still on its way
+		t.Log(l.read(node, lost)) // a refusal or errEmpty, unless an intact copy was still on its way
 	}
 	delete(l.receipted, lost)
 	l.uploadSome(1, 3)
 	l.must(l.begin(cluster.Wipe, 2).End())
-	l.must(l.WaitSound(l.ctx))
+	l.must(l.WaitHealthy(l.ctx))
 	l.readAll(2)
 }
 
@@ -105,7 +105,7 @@ func TestAFailedSyncStopsTheNode(t *testing.T) {
 	})
 	l.uploadSome(3, 3)
 	l.must(failing.End())
-	l.must(l.WaitSound(l.ctx))
+	l.must(l.WaitHealthy(l.ctx))
 	l.awaitCopies(2)
 	l.readAll(2)
 }

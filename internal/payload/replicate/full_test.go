@@ -18,20 +18,20 @@ func inBothLayouts(t *testing.T, test func(l *lab, zoned bool)) {
 	t.Run("zones", func(t *testing.T) { test(startLabInZones(t, 6, 3), true) })
 }
 
-// awaitStatus returns node 3's first status that has a leader, and in which just so many nodes are full and not sound.
-func (l *lab) awaitStatus(full, unsound int) (s wire.Status) {
+// awaitStatus returns node 3's first status that has a leader, and in which just so many nodes are full and not healthy.
+func (l *lab) awaitStatus(full, unhealthy int) (s wire.Status) {
 	l.t.Helper()
 	l.eventually("the nodes' states", func() (err error) {
 		s, err = l.admin.StatusAt(l.ctx, 2)
 		f, u := 0, 0
 		for _, n := range s.Nodes {
-			if n.State != wire.NodeSound {
+			if n.State != wire.NodeHealthy {
 				u++
 			} else if n.DiskFull {
 				f++
 			}
 		}
-		if err == nil && (s.Leader == "" || f != full || u != unsound) {
+		if err == nil && (s.Leader == "" || f != full || u != unhealthy) {
 			return fmt.Errorf("%q", s.Summary)
 		}
 		return err

@@ -29,14 +29,14 @@ type lag struct {
 // RepairLag is for how long the oldest missing payload has been missing from this node while it was healthy,
 // and the most that has been since New. A node is not healthy while it is fenced, paused or cut off from all.
 func (c *Copies) RepairLag() (now, longest time.Duration) {
-	_, sound := c.cluster.Replica()
+	_, healthy := c.cluster.Replica()
 	cutOff, stats := c.cutOff(), c.store.Stats()
 	missesMany := stats.Missing >= behindBy
 	l := &c.lag
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := time.Now()
-	if paused := at.Sub(l.sampled) > silence; paused || cutOff || !sound { // watch asks at every heartbeat
+	if paused := at.Sub(l.sampled) > silence; paused || cutOff || !healthy { // watch asks at every heartbeat
 		l.healthySince = at
 	} else {
 		// The store goes through all that is missing, which must not take the time of a node that is far behind.

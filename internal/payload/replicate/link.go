@@ -47,8 +47,8 @@ type link struct {
 	mu         sync.Mutex
 	queue      []queued
 	queueBytes int
-	// unsound is true if the peer's last answer was that it may not be counted. offeredAt is when a push was last queued.
-	unsound   bool
+	// unhealthy is true if the peer's last answer was that it may not be counted. offeredAt is when a push was last queued.
+	unhealthy bool
 	offeredAt time.Time
 }
 
@@ -84,11 +84,11 @@ func (l *link) offer(p *push, w waiter) {
 	}
 }
 
-// knownUnsound is true of a peer that may not be counted, except now and then, when a push should find out whether that is still so.
-func (l *link) knownUnsound() bool {
+// knownUnhealthy is true of a peer that may not be counted, except now and then, when a push should find out whether that is still so.
+func (l *link) knownUnhealthy() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.unsound && time.Since(l.offeredAt) < heartbeat
+	return l.unhealthy && time.Since(l.offeredAt) < heartbeat
 }
 
 // prune drops stale pushes, and fetch connections that have been idle for long.
@@ -247,7 +247,7 @@ func (l *link) readAnswers(conn net.Conn, sent unanswered) {
 		l.mu.Lock()
 		w, ok := sent[number]
 		delete(sent, number)
-		l.unsound = outcome(b[16]) == unsound
+		l.unhealthy = outcome(b[16]) == unhealthy
 		l.mu.Unlock()
 		if !ok {
 			return

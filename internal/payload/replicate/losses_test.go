@@ -46,7 +46,7 @@ func TestAWipedFounderIsInSyncOnlyOnceItHoldsItsPayloads(t *testing.T) {
 		l.eventually("the node is added", func() error {
 			return l.admin.PlaceNode(l.ctx, address.Name, wire.Placement{Peer: address.Peer, Public: address.Public})
 		})
-		l.must(l.WaitNode(l.ctx, node, func(n wire.NodeStatus) bool { return n.State == wire.NodeSound && n.Voter }))
+		l.must(l.WaitNode(l.ctx, node, func(n wire.NodeStatus) bool { return n.State == wire.NodeHealthy && n.Voter }))
 	}
 
 	for node := 1; node <= 3; node++ {
@@ -54,7 +54,7 @@ func TestAWipedFounderIsInSyncOnlyOnceItHoldsItsPayloads(t *testing.T) {
 		var missing int
 		l.must(l.WaitNode(l.ctx, node, func(n wire.NodeStatus) bool {
 			missing = n.MissingPayloads
-			return n.State == wire.NodeSound
+			return n.State == wire.NodeHealthy
 		}))
 		if missing > 0 {
 			t.Fatalf("node %d says that it is in sync, and lacks %d of %d payloads", node, missing, len(l.receipted))
@@ -171,7 +171,7 @@ func TestARetryRepairsAPayloadThatNoNodeCanGive(t *testing.T) {
 	down := l.begin(cluster.Kill, 3)
 	l.spoilEverywhere(frame.Shard, 1, 2)
 	l.spoil(3, frame.Shard)
-	l.must(l.WaitSound(l.ctx))
+	l.must(l.WaitHealthy(l.ctx))
 	if l.read(1, frame.Shard) == nil {
 		t.Fatal("the shard can be read with every copy damaged")
 	}
@@ -207,7 +207,7 @@ func TestALossIsDeclaredWhileNoNodeIsInSync(t *testing.T) {
 			}
 			l.must(cut.End())
 			l.awaitLoss(1, id)
-			l.must(l.WaitSound(l.ctx))
+			l.must(l.WaitHealthy(l.ctx))
 			l.readAll(1)
 		})
 	}
@@ -243,7 +243,7 @@ func TestMoreLossesThanOneRoundHoldsAreAllDeclared(t *testing.T) {
 	l.must(wipe.End())
 	began := time.Now()
 	l.must(l.WaitNode(l.ctx, 1, func(n wire.NodeStatus) bool {
-		return n.State == wire.NodeSound && n.MissingPayloads == 0 && n.LostPayloads == shards
+		return n.State == wire.NodeHealthy && n.MissingPayloads == 0 && n.LostPayloads == shards
 	}))
 	t.Logf("%d payloads were declared lost in %v", shards*revisions, time.Since(began))
 	if fate := l.statusOf(1, first); fate.Fate != "replaced" {

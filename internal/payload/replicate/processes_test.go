@@ -216,7 +216,7 @@ func (l *lab) eachSegment(node int, do func(f *os.File, data []byte)) {
 	}
 }
 
-// awaitCopies waits until a node's files have a sound copy of everything receipted.
+// awaitCopies waits until a node's files have an intact copy of everything receipted.
 func (l *lab) awaitCopies(node int) {
 	l.t.Helper()
 	l.eventually("the repair", func() error {

@@ -75,7 +75,7 @@ type outcome uint8
 
 const (
 	synced       outcome = iota
-	unsound              // synced, by a node that may not be counted
+	unhealthy            // synced, by a node that may not be counted
 	diskFull             // refused
 	lost                 // unknown, or never sent
 	wrongContent         // refused, because an item does not match its digest

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
-func lacksOne(n wire.NodeStatus) bool { return n.State == wire.NodeSound && n.OverduePayloads == 1 }
+func lacksOne(n wire.NodeStatus) bool { return n.State == wire.NodeHealthy && n.OverduePayloads == 1 }
 
 // refuseRemoval asks node 1, once, to remove a node that has the last copy of an upload.
 func (l *lab) refuseRemoval(name string) {
@@ -53,7 +53,7 @@ func TestARemovalWaitsForCopiesThatHaveRottedSinceTheLastChange(t *testing.T) {
 	l.awaitCopies(3)
 	l.begin(cluster.Kill, 3)
 	l.spoilEverywhere(frame.Shard, 1, 2)
-	l.must(l.WaitSound(l.ctx))
+	l.must(l.WaitHealthy(l.ctx))
 	if l.read(1, frame.Shard) == nil {
 		t.Fatal("the shard can be read with both copies damaged")
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A record often arrives before its payload does. inFlightFor is how long a sound node takes that to be
+	// A record often arrives before its payload does. inFlightFor is how long a healthy node takes that to be
 	// the case; a node that is catching up has missed the pushes, and waits only for repairEvery.
 	inFlightFor = time.Second
 	repairEvery = 50 * time.Millisecond
@@ -41,7 +41,7 @@ func (c *Copies) repair() {
 	var warned, suspected time.Time
 	for pause := repairEvery; pace.Sleep(c.ctx, pause); {
 		age := repairEvery
-		if _, sound := c.cluster.Replica(); sound {
+		if _, healthy := c.cluster.Replica(); healthy {
 			age = inFlightFor
 		}
 		if stats := c.store.Stats(); stats.Missing == 0 || !c.store.HasRoomForRepair() {

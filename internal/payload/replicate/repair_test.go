@@ -46,7 +46,7 @@ func TestViewSaysWhyItFailed(t *testing.T) {
 	t.Parallel()
 	nodes := startNodes(t, 3, "")
 	items := newItems(2, 100)
-	// A wrong copy with a sound checksum, such as bad memory would leave.
+	// A wrong copy with a valid checksum, such as bad memory would leave.
 	must(t, nodes[1].store.Put([]payload.Item{items[0], {Digest: items[1].Digest, Data: items[0].Data}}, 1))
 	eventually(t, "missing", func() bool { return errors.Is(view(t, nodes[0], items), payload.ErrMissing) })
 	nodes[2].outages.Add(1)

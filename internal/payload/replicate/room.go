@@ -12,7 +12,7 @@ import (
 // NoRoom means that the items in some slices cannot be saved, and could be if no disk were full. Save the others again.
 type NoRoom struct {
 	Slices ledger.Slices
-	// Full and Out name the keepers of those slices that cannot count: those that are out are silent or not sound.
+	// Full and Out name the keepers of those slices that cannot count: those that are out are silent or not healthy.
 	Full, Out []string
 }
 
@@ -37,7 +37,7 @@ func (s *saving) noRoom(m *ledger.Membership, synced []uint64, trustSilence bool
 	for _, h := range s.holders {
 		if h.full {
 			full = append(full, h.Replica)
-		} else if slices.Contains(synced, h.Replica) || !h.unsound && (!trustSilence || s.hears(h.Member)) {
+		} else if slices.Contains(synced, h.Replica) || !h.unhealthy && (!trustSilence || s.hears(h.Member)) {
 			able = append(able, h.Replica)
 		}
 	}

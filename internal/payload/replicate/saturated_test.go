@@ -87,7 +87,7 @@ func TestSaturatedNodesCanBeWipedInTurn(t *testing.T) {
 	l := startSaturated(t, 3, 0)
 	for node := 1; node <= 3; node++ {
 		l.must(l.begin(cluster.Wipe, node).End())
-		l.must(l.WaitNode(l.ctx, node, func(n wire.NodeStatus) bool { return n.State == wire.NodeSound }))
+		l.must(l.WaitNode(l.ctx, node, func(n wire.NodeStatus) bool { return n.State == wire.NodeHealthy }))
 		if lacked := l.lackedBy(node); lacked > 0 {
 			t.Fatalf("node %d is in sync without %d uploads", node, lacked)
 		}

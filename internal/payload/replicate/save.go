@@ -20,7 +20,7 @@ var ErrBeyondReach = errors.New("the holders of some payloads are out of reach i
 
 const (
 	// A node that a Save still needs is tried again after retryLost if the push may not have reached its
-	// disk, and after retryRefused if it said that it is full or not sound.
+	// disk, and after retryRefused if it said that it is full or not healthy.
 	retryLost    = 10 * time.Millisecond
 	retryRefused = 250 * time.Millisecond
 )
@@ -68,8 +68,8 @@ type holder struct {
 	*ledger.Member
 	*parcel
 	retryAt time.Time // zero while it is being tried, or once it has counted
-	// full and unsound are why its last answer did not count, if it gave one.
-	full, unsound bool
+	// full and unhealthy are why its last answer did not count, if it gave one.
+	full, unhealthy bool
 }
 
 // parcel is the items in some slices. Members that hold the same ones share it.
@@ -152,7 +152,7 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 		case r := <-s.results:
 			holder := &s.holders[r.holder]
 			holder.full = r.outcome == diskFull
-			holder.unsound = r.outcome == unsound || r.outcome == synced && r.replica != holder.Replica
+			holder.unhealthy = r.outcome == unhealthy || r.outcome == synced && r.replica != holder.Replica
 			switch {
 			case r.outcome == synced && r.replica == holder.Replica:
 				if replicas = append(replicas, r.replica); m.Covers(replicas, s.slices) {
@@ -229,8 +229,8 @@ func (s *saving) try(i int) (err error) {
 		return nil
 	}
 	l := c.linkTo(h.Member)
-	if c.health.Limited() && (l.knownUnsound() || w.entry.SaysOutOfSync()) { // no receipt needs this copy, so it is left to the peer's repair
-		s.results <- result{holder: i, outcome: unsound}
+	if c.health.Limited() && (l.knownUnhealthy() || w.entry.SaysOutOfSync()) { // no receipt needs this copy, so it is left to the peer's repair
+		s.results <- result{holder: i, outcome: unhealthy}
 		return nil
 	}
 	if h.push == nil {
@@ -252,7 +252,7 @@ func bytesOf(items []payload.Item) (bytes int) {
 
 // outcomeOf is what this node says of a write to its store.
 func (c *Copies) outcomeOf(err error) (replica uint64, _ outcome) {
-	replica, sound := c.cluster.Replica()
+	replica, healthy := c.cluster.Replica()
 	switch {
 	case errors.Is(err, payload.ErrDiskFull):
 		return replica, diskFull
@@ -260,8 +260,8 @@ func (c *Copies) outcomeOf(err error) (replica uint64, _ outcome) {
 		return replica, wrongContent
 	case err != nil, c.ctx.Err() != nil: // after Close a sync is not noted in the rollback marker
 		return replica, lost
-	case !sound:
-		return replica, unsound
+	case !healthy:
+		return replica, unhealthy
 	}
 	return replica, synced
 }

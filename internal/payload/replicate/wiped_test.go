@@ -16,7 +16,7 @@ import (
 )
 
 // BenchmarkWipedNode times, under one load, a plain copy of a node's data and that node's return from an
-// empty disk until it is sound. It needs about 15 GB of disk. Use -benchtime 1x.
+// empty disk until it is healthy. It needs about 15 GB of disk. Use -benchtime 1x.
 func BenchmarkWipedNode(b *testing.B) {
 	w, err := workload.Load("testdata/wiped.toml")
 	if err != nil {
@@ -34,7 +34,7 @@ func BenchmarkWipedNode(b *testing.B) {
 		if err != nil {
 			return spans, err
 		}
-		err = c.WaitSound(ctx)
+		err = c.WaitHealthy(ctx)
 		b.ReportMetric(time.Since(spans[0].Lifting).Seconds(), "whole-s")
 		return spans, err
 	}

@@ -53,7 +53,7 @@ func TestAReplacedReceiptOutlivesEveryDiskThatFirstHadIt(t *testing.T) {
 
 	for node := 0; node < 3; {
 		need(0, need(c.Begin(ctx, cluster.Fault{Do: cluster.Wipe, Target: fmt.Sprint(node + 1)})).End())
-		need(0, c.WaitSound(ctx))
+		need(0, c.WaitHealthy(ctx))
 		r.http.CloseIdleConnections()
 		for status := (wire.Status{}); status.Tolerates.DiskLosses < 1; time.Sleep(20 * time.Millisecond) {
 			status = need(admin.Status(ctx))
@@ -186,7 +186,7 @@ func TestAGapThatNoMemberCanFillHoldsUpNoBackupAndNoRemoval(t *testing.T) {
 	}
 	persist("the override", func() error { _, err := admin.OverrideAt(ctx, 2, c.ConfirmedOverride(3)); return err })
 	need(0, gone.End())
-	need(0, c.WaitSound(ctx))
+	need(0, c.WaitHealthy(ctx))
 	persist("a backup", func() error {
 		return admin.Download(ctx, "/v1/backup", time.Minute, func(r io.Reader) error { _, err := io.Copy(io.Discard, r); return err })
 	})

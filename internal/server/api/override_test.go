@@ -33,7 +33,7 @@ func TestAReplacedAdministratorsTokenCannotTakeTheClusterOver(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	site := newUploadRig(t, c.Admin(), "x")
-	need(0, c.WaitSound(ctx))
+	need(0, c.WaitHealthy(ctx))
 	thief := need(c.Operator()) // even with the authority
 	cut := need(c.Begin(ctx, isolate))
 	operator := rotateAdmin(ctx, thief, 0)

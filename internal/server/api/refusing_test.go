@@ -141,7 +141,7 @@ func reuseAfterACut(t *testing.T, endIsLate bool) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	site := newUploadRig(t, c.Admin(), "x").site
-	need(0, c.WaitSound(ctx))
+	need(0, c.WaitHealthy(ctx))
 	conn := shakeHands(t, site, need(net.Dial("tcp", strings.TrimPrefix(site.Addresses[0], "https://"))))
 	chunk := func(revision uint64) string {
 		f := frame(0, revision, rigShape, 0, wire.Plain)
@@ -189,7 +189,7 @@ func TestACutOffNodeKeepsTheConnectionOfASmallRequestThatItRefuses(t *testing.T)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	site := newUploadRig(t, c.Admin(), "x").site
-	need(0, c.WaitSound(ctx))
+	need(0, c.WaitHealthy(ctx))
 	admin := need(client.New(c.Admin(), client.Options{}))
 	defer admin.Close()
 	siteClient := need(client.New(site, client.Options{}))

@@ -98,7 +98,7 @@ func frame(shard uint32, revision uint64, shape wire.Shape, value byte, encoding
 	return wire.AppendFrame(nil, wire.Frame{Shard: shard, Revision: revision, Content: content}, shape.Classes, encoding)
 }
 
-// bomb is a frame with sound checksums whose values inflate a thousandfold.
+// bomb is a frame with valid checksums whose values inflate a thousandfold.
 func bomb() []byte {
 	body := bytes.NewBuffer([]byte{1, 1})
 	w, _ := flate.NewWriter(body, flate.BestCompression)

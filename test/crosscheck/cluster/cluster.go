@@ -158,7 +158,7 @@ func (c *Cluster) kill(nodes []int) {
 	}
 }
 
-// AwaitHealth waits until the cluster says that every node is sound and whole, and gives the leader.
+// AwaitHealth waits until the cluster says that every node is healthy and whole, and gives the leader.
 func AwaitHealth(ctx context.Context, admin *api.Client) (leader int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 90*time.Second)
 	defer cancel()

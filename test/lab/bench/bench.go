@@ -239,7 +239,7 @@ func (r *run) sweep(ctx context.Context) error {
 	if r.cluster != nil {
 		settling, cancel := context.WithTimeout(ctx, settleTime)
 		defer cancel()
-		if err := r.cluster.WaitSound(settling); err != nil && ctx.Err() == nil {
+		if err := r.cluster.WaitHealthy(settling); err != nil && ctx.Err() == nil {
 			r.violate("P4", "resumes", "%v after the last fault was lifted, not every node is sound: %v", settleTime, err)
 		}
 	}
@@ -267,7 +267,7 @@ func (r *run) endOnLoss(ctx context.Context, end context.CancelCauseFunc) {
 		}
 		status, _ := r.admin.Status(ctx)
 		for _, node := range status.Nodes {
-			if node.State == wire.NodeSound && node.LostPayloads > 0 {
+			if node.State == wire.NodeHealthy && node.LostPayloads > 0 {
 				end(fmt.Errorf("%w: %s counts %d", errLost, node.Name, node.LostPayloads))
 			}
 		}

@@ -57,13 +57,13 @@ func (r *run) playFaults(ctx context.Context) (err error) {
 	return err
 }
 
-// returnTime is how long a node may take to be sound again once a fault is lifted.
+// returnTime is how long a node may take to be healthy again once a fault is lifted.
 const returnTime = 10 * time.Second
 
-// excusesNothing has the faults under which a node still counts as sound.
+// excusesNothing has the faults under which a node still counts as healthy.
 var excusesNothing = []cluster.Kind{cluster.Slow, cluster.Throttle, cluster.Starve, cluster.Skew, history.Membership}
 
-// withoutMajority returns the times when, by the faults alone, no majority of the nodes need have been sound.
+// withoutMajority returns the times when, by the faults alone, no majority of the nodes need have been healthy.
 // With zones, each of them stands for a node, and is out if any of its nodes is.
 func withoutMajority(c workload.Cluster, spans []cluster.Span, start time.Time) []load.Span {
 	nodes := cmp.Or(c.Zones, c.Nodes)
@@ -88,13 +88,13 @@ func withoutMajority(c workload.Cluster, spans []cluster.Span, start time.Time) 
 	slices.Sort(edges)
 	var excused []load.Span
 	for i := 1; i < len(edges); i++ {
-		at, sound := edges[i-1], nodes
+		at, healthy := edges[i-1], nodes
 		for _, spans := range out {
 			if slices.ContainsFunc(spans, func(s load.Span) bool { return s.From <= at && at < s.To }) {
-				sound--
+				healthy--
 			}
 		}
-		if 2*sound <= nodes {
+		if 2*healthy <= nodes {
 			excused = append(excused, load.Span{From: at, To: edges[i]})
 		}
 	}

@@ -129,7 +129,7 @@ func TestAWithdrawalMayNotRenewStaleUploads(t *testing.T) {
 	}
 }
 
-// A record stays sound through its file, and when its calls are spread over machines whose clocks disagree.
+// A record stays valid through its file, and when its calls are spread over machines whose clocks disagree.
 func TestRecordsOfSeveralMachines(t *testing.T) {
 	t.Parallel()
 	check := func(bug string, skews ...time.Duration) (saved, direct Result) {
@@ -215,7 +215,7 @@ func TestOutages(t *testing.T) {
 		"hangs":                     {[]history.Fault{cut}, at(1, 9*s, 16*s), errSilence, ruleCutOffHangs},
 		"is paused too":             {[]history.Fault{cut, down("pause", 1)}, at(1, 11*s, 19*s), errSilence, rule{}},
 		"answers alone":             {[]history.Fault{cut, down("kill", 2)}, at(3, 13*s, 14*s), nil, ruleNeedsMajority},
-		"answers beside a new disk": {[]history.Fault{down(history.Unsound, 1), down("pause", 2)}, at(3, 13*s, 14*s), nil, ruleNeedsMajority},
+		"answers beside a new disk": {[]history.Fault{down(history.Unhealthy, 1), down("pause", 2)}, at(3, 13*s, 14*s), nil, ruleNeedsMajority},
 	} {
 		for _, kind := range []string{"upload", "read"} {
 			clients := newClients(0, "")

@@ -20,7 +20,7 @@ func majorityLosses(r *history.Record) []span {
 	countableUntil := never // a change of the nodes leaves it unknown what a majority is
 	for _, f := range r.Faults {
 		switch f.Do {
-		case "wipe", "rollback", history.Unsound:
+		case "wipe", "rollback", history.Unhealthy:
 			lostDisks = append(lostDisks, f)
 		case history.Membership:
 			countableUntil = min(countableUntil, f.From)

@@ -32,7 +32,7 @@ func TestALossIsAViolationUnlessAMajorityOfDisksWasLostAtOnce(t *testing.T) {
 		return history.Fault{Do: "wipe", Node: node, From: from*time.Second - time.Minute, To: to*time.Second - time.Minute}
 	}
 	// The first disk stays out of sync while the uploads are made. One of three may.
-	together := []history.Fault{{Do: history.Unsound, Node: 1, From: -time.Minute, To: time.Hour}, wipe(2, 1, 3)}
+	together := []history.Fault{{Do: history.Unhealthy, Node: 1, From: -time.Minute, To: time.Hour}, wipe(2, 1, 3)}
 	for name, test := range map[string]struct {
 		faults []history.Fault
 		untold bool

@@ -44,7 +44,7 @@ func newOutages(r *history.Record) *outages {
 		case "kill", "powercut", "reboot", "pause", "wipe", "rollback":
 			// It had begun to take hold before From, and a start takes a while after To.
 			o.halted[f.Node] = append(o.halted[f.Node], span{f.From - refuseWithin, f.To + refuseWithin})
-		case history.Unsound:
+		case history.Unhealthy:
 		case history.Membership:
 			countable = min(countable, f.From-r.Slack)
 			continue

@@ -93,7 +93,7 @@ type Cluster struct {
 	crashes []Crash
 }
 
-// Start makes a new cluster, and returns once every node is sound and one leads.
+// Start makes a new cluster, and returns once every node is healthy and one leads.
 func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if options.Nodes < 1 || options.Nodes > maxNodes {
 		return nil, fmt.Errorf("a local cluster has 1 to %d nodes, not %d", maxNodes, options.Nodes)
@@ -126,7 +126,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	return c, c.WaitSound(ctx)
+	return c, c.WaitHealthy(ctx)
 }
 
 func (c *Cluster) makeDirs() error {

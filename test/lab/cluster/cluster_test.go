@@ -114,12 +114,12 @@ func TestCrashesAreNoticedAndUsageOutlivesThem(t *testing.T) {
 
 	ensure(c.nodes[0].process.Kill())
 	eventually(t, "the crash", func() bool { return len(c.Crashes()) == 1 })
-	if err := c.WaitSound(patient(t)); err == nil || !strings.Contains(err.Error(), "killed") {
+	if err := c.WaitHealthy(patient(t)); err == nil || !strings.Contains(err.Error(), "killed") {
 		t.Errorf("waiting for a crashed node: %v", err)
 	}
 
 	ensure(begin(t, c, Fault{Do: Kill, Target: "1"}).End())
-	eventually(t, "the node", func() bool { return stateOf(t, c, 1, 1) == wire.NodeSound })
+	eventually(t, "the node", func() bool { return stateOf(t, c, 1, 1) == wire.NodeHealthy })
 	ensure(c.Close())
 	if must(os.Stat(filepath.Join(profiles, "node1.cpu.pprof"))).Size() == 0 {
 		t.Error("the CPU profile is empty")
@@ -147,7 +147,7 @@ func TestOverlappingFaultsHoldUntilTheLastEnds(t *testing.T) {
 	ensure(wipe.End())
 	eventually(t, "the new process to be paused", func() bool { return procFields(c.nodes[1].process.Pid, "stat", ") ")[0] == "T" })
 	ensure(pause.End())
-	ensure(c.WaitSound(patient(t)))
+	ensure(c.WaitHealthy(patient(t)))
 }
 
 func TestIsolationLeavesClientsConnected(t *testing.T) {
@@ -160,7 +160,7 @@ func TestIsolationLeavesClientsConnected(t *testing.T) {
 		t.Errorf("node %d is isolated and node %d leads, yet they hear each other", old, leader)
 	}
 	ensure(isolation.End())
-	ensure(c.WaitSound(patient(t)))
+	ensure(c.WaitHealthy(patient(t)))
 }
 
 func TestPlayRecordsWhatHappened(t *testing.T) {
@@ -207,5 +207,5 @@ func TestAMarkerOnADeviceStaysThereInACleanReboot(t *testing.T) {
 	first := begin(t, c, Fault{Do: CleanReboot, Target: "1"})
 	second := begin(t, c, Fault{Do: CleanReboot, Target: "2"})
 	ensure(errors.Join(first.End(), second.End()))
-	ensure(c.WaitSound(patient(t)))
+	ensure(c.WaitHealthy(patient(t)))
 }

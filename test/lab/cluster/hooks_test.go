@@ -27,7 +27,7 @@ func TestEachHookReachesTheNode(t *testing.T) {
 		a := begin(t, c, f)
 		check()
 		ensure(a.End())
-		ensure(c.WaitSound(patient(t)))
+		ensure(c.WaitHealthy(patient(t)))
 	}
 
 	during(Fault{Do: Slow, By: 300 * time.Millisecond}, func() {

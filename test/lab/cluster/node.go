@@ -115,7 +115,7 @@ func (n *node) start() error {
 		overdue := n.process == nil && n.mayStop() && trouble.FailingSyncs.Load() == 0
 		n.mu.Unlock()
 		if overdue {
-			_ = n.change(func() {}) // a node that fails to start is never sound, which is noticed
+			_ = n.change(func() {}) // a node that fails to start is never healthy, which is noticed
 		}
 	}(n.process.Done)
 	return nil

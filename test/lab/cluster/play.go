@@ -17,7 +17,7 @@ type Span struct {
 	Fault Fault
 	Nodes []int
 	// The fault had no effect before Began or after Ended, and was in force from InForce to Lifting.
-	// At Ended a killed node has been started again, and is not yet sound.
+	// At Ended a killed node has been started again, and is not yet healthy.
 	Began, InForce, Lifting, Ended time.Time
 	// Removed is set if the fault ended because the nodes left the cluster, so that nothing waits for their return.
 	Removed bool

@@ -24,7 +24,7 @@ func TestThreeNodesResumeAfterAPowerCutWhileOneLinkIsDown(t *testing.T) {
 	if err := last.End(); err != nil {
 		t.Fatal(err)
 	}
-	if err := c.WaitNode(ctx, 2, func(n wire.NodeStatus) bool { return n.State == wire.NodeSound }); err != nil {
+	if err := c.WaitNode(ctx, 2, func(n wire.NodeStatus) bool { return n.State == wire.NodeHealthy }); err != nil {
 		t.Fatal(err)
 	}
 }

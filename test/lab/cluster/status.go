@@ -15,7 +15,7 @@ const (
 	statusTimeout = 5 * time.Second
 )
 
-// Leader waits until a live node says that it leads a sound majority, and returns its number.
+// Leader waits until a live node says that it leads a healthy majority, and returns its number.
 func (c *Cluster) Leader(ctx context.Context) (int, error) {
 	admin, err := c.client()
 	if err != nil {
@@ -42,8 +42,8 @@ func (c *Cluster) Leader(ctx context.Context) (int, error) {
 	}
 }
 
-// WaitSound waits until every node that no fault holds down or paused is sound and serving. It gives up if one crashes.
-func (c *Cluster) WaitSound(ctx context.Context) error {
+// WaitHealthy waits until every node that no fault holds down or paused is healthy and serving. It gives up if one crashes.
+func (c *Cluster) WaitHealthy(ctx context.Context) error {
 	admin, err := c.client()
 	if err != nil {
 		return err
@@ -65,8 +65,8 @@ func (c *Cluster) WaitSound(ctx context.Context) error {
 		if held {
 			continue
 		}
-		sound := func(s wire.Status, self wire.NodeStatus) bool { return s.Serving && self.State == wire.NodeSound }
-		if err := n.await(ctx, admin, sound); err != nil {
+		healthy := func(s wire.Status, self wire.NodeStatus) bool { return s.Serving && self.State == wire.NodeHealthy }
+		if err := n.await(ctx, admin, healthy); err != nil {
 			return fmt.Errorf("waiting for %s to be sound: %w", n.address.Name, err)
 		}
 	}

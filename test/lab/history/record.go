@@ -217,8 +217,8 @@ type Fault struct {
 
 // The values of Do that are not a workload's events.
 const (
-	// Unsound is a node that runs, but has lost data and has had no way to get it back.
-	Unsound = "unsound"
+	// Unhealthy is a node that runs, but has lost data and has had no way to get it back.
+	Unhealthy = "unsound"
 	// Membership is a node being added or removed. From then on, Nodes does not say what a majority is.
 	Membership = "membership"
 )

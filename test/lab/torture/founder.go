@@ -36,7 +36,7 @@ func catchUpScenarios() []scenario {
 }
 
 // growFromOne grows a cluster of one node to three, and wipes the founder and then each other node, each as soon as the
-// one before says that it is sound. A node that replays such a log finds the founder to be the only member at first.
+// one before says that it is healthy. A node that replays such a log finds the founder to be the only member at first.
 func (s *stage) growFromOne() {
 	s.lengthenLog(4)
 	s.add()
@@ -47,7 +47,7 @@ func (s *stage) growFromOne() {
 		}
 		restart := s.begin(cluster.Fault{Do: cluster.Wipe, Reboot: true}, node)
 		restart()
-		s.expect("a wiped node rejoins", func(ctx context.Context) error { return s.cluster.WaitNode(ctx, node, sound) })
+		s.expect("a wiped node rejoins", func(ctx context.Context) error { return s.cluster.WaitNode(ctx, node, healthy) })
 	}
 }
 

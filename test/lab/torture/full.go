@@ -49,7 +49,7 @@ func (s *stage) fillDisks() {
 	}
 	defer leave(budget.RepairFloor / 2)()
 	s.begin(cluster.Fault{Do: cluster.PowerCut, Target: cluster.All})()
-	s.expectOfAll("nodes with no room to fetch anything get in sync", sound)
+	s.expectOfAll("nodes with no room to fetch anything get in sync", healthy)
 }
 
 func (s *stage) expectOfAll(what string, want func(wire.NodeStatus) bool) {

@@ -56,7 +56,7 @@ func (s *stage) add() {
 		return
 	}
 	s.expect(fmt.Sprintf("node %d becomes a voter", node), func(ctx context.Context) error {
-		return s.cluster.WaitNode(ctx, node, func(n wire.NodeStatus) bool { return sound(n) && n.Voter })
+		return s.cluster.WaitNode(ctx, node, func(n wire.NodeStatus) bool { return healthy(n) && n.Voter })
 	})
 }
 

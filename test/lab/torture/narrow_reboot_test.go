@@ -20,7 +20,7 @@ func TestReceiptsGoOnThroughARebootBesideANarrowLink(t *testing.T) {
 	), noSymptom)
 }
 
-// Beside a dead node, one that has rebooted is sound again within about a second.
+// Beside a dead node, one that has rebooted is healthy again within about a second.
 func TestANodeReturnsInTimeBesideANarrowLink(t *testing.T) {
 	returnsInTime(t, 5, cluster.Fault{Do: cluster.Throttle, Target: "5", Kbit: 1000})
 }
@@ -31,7 +31,7 @@ func TestANodeReturnsInTimeBesideAStarvedOne(t *testing.T) {
 
 // returnsInTime reboots the last node but one, while a fault slows the last.
 func returnsInTime(t *testing.T, nodes int, slowing cluster.Fault) {
-	soundInTime(t, nodes, gapLimit, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
+	healthyInTime(t, nodes, gapLimit, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
 		slow, err := c.Begin(ctx, slowing)
 		if err != nil {
 			return 0, nil, err
@@ -45,9 +45,9 @@ func returnsInTime(t *testing.T, nodes int, slowing cluster.Fault) {
 	})
 }
 
-// soundInTime times how long a node needs to be sound once setBack has returned, and then calls end.
+// healthyInTime times how long a node needs to be healthy once setBack has returned, and then calls end.
 // A wait between the limit and the ceiling is the symptom of a known bug.
-func soundInTime(t *testing.T, nodes int, ceiling time.Duration, setBack func(context.Context, *cluster.Cluster) (node int, end func() error, err error)) {
+func healthyInTime(t *testing.T, nodes int, ceiling time.Duration, setBack func(context.Context, *cluster.Cluster) (node int, end func() error, err error)) {
 	skipIfShort(t)
 	w := threeNodes().Workload
 	w.Cluster.Nodes = nodes
@@ -58,7 +58,7 @@ func soundInTime(t *testing.T, nodes int, ceiling time.Duration, setBack func(co
 			return nil, err
 		}
 		began := time.Now()
-		err = c.WaitNode(ctx, node, func(n wire.NodeStatus) bool { return n.State == wire.NodeSound })
+		err = c.WaitNode(ctx, node, func(n wire.NodeStatus) bool { return n.State == wire.NodeHealthy })
 		took = time.Since(began)
 		return nil, errors.Join(err, end())
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // Seed 220106007 meets this only when its last challenge falls within its throttle. The labels are 5.6 MB, which is under a tenth
-// of what the two sound nodes' links can send in the time. The test takes about 40 s, and make test runs it alone.
+// of what the two healthy nodes' links can send in the time. The test takes about 40 s, and make test runs it alone.
 func TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs(t *testing.T) {
 	skipIfShort(t)
 	from := NewSchedule(220106007)

@@ -175,7 +175,7 @@ func TestOpenStallOfANodeWhoseNarrowLinkHasHealed(t *testing.T) {
 	if knownbug.ExpectSometimes(t, "LOAD-3", asKnown) {
 		return
 	}
-	soundInTime(t, 3, 25*time.Second, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
+	healthyInTime(t, 3, 25*time.Second, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
 		narrow, err := c.Begin(ctx, cluster.Fault{Do: cluster.Throttle, Target: "3", Kbit: 1000})
 		if err != nil {
 			return 0, nil, err

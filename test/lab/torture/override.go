@@ -293,7 +293,7 @@ func (r *recovery) rejoinAll(ctx context.Context) error {
 			i := slices.IndexFunc(status.Nodes, func(n wire.NodeStatus) bool { return n.Name == fmt.Sprint("node", node) })
 			switch {
 			case i < 0:
-			case sound(status.Nodes[i]):
+			case healthy(status.Nodes[i]):
 				inSync++
 			case isLeftBehind(status.Nodes[i]):
 				r.setLedgerAside(node)

@@ -59,6 +59,6 @@ func (s *stage) unreadable() {
 		s.begin(cluster.Fault{Do: cluster.Kill, Target: cluster.All})()
 		pace.Sleep(s.ctx, time.Second)
 		endErrors()
-		s.expect("the nodes resume once they can read their "+in, s.cluster.WaitSound)
+		s.expect("the nodes resume once they can read their "+in, s.cluster.WaitHealthy)
 	}
 }

@@ -23,7 +23,7 @@ func (s *stage) powerCutBesideDead() {
 		pace.Sleep(s.ctx, 2*time.Second)
 		restart := s.begin(cluster.Fault{Do: cluster.PowerCut, Total: s.random.IntN(2) == 0}, cut...)
 		restart()
-		s.expect("nodes that lost power serve beside dead ones", s.cluster.WaitSound)
+		s.expect("nodes that lost power serve beside dead ones", s.cluster.WaitHealthy)
 	}
 	pace.Sleep(s.ctx, time.Second)
 }
@@ -56,7 +56,7 @@ func (s *stage) rebootInTurn(dead []int, turns ...[]int) {
 		// Either the others still have their leader when the nodes return, or they have given it up.
 		pace.Sleep(s.ctx, oneOf(dice{s.random}, 0, time.Second))
 		boot()
-		s.expect("rebooted nodes serve beside dead ones", s.cluster.WaitSound)
+		s.expect("rebooted nodes serve beside dead ones", s.cluster.WaitHealthy)
 	}
 }
 
@@ -81,7 +81,7 @@ func (s *stage) restoreImageOfAReboot() {
 	}
 	pace.Sleep(s.ctx, off)
 	boot()
-	s.expect("a rebooted node rejoins", s.cluster.WaitSound)
+	s.expect("a rebooted node rejoins", s.cluster.WaitHealthy)
 
 	healC := s.begin(cluster.Fault{Do: cluster.Isolate}, c...)
 	pace.Sleep(s.ctx, 3*time.Second) // for an election, and some receipts
@@ -91,6 +91,6 @@ func (s *stage) restoreImageOfAReboot() {
 	healC()
 	restartA()
 	pace.Sleep(s.ctx, 5*time.Second) // several elections' time
-	s.note(history.Unsound, lostAt, a...)
+	s.note(history.Unhealthy, lostAt, a...)
 	returnB()
 }

@@ -95,7 +95,7 @@ func (s *stage) fenceWith(a, b, c []int, loss cluster.Fault, away cluster.Kind) 
 	healC()
 	restartA()
 	pace.Sleep(s.ctx, 6*time.Second) // several elections' time
-	s.note(history.Unsound, lostAt, a...)
+	s.note(history.Unhealthy, lostAt, a...)
 	returnB()
 }
 
@@ -120,7 +120,7 @@ func (s *stage) restartBesideDead() {
 	for _, restarted := range [][]int{rest[:1], rest} {
 		pace.Sleep(s.ctx, 2*time.Second)
 		s.begin(cluster.Fault{Do: cluster.Kill}, restarted...)()
-		s.expect("restarted nodes serve beside dead ones", s.cluster.WaitSound)
+		s.expect("restarted nodes serve beside dead ones", s.cluster.WaitHealthy)
 	}
 	pace.Sleep(s.ctx, time.Second)
 }
@@ -136,13 +136,13 @@ func (s *stage) rot() {
 			s.begin(flip, rotting...)()
 		}
 		restart()
-		s.expect("a node with a damaged disk rejoins", s.cluster.WaitSound)
+		s.expect("a node with a damaged disk rejoins", s.cluster.WaitHealthy)
 	}
 	defer s.begin(cluster.Fault{Do: cluster.Pause}, others[0])()
 	pace.Sleep(s.ctx, 2*time.Second)
 }
 
-// relay wipes every node, each as soon as the one before says that it is sound.
+// relay wipes every node, each as soon as the one before says that it is healthy.
 func (s *stage) relay() {
 	pace.Sleep(s.ctx, 2*time.Second)
 	for _, i := range s.random.Perm(s.nodes) {
@@ -150,6 +150,6 @@ func (s *stage) relay() {
 			return
 		}
 		s.begin(cluster.Fault{Do: cluster.Wipe, Reboot: true}, i+1)()
-		s.expect("a wiped node rejoins", func(ctx context.Context) error { return s.cluster.WaitNode(ctx, i+1, sound) })
+		s.expect("a wiped node rejoins", func(ctx context.Context) error { return s.cluster.WaitNode(ctx, i+1, healthy) })
 	}
 }

@@ -99,7 +99,7 @@ func (s *stage) play(plan []cluster.Fault, challengeAt time.Duration) {
 	awaitRepair := func(nodes []int) {
 		for _, node := range nodes {
 			playing.Go(func() {
-				if s.cluster.WaitNode(window, node, sound) == nil {
+				if s.cluster.WaitNode(window, node, healthy) == nil {
 					s.locked(func() { s.damaged[node]-- })
 				}
 			})
@@ -148,9 +148,11 @@ func (s *stage) beginOnceCovered(ctx context.Context, f cluster.Fault, nodes []i
 	}
 }
 
-func sound(n wire.NodeStatus) bool { return n.State == wire.NodeSound }
+func healthy(n wire.NodeStatus) bool { return n.State == wire.NodeHealthy }
 
-func whole(n wire.NodeStatus) bool { return sound(n) && n.MissingPayloads == 0 && n.LostPayloads == 0 }
+func whole(n wire.NodeStatus) bool {
+	return healthy(n) && n.MissingPayloads == 0 && n.LostPayloads == 0
+}
 
 // pick turns a target into nodes, taking random ones in the given order. It returns none for all.
 func (s *stage) pick(ctx context.Context, target string, order []int) (nodes []int) {
@@ -180,7 +182,7 @@ func (s *stage) pick(ctx context.Context, target string, order []int) (nodes []i
 }
 
 // takeRoomForDamage counts the nodes as damaged, if that leaves the damaged ones, or their zones, a minority.
-// A node is damaged until it says that it is sound, so one that says so too early is soon found out.
+// A node is damaged until it says that it is healthy, so one that says so too early is soon found out.
 func (s *stage) takeRoomForDamage(nodes []int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

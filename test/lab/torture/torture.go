@@ -25,7 +25,7 @@ import (
 type Options struct {
 	// KeepDir gets a directory for each failure: the schedule, the clients' record and the nodes' logs.
 	KeepDir string
-	// MaxGap is the longest that a site may wait for a receipt while a majority should be sound; 0 for no limit.
+	// MaxGap is the longest that a site may wait for a receipt while a majority should be healthy; 0 for no limit.
 	MaxGap time.Duration
 	// Configure may change the cluster's options.
 	Configure func(*cluster.Options)
@@ -75,7 +75,7 @@ func (o *Outcome) takeVerdict(r *bench.Result) {
 	o.Violations = append(o.Violations, r.Violations...)
 }
 
-// requirePayloads waits until a node of the healed cluster is sound, with no payload missing or lost.
+// requirePayloads waits until a node of the healed cluster is healthy, with no payload missing or lost.
 func (o *Outcome) requirePayloads(ctx context.Context, c *cluster.Cluster, node int) {
 	ctx, cancel := context.WithTimeout(ctx, drainTime/2)
 	defer cancel()
@@ -198,7 +198,7 @@ func (p *play) faults(ctx context.Context, c *cluster.Cluster, start time.Time) 
 	slices.SortFunc(s.spans, func(a, b cluster.Span) int { return a.Began.Compare(b.Began) })
 	for i := range s.spans {
 		if f := &s.spans[i].Fault; f.Do == cluster.Slow && f.By >= stall {
-			f.Do = "stall" // unlike one that is only slow, such a node is no part of a sound majority
+			f.Do = "stall" // unlike one that is only slow, such a node is no part of a healthy majority
 		}
 	}
 	return s.spans, s.err

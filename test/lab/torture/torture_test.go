@@ -48,8 +48,8 @@ func playHere(t *testing.T, s Schedule, configure func(*cluster.Options)) Outcom
 	return outcome
 }
 
-// requireSound plays a schedule with its own thresholds for long lists, and with those that a real node has.
-func requireSound(t *testing.T, s Schedule) {
+// requirePromisesKept plays a schedule with its own thresholds for long lists, and with those that a real node has.
+func requirePromisesKept(t *testing.T, s Schedule) {
 	for _, lists := range slices.Compact([]cluster.ListThresholds{s.Lists, {}}) {
 		t.Run(fmt.Sprintf("%+v", lists), func(t *testing.T) {
 			t.Parallel()
@@ -67,14 +67,14 @@ func TestShortRun(t *testing.T) {
 		s := Schedules(1, 1, regexp.MustCompile(name))[0]
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			requireSound(t, s)
+			requirePromisesKept(t, s)
 		})
 	}
 }
 
 func TestLosingAZone(t *testing.T) {
 	t.Parallel()
-	requireSound(t, Schedules(FirstZoned, 1, regexp.MustCompile("zones/lose"))[0])
+	requirePromisesKept(t, Schedules(FirstZoned, 1, regexp.MustCompile("zones/lose"))[0])
 }
 
 func TestStatusIsRightBesideAHungDisk(t *testing.T) {

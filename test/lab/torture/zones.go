@@ -86,7 +86,7 @@ func (s *stage) loseZone() {
 	s.wipeZone(b)
 }
 
-// relayZones wipes every zone, each as soon as the one before says that it is sound.
+// relayZones wipes every zone, each as soon as the one before says that it is healthy.
 func (s *stage) relayZones() {
 	pace.Sleep(s.ctx, 2*time.Second)
 	for _, zone := range s.random.Perm(s.zones) {
@@ -146,7 +146,7 @@ func (s *stage) wipeZone(zone int) {
 	}
 	s.begin(cluster.Fault{Do: cluster.Wipe, Reboot: true}, s.in(zone)...)()
 	for _, node := range s.in(zone) {
-		s.expect("a wiped node rejoins", func(ctx context.Context) error { return s.cluster.WaitNode(ctx, node, sound) })
+		s.expect("a wiped node rejoins", func(ctx context.Context) error { return s.cluster.WaitNode(ctx, node, healthy) })
 	}
 }
 
