@@ -3,11 +3,11 @@ package exchange
 import (
 	"iter"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// These are the ways to a slot or a site. Each tests the checksums of what it gives, so that the rules need not: see seal.go.
+// These are the ways to a slot or a site. Each tests the checksums of what it gives, so that the rules need not: see memory_checksums.go.
 
 // slotAt gives the receipt of seat i.
 func (e *Exchange) slotAt(sh *shard, i int) *Receipt {
@@ -68,7 +68,7 @@ func (e *Exchange) seats(sh *shard) []seat {
 }
 
 func (e *Exchange) freedOf(sh *shard) FreedOfShard {
-	e.state.expect(sh.freedSeal, sh.freed.checksum())
+	e.state.expect(sh.storedFreedChecksum, sh.freed.checksum())
 	return sh.freed
 }
 
@@ -83,10 +83,10 @@ func (e *Exchange) countByAge(sh *shard) (fresh, stale int) {
 // It is not for a site that the present command has changed and not saved.
 func (e *Exchange) uploader(id uint32, revision uint64) *Site {
 	site := e.Sites[id]
-	e.state.expect(site.uploadSeal, site.uploadChecksum())
-	e.state.expect(site.countSeal, site.countChecksum())
+	e.state.expect(site.storedUploadChecksum, site.uploadChecksum())
+	e.state.expect(site.storedCountChecksum, site.countChecksum())
 	if n := len(site.Scores); n > 0 && site.Scores[n-1].Revision > revision {
-		e.state.expect(site.scoresSeal, site.scoresChecksum())
+		e.state.expect(site.storedScoresChecksum, site.scoresChecksum())
 	}
 	return site
 }
@@ -112,7 +112,7 @@ func (e *Exchange) briefSite(id uint32) *Site {
 }
 
 func (e *Exchange) testedHospitals() *siteSet {
-	e.state.expect(e.hospitals.seal, seal.Of(0, e.hospitals.words))
+	e.state.expect(e.hospitals.storedChecksum, checksum.Of(0, e.hospitals.words))
 	return &e.hospitals
 }
 
@@ -125,10 +125,10 @@ func (e *Exchange) changeSite(id uint32, change func(*Site)) {
 // count is the only way to change a site's Activity or Usage.
 func (e *Exchange) count(id uint32, change func(*Site)) {
 	s := e.Sites[id]
-	e.state.expect(s.countSeal, s.countChecksum())
+	e.state.expect(s.storedCountChecksum, s.countChecksum())
 	change(s)
 	e.tooFewAsTested = false
-	s.countSeal = s.countChecksum()
+	s.storedCountChecksum = s.countChecksum()
 }
 
 // countEach is count for the sites of n items. Among many items, it visits a site only once, with the number that it has.

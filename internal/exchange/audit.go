@@ -41,7 +41,7 @@ func countLabels(labels []byte) (cases, items int) {
 
 // TestedAudit gives the audit set, which is never nil, to one who will use its labels.
 func (e *Exchange) TestedAudit() *AuditSet {
-	e.state.expect(e.seals.audit, auditLayout.Of(0, e.audit))
+	e.state.expect(e.checksums.audit, auditLayout.Of(0, e.audit))
 	return e.audit
 }
 
@@ -50,7 +50,7 @@ func (e *Exchange) IsAuditedWith(set *AuditSet) bool { return e.audit == set }
 
 func (e *Exchange) holdAudit(set *AuditSet) {
 	e.audit = set
-	e.seals.audit = auditLayout.Of(0, set)
+	e.checksums.audit = auditLayout.Of(0, set)
 }
 
 func (e *Exchange) saveAudit(set *AuditSet) {

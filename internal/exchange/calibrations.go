@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -44,18 +44,20 @@ type keptCalibration struct {
 	// id repeats that of the row, so that a search follows no pointers.
 	id wire.CalibrationID
 	// uses counts the scores and slots that name it. It follows from those, so it is not saved.
-	uses uint32
-	row  CalibrationRow
-	seal seal.Sum
+	uses           uint32
+	row            CalibrationRow
+	storedChecksum checksum.Sum
 }
 
-func (k *keptCalibration) checksum() seal.Sum {
+func (k *keptCalibration) checksum() checksum.Sum {
 	c := k.row.Calibration
-	return seal.Of(seal.Of(0, c.Scale), c.Offset).With(
+	return checksum.Of(checksum.Of(0, c.Scale), c.Offset).With(
 		uint64(k.id), uint64(c.ID), uint64(k.uses), uint64(k.row.Exchange), uint64(k.row.Site), uint64(k.row.DropInEra))
 }
 
-func (e *Exchange) testCalibration(k *keptCalibration) { e.state.expect(k.seal, k.checksum()) }
+func (e *Exchange) testCalibration(k *keptCalibration) {
+	e.state.expect(k.storedChecksum, k.checksum())
+}
 
 // findCalibration is nil for the identity, and for an id that is not kept.
 func (e *Exchange) findCalibration(id wire.CalibrationID) *keptCalibration {
@@ -122,7 +124,7 @@ func (e *Exchange) internCalibration(site uint32, scale []uint8, offset []int8) 
 // addCalibration expects an id above all that are kept.
 func (e *Exchange) addCalibration(row CalibrationRow) {
 	kept := keptCalibration{id: row.Calibration.ID, row: row}
-	kept.seal = kept.checksum()
+	kept.storedChecksum = kept.checksum()
 	e.calibrations = append(e.calibrations, kept)
 	e.state.rowsSum.add(row.hash())
 	e.count(row.Site, func(s *Site) { s.Calibrations++ })
@@ -144,7 +146,7 @@ func (e *Exchange) addCalibrationUses(id wire.CalibrationID, uses uint32) {
 	if id != wire.Identity {
 		kept := e.mustFindCalibration(id)
 		kept.uses += uses
-		kept.seal = kept.checksum()
+		kept.storedChecksum = kept.checksum()
 	}
 }
 
@@ -161,7 +163,7 @@ func (e *Exchange) releaseCalibration(id wire.CalibrationID) {
 		e.state.rowsSum.add(kept.row.hash() - before)
 		e.state.changes.Calibrations = append(e.state.changes.Calibrations, kept.row)
 	}
-	kept.seal = kept.checksum()
+	kept.storedChecksum = kept.checksum()
 }
 
 // dropCalibrations drops those that only forgotten rows of the archive named.

@@ -67,15 +67,15 @@ type Keyed[T any] struct {
 type Archived struct {
 	Era uint32
 	Row
-	// Seal is the low half of the Hash that the row had when it left its slot. It is saved with the row.
-	Seal uint32
+	// Checksum is the low half of the Hash that the row had when it left its slot. It is saved with the row.
+	Checksum uint32
 }
 
-// NewArchived seals a row.
+// NewArchived checksums a row.
 func NewArchived(era uint32, r Row) Archived { return Archived{era, r, uint32(r.Hash())} }
 
 // Intact must be asked before each use. A node compares its archive with the state's sums only every few hours.
-func (a *Archived) Intact() bool { return a.Seal == uint32(a.Hash()) }
+func (a *Archived) Intact() bool { return a.Checksum == uint32(a.Hash()) }
 
 // Forgotten says that an exchange's archive before FirstEra is past the horizon.
 type Forgotten struct{ Exchange, FirstEra uint32 }
@@ -138,7 +138,7 @@ func (s *State) TakeChanges() *Changes {
 }
 
 func (e *Exchange) saveProgress() {
-	e.sealProgress()
+	e.updateProgressChecksum()
 	row := Keyed[Progress]{Exchange: e.ID, Value: e.Progress}
 	e.state.replaceRow(&e.hashes.progress, row.hash())
 	e.state.changes.Progress = append(e.state.changes.Progress, row)
@@ -146,7 +146,7 @@ func (e *Exchange) saveProgress() {
 
 // saveSite keeps one row for a site, which can make its own large and change it often.
 func (e *Exchange) saveSite(id uint32) {
-	e.Sites[id].sealProfile()
+	e.Sites[id].updateProfileChecksums()
 	e.tooFewAsTested = false
 	c, key := e.state.changes, [2]uint32{e.ID, id}
 	row := Keyed[Profile]{e.ID, id, e.Sites[id].Profile}
@@ -162,7 +162,7 @@ func (e *Exchange) saveSite(id uint32) {
 }
 
 func (e *Exchange) saveReader(id uint32) {
-	e.seals.readers[id] = accountLayout.Of(0, &e.Readers[id])
+	e.checksums.readers[id] = accountLayout.Of(0, &e.Readers[id])
 	row := Keyed[Account]{e.ID, id, e.Readers[id]}
 	e.state.replaceRow(&e.hashes.readers[id], row.hash())
 	e.state.changes.Readers = append(e.state.changes.Readers, row)

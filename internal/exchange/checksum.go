@@ -7,13 +7,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/lanternway/logitx/internal/base/canonical"
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// A row may lie in memory for hours before a file's checksum covers it, and would be sealed as it is when it is next
+// A row may lie in memory for hours before a file's checksum covers it, and would be checksummed as it is when it is next
 // loaded. So the state sums the hashes of its rows as it changes them, and that sum is saved with them. A row that has
-// changed, gone or come back since does not add up. Unlike a seal, the sum is the same in every release and on every processor.
+// changed, gone or come back since does not add up.
+// Unlike the checksums in memory, the sum is the same in every release and on every processor.
 
 // Checksum is the sum of the hashes of the saved rows. The archive has sums of its own, in Hashes.
 type Checksum struct {
@@ -29,7 +30,7 @@ func (s *sum) add(n uint64) { s.value, s.negated = s.value+n, s.negated-n }
 
 func (s *State) tested(n sum) uint64 {
 	if n.value != -n.negated {
-		s.expect(0, seal.Sum(n.value^n.value>>32)|1)
+		s.expect(0, checksum.Sum(n.value^n.value>>32)|1)
 	}
 	return n.value
 }
@@ -69,7 +70,7 @@ func (r *CalibrationRow) hash() uint64 { return hashOf("calibration", r) }
 func (r Keyed[T]) hash() uint64 { return hashOf("keyed", &r) }
 
 func (b stagedBytes) hash(of wire.Digest) uint64 {
-	return xxhash.Sum64(binary.LittleEndian.AppendUint32(of[:], uint32(b.seal)))
+	return xxhash.Sum64(binary.LittleEndian.AppendUint32(of[:], uint32(b.storedChecksum)))
 }
 
 func (p *Payload) hash(exchange uint32, untilMs uint64) uint64 {
@@ -108,12 +109,12 @@ func NewSummer(saved *Changes) *Summer {
 	for i := range saved.Calibrations {
 		s.Sum += saved.Calibrations[i].hash()
 	}
-	staged := map[wire.Digest]seal.Sum{}
+	staged := map[wire.Digest]checksum.Sum{}
 	for _, p := range saved.Pieces {
-		staged[p.Of] = seal.Of(staged[p.Of], p.Bytes)
+		staged[p.Of] = checksum.Of(staged[p.Of], p.Bytes)
 	}
-	for of, sealed := range staged {
-		s.Sum += stagedBytes{seal: sealed}.hash(of)
+	for of, sum := range staged {
+		s.Sum += stagedBytes{storedChecksum: sum}.hash(of)
 	}
 	for _, site := range saved.Sites {
 		if ms := site.Value.ErasedWindowsBeforeMs; ms != 0 {

@@ -44,7 +44,7 @@ type Exchange struct {
 	bar          bar
 	pools        pools
 	hospitals    siteSet
-	seals        seals
+	checksums    checksums
 	// tooFewAsTested is true if too few had taken part when the sites were last tested, and none has changed since.
 	tooFewAsTested bool
 	// hashes are those with which its own rows count in the Checksum.
@@ -147,9 +147,9 @@ func (s *State) newExchange(c Charter) *Exchange {
 		Validation: new(ValidationSet), pools: newPools(),
 		siteIDs: newIndex[string, uint32](), readerIDs: newIndex[string, uint32](), shards: make([]shard, c.Shards),
 	}
-	e.seals.charter = charterLayout.Of(0, &e.Charter)
-	e.sealProgress()
-	e.sealValidation()
+	e.checksums.charter = charterLayout.Of(0, &e.Charter)
+	e.updateProgressChecksum()
+	e.updateValidationChecksums()
 	e.holdTrend(Trend{})
 	e.holdAudit(new(AuditSet))
 	return e

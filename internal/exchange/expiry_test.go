@@ -29,7 +29,7 @@ func playExpiries(t *testing.T) (told []any) {
 			told = append(told, site.Usage)
 		}
 	}
-	if refusal := s.TestEverySeal(); refusal != nil || expired < sites*shards {
+	if refusal := s.TestEveryChecksum(); refusal != nil || expired < sites*shards {
 		t.Fatalf("%d receipts have expired: %v", expired, refusal)
 	}
 	passOver(s)

@@ -3,7 +3,7 @@ package exchange
 import (
 	"slices"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -137,12 +137,12 @@ func (e *Exchange) setFreed(shard uint32, freed FreedOfShard) {
 		e.state.rowsSum.add(-Keyed[FreedOfShard]{e.ID, shard, before}.hash())
 	}
 	e.state.rowsSum.add(Keyed[FreedOfShard]{e.ID, shard, freed}.hash())
-	sh.freed, sh.freedSeal = freed, freed.checksum()
+	sh.freed, sh.storedFreedChecksum = freed, freed.checksum()
 }
 
 // checksum is 0 for a shard that has freed nothing.
-func (f *FreedOfShard) checksum() seal.Sum {
-	return seal.Sum(0).With(f.Version, f.End, uint64(f.EndedIn), uint64(f.Rule), uint64(f.Classes))
+func (f *FreedOfShard) checksum() checksum.Sum {
+	return checksum.Sum(0).With(f.Version, f.End, uint64(f.EndedIn), uint64(f.Rule), uint64(f.Classes))
 }
 
 // removeSeat moves the shard's last slot into the place that it leaves.
@@ -160,7 +160,7 @@ func (e *Exchange) removeSeat(sh *shard, i int) {
 		sh.setMutings(moving, mutings)
 		e.noteChange(sh, moving)
 	}
-	p.receipts, p.weights, p.seals = p.receipts[:at], p.weights[:at*weightBytes], p.seals[:at]
+	p.receipts, p.weights, p.checksums = p.receipts[:at], p.weights[:at*weightBytes], p.checksums[:at]
 	if at == 0 {
 		sh.pages = slices.Delete(sh.pages, len(sh.pages)-1, len(sh.pages))
 	}

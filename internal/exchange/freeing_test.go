@@ -129,7 +129,7 @@ func TestFreeingSlotsChangesOnlyAnswersPastTheHorizonAndOnlyToTooOld(t *testing.
 			}
 		}
 	}
-	if refusal := freeing.TestEverySeal(); refusal != nil || tooOld == 0 || mostSlots <= pageSlots || 4*freeing.Slots() > keeping.Slots() {
+	if refusal := freeing.TestEveryChecksum(); refusal != nil || tooOld == 0 || mostSlots <= pageSlots || 4*freeing.Slots() > keeping.Slots() {
 		t.Errorf("%d slots of %d are left, and %d answers were too old: %v", freeing.Slots(), keeping.Slots(), tooOld, refusal)
 	}
 }

@@ -48,7 +48,7 @@ func (h *harness) apply(c exchange.Command) exchange.Outcome {
 	if ours, theirs := h.state.Hashes, h.replica.Hashes; ours.State != theirs.State {
 		h.t.Fatalf("saving or restarting has changed the state's hash:\n%+v\n%+v", ours, theirs)
 	}
-	if refusal := h.state.TestEverySeal(); refusal != nil {
+	if refusal := h.state.TestEveryChecksum(); refusal != nil {
 		h.t.Fatalf("a command has changed something and not sealed it again: %+v", c)
 	}
 	for _, u := range h.state.TakeUses() {

@@ -3,20 +3,20 @@ package exchange
 import (
 	"strings"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 )
 
-// An index is a map that is kept twice. A key in which a bit has flipped looks like one that never was there, and a seal
+// An index is a map that is kept twice. A key in which a bit has flipped looks like one that never was there, and a checksum
 // could tell them apart only by a walk through all the keys, which any stranger could then make a node take.
 type index[K, V comparable] struct{ first, second map[K]V }
 
 func newIndex[K, V comparable]() index[K, V] { return index[K, V]{map[K]V{}, map[K]V{}} }
 
-// find notes a broken seal in s if the two maps disagree.
+// find notes a checksum mismatch in s if the two maps disagree.
 func (x index[K, V]) find(s *State, key K) (V, bool) {
 	value, found := x.first[key]
 	if again, foundAgain := x.second[key]; again != value || foundAgain != found {
-		s.expect(0, seal.Sum(len(x.first)<<1|1))
+		s.expect(0, checksum.Sum(len(x.first)<<1|1))
 		var none V
 		return none, false
 	}

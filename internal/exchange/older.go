@@ -19,7 +19,7 @@ func (s *State) FoundOnBackup(g Genesis) {
 	if s.UntrimmedBelow == everyVersion {
 		s.testMeta()
 		s.UntrimmedBelow = uint64(g.Incarnation) << versionBits
-		s.sealMeta()
+		s.updateMetaChecksum()
 		g.Level = wire.Level1
 	}
 	s.Found(g)

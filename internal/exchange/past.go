@@ -1,7 +1,7 @@
 package exchange
 
 import (
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -22,11 +22,11 @@ type Past struct {
 	// untrimmedBelow is as in Meta.
 	untrimmedBelow uint64
 	freed          FreedOfShard
-	// seal covers that and the trails, which wait for the archive.
-	seal seal.Sum
+	// storedChecksum covers that and the trails, which wait for the archive.
+	storedChecksum checksum.Sum
 }
 
-var trailsLayout = seal.LayoutOf[[]Trail]()
+var trailsLayout = checksum.LayoutOf[[]Trail]()
 
 // Past gives the past of a shard.
 func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
@@ -38,7 +38,7 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 		p.trails = append(p.trails, e.trailOf(e.row(shard, i)))
 	}
 	p.freed = e.freedOf(&e.shards[shard])
-	p.seal = trailsLayout.Of(p.freed.checksum(), &p.trails)
+	p.storedChecksum = trailsLayout.Of(p.freed.checksum(), &p.trails)
 	return p, nil
 }
 
@@ -105,7 +105,7 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 		v.PastWindow = v.PastWindow || p.pastWindow(&p.trails[i], &r.Receipt)
 		v.Ended = AppendEnded(v.Ended, &r.Receipt)
 	}
-	if p.seal != trailsLayout.Of(p.freed.checksum(), &p.trails) {
+	if p.storedChecksum != trailsLayout.Of(p.freed.checksum(), &p.trails) {
 		return nil, ErrRowChanged
 	}
 	if lastChanged == 0 || lastChanged != number {

@@ -3,7 +3,7 @@ package exchange
 import (
 	"slices"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -18,7 +18,7 @@ type pools struct {
 	regions          index[string, region]
 	regionsInPool    [wire.MaxPools]uint32 // from pool 1
 	hospitalsInGroup [wire.HospitalGroups]uint32
-	seal             seal.Sum // of the two arrays
+	storedChecksum   checksum.Sum // of the two arrays
 }
 
 type region struct {
@@ -28,17 +28,17 @@ type region struct {
 
 func newPools() pools {
 	p := pools{regions: newIndex[string, region]()}
-	p.seal = p.checksum()
+	p.storedChecksum = p.checksum()
 	return p
 }
 
-func (p *pools) checksum() seal.Sum {
-	return seal.Of(seal.Of(0, p.regionsInPool[:]), p.hospitalsInGroup[:])
+func (p *pools) checksum() checksum.Sum {
+	return checksum.Of(checksum.Of(0, p.regionsInPool[:]), p.hospitalsInGroup[:])
 }
 
 // place counts a site in its saved place, or else in the one that it is due.
 func (p *pools) place(s *State, site *Site) {
-	s.expect(p.seal, p.checksum())
+	s.expect(p.storedChecksum, p.checksum())
 	place := p.placeFor(s, site)
 	site.pool, site.group = place.Pool, place.Group
 	if site.Kind == wire.Hospital {
@@ -52,7 +52,7 @@ func (p *pools) place(s *State, site *Site) {
 			p.regions.set(site.Region, region{site.pool, r.clinics + 1})
 		}
 	}
-	p.seal = p.checksum()
+	p.storedChecksum = p.checksum()
 }
 
 func (p *pools) placeFor(s *State, site *Site) Place {
@@ -72,7 +72,7 @@ func emptiest(counts []uint32) uint8 { return uint8(slices.Index(counts, slices.
 
 // vacate undoes place.
 func (p *pools) vacate(s *State, site *Site) {
-	s.expect(p.seal, p.checksum())
+	s.expect(p.storedChecksum, p.checksum())
 	r, _ := p.regions.find(s, site.Region)
 	switch {
 	case site.Kind == wire.Hospital:
@@ -83,5 +83,5 @@ func (p *pools) vacate(s *State, site *Site) {
 		p.regions.delete(site.Region)
 		p.regionsInPool[site.pool-1]--
 	}
-	p.seal = p.checksum()
+	p.storedChecksum = p.checksum()
 }

@@ -131,7 +131,7 @@ func (e *Exchange) followCharter(old *Exchange) {
 func (e *Exchange) succeed(old *Exchange) {
 	s := e.state
 	s.Exchanges[e.ID] = e
-	e.seals.charter = charterLayout.Of(0, &e.Charter)
+	e.checksums.charter = charterLayout.Of(0, &e.Charter)
 	s.rowsSum.add(e.Charter.hash() - old.Charter.hash())
 	s.changes.Charters = append(s.changes.Charters, e.Charter)
 }

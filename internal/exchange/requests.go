@@ -150,7 +150,7 @@ func (s *State) rememberRequest(a *Act, refusal *wire.Refusal) {
 
 func (s *State) forgetOldRequests() {
 	s.testRequests()
-	defer s.sealRequests()
+	defer s.updateRequestsChecksum()
 	for len(s.Requests) > 0 && s.Requests[0].AtMs+requestsLastMs < s.ClockMs {
 		s.Requests = s.Requests[1:]
 	}

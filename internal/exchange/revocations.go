@@ -132,7 +132,7 @@ func (s *State) noteAncestor() {
 	if s.Level >= wire.Level1 && s.Acts > 0 {
 		s.testUsers()
 		s.Ancestors = append(slices.Clip(s.Ancestors), s.auditPoint())
-		s.sealUsers()
+		s.updateUsersChecksum()
 	}
 }
 
@@ -204,7 +204,7 @@ func (s *State) CheckRevocations(list *wire.Revocations) error {
 // because a withdrawal makes versions, and a provisional incarnation may number none.
 func (s *State) PlanRevocations(list *wire.Revocations) {
 	s.testMeta()
-	defer s.sealMeta()
+	defer s.updateMetaChecksum()
 	for _, token := range list.EndedTokens {
 		s.endToken(token)
 	}

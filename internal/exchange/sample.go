@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -38,14 +38,14 @@ func (r *recentShards) note(shard uint32, receipt *Receipt) {
 
 func (e *Exchange) testedRecent(site uint32) *recentShards {
 	s := e.Sites[site]
-	e.state.expect(s.recentSeal, seal.Of(0, s.recent[:]))
+	e.state.expect(s.storedRecentChecksum, checksum.Of(0, s.recent[:]))
 	return &s.recent
 }
 
 func (e *Exchange) noteRecent(shard uint32, r *Receipt) {
 	recent := e.testedRecent(r.Site)
 	recent.note(shard, r)
-	e.Sites[r.Site].recentSeal = seal.Of(0, recent[:])
+	e.Sites[r.Site].storedRecentChecksum = checksum.Of(0, recent[:])
 }
 
 // RecentShards lists a few shards that a site has lately uploaded, the latest first.
@@ -186,8 +186,8 @@ func (e *Exchange) IsWithoutHospitals(site, shard uint32) bool {
 
 // A siteSet has a bit for each site.
 type siteSet struct {
-	words []uint64
-	seal  seal.Sum
+	words          []uint64
+	storedChecksum checksum.Sum
 }
 
 func (s *siteSet) has(site uint32) bool {
@@ -203,7 +203,7 @@ func (e *Exchange) noteKind(id uint32) {
 	if hospitals.has(id) != (e.Sites[id].Kind == wire.Hospital) {
 		hospitals.words[id/64] ^= 1 << (id % 64)
 	}
-	hospitals.seal = seal.Of(0, hospitals.words)
+	hospitals.storedChecksum = checksum.Of(0, hospitals.words)
 }
 
 func (e *Exchange) sampled(shard uint32, seat int) Sampled {

@@ -1,7 +1,7 @@
 package exchange
 
 import (
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -20,13 +20,13 @@ type Site struct {
 	// judgeLosses are the losses with which the site is counted in the bar. It is nil if the site is no judge.
 	judgeLosses []uint32
 	weighed     weighed
-	// seal covers the Profile, the group and the pool, and countSeal the Activity and the Usage.
-	seal, nameSeal, briefSeal, countSeal     seal.Sum
-	uploadSeal, scoresSeal                   seal.Sum
-	predictionsSeal, earlierSeal, recentSeal seal.Sum
+	// storedChecksum covers the Profile, the group and the pool, and storedCountChecksum the Activity and the Usage.
+	storedChecksum, storedNameChecksum, storedBriefChecksum, storedCountChecksum checksum.Sum
+	storedUploadChecksum, storedScoresChecksum                                   checksum.Sum
+	storedPredictionsChecksum, storedEarlierChecksum, storedRecentChecksum       checksum.Sum
 	// These are as in Exchange.hashes.
 	profileHash, predictionsHash sum
-	// testedIn is the last command that tested the seal.
+	// testedIn is the last command that tested the checksum.
 	testedIn uint64
 }
 
@@ -149,10 +149,10 @@ func (e *Exchange) addSite(p Profile) uint32 {
 	site := e.Sites[id]
 	e.pools.place(e.state, site)
 	e.noteKind(id)
-	site.sealProfile()
-	site.nameSeal = seal.Sum(0).WithText(p.Name)
-	site.countSeal = site.countChecksum()
-	site.recentSeal = seal.Of(0, site.recent[:])
+	site.updateProfileChecksums()
+	site.storedNameChecksum = checksum.Sum(0).WithText(p.Name)
+	site.storedCountChecksum = site.countChecksum()
+	site.storedRecentChecksum = checksum.Of(0, site.recent[:])
 	e.state.register(Principal{Role: wire.RoleSite, Exchange: e.ID, ID: id}, &p.Account)
 	return id
 }
@@ -162,7 +162,7 @@ func (e *Exchange) addReader(a Account) uint32 {
 	e.Readers = append(e.Readers, a)
 	e.readerIDs.set(a.Name, id)
 	e.hashes.readers = append(e.hashes.readers, sum{})
-	e.seals.readers = append(e.seals.readers, accountLayout.Of(0, &a))
+	e.checksums.readers = append(e.checksums.readers, accountLayout.Of(0, &a))
 	e.state.register(Principal{Role: wire.RoleReader, Exchange: e.ID, ID: id}, &a)
 	return id
 }

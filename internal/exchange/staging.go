@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/base/strictjson"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -36,12 +36,12 @@ type Staging struct {
 }
 
 type stagedBytes struct {
-	bytes []byte
-	seal  seal.Sum
+	bytes          []byte
+	storedChecksum checksum.Sum
 }
 
 func (b stagedBytes) with(more []byte) stagedBytes {
-	return stagedBytes{append(b.bytes, more...), seal.Of(b.seal, more)}
+	return stagedBytes{append(b.bytes, more...), checksum.Of(b.storedChecksum, more)}
 }
 
 // stagedOf has tested that none of the bytes have gone astray.
@@ -50,7 +50,7 @@ func (s *State) stagedOf(of wire.Digest) stagedBytes {
 	if i := slices.IndexFunc(s.Stagings, func(staging Staging) bool { return staging.Of == of }); i >= 0 {
 		arrived = s.Stagings[i].Bytes
 	}
-	s.expect(seal.Sum(arrived), seal.Sum(len(s.staged[of].bytes)))
+	s.expect(checksum.Sum(arrived), checksum.Sum(len(s.staged[of].bytes)))
 	return s.staged[of]
 }
 
@@ -96,7 +96,7 @@ func (s *State) dropStaging(of wire.Digest) {
 func (s *State) withStagedAction(a *Act) (*Act, *wire.Refusal) {
 	staged := s.stagedOf(*a.Staged)
 	encoded := staged.bytes
-	s.expect(staged.seal, seal.Of(0, encoded))
+	s.expect(staged.storedChecksum, checksum.Of(0, encoded))
 	if sha256.Sum256(encoded) != *a.Staged {
 		s.dropStaging(*a.Staged)
 		return nil, wire.Refuse(wire.Unavailable, "the parts of the command did not all reach the ledger in time")

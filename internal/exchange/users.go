@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -35,13 +35,13 @@ type ChangeUser struct {
 
 // The users have a checksum of their own, since that of Meta is tested for every upload and read.
 // It also covers the ended tokens and the ancestors.
-func (s *State) usersChecksum() seal.Sum {
+func (s *State) usersChecksum() checksum.Sum {
 	return metaLayout.Of(0, &Meta{Users: s.Users, EndedTokens: s.EndedTokens, Ancestors: s.Ancestors})
 }
 
-func (s *State) sealUsers() { s.usersSeal = s.usersChecksum() }
+func (s *State) updateUsersChecksum() { s.storedUsersChecksum = s.usersChecksum() }
 
-func (s *State) testUsers() { s.expect(s.usersSeal, s.usersChecksum()) }
+func (s *State) testUsers() { s.expect(s.storedUsersChecksum, s.usersChecksum()) }
 
 func (s *State) testedUsers() []User {
 	s.testUsers()
@@ -57,7 +57,7 @@ func (s *State) endToken(token wire.Mark) {
 	if !slices.Contains(s.EndedTokens, token) {
 		kept := s.EndedTokens[max(len(s.EndedTokens)+1-maxEndedTokens, 0):]
 		s.EndedTokens = append(slices.Clip(kept), token)
-		s.sealUsers()
+		s.updateUsersChecksum()
 	}
 }
 
@@ -88,7 +88,7 @@ func (s *State) loadUsers() {
 	for i := range s.Users {
 		s.register(s.userPrincipal(i), &s.Users[i].Account)
 	}
-	s.sealUsers()
+	s.updateUsersChecksum()
 }
 
 // putUser is the only way to change a user. It ends the token that place i had, and so the requests that are under way with it.
@@ -105,7 +105,7 @@ func (s *State) putUser(i int, u User) {
 	u.Serial = max(s.Users[i].Serial+1, s.Incarnation) // as in enrol, since an override can give up a change
 	s.Users[i] = u
 	s.register(s.userPrincipal(i), &s.Users[i].Account)
-	s.sealUsers()
+	s.updateUsersChecksum()
 }
 
 func (s *State) addUser(n *wire.NewUser, now time.Time) (string, *wire.Refusal) {
@@ -229,7 +229,7 @@ func (s *State) restoreUsers(list []wire.UserAccess) {
 		s.putUser(i, User{Account: Account{Revoked: true}})
 	}
 	s.Users = nil
-	s.sealUsers()
+	s.updateUsersChecksum()
 	for _, u := range list {
 		s.endToken(wire.MarkOf(u.TokenHash))
 		if !u.Revoked {

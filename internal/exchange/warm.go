@@ -92,11 +92,11 @@ func (sh *shard) pageIfAny(seat int) (p *page, at int) {
 func (sh *shard) touchSlot(seat, weightBytes int) byte {
 	p, at := sh.pageIfAny(seat)
 	end := (at + 1) * weightBytes
-	if p == nil || at >= len(p.receipts) || at >= len(p.seals) || end == 0 || end > len(p.weights) {
+	if p == nil || at >= len(p.receipts) || at >= len(p.checksums) || end == 0 || end > len(p.weights) {
 		return 0
 	}
 	r := &p.receipts[at]
-	return r.Digest[0] + byte(r.FirstRevision) + r.Group + byte(p.seals[at]) + p.weights[end-weightBytes] + p.weights[end-1]
+	return r.Digest[0] + byte(r.FirstRevision) + r.Group + byte(p.checksums[at]) + p.weights[end-weightBytes] + p.weights[end-1]
 }
 
 // touch reads a byte from each line of the cache that a value lies in.

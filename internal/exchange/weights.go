@@ -3,7 +3,7 @@ package exchange
 import (
 	"slices"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -33,8 +33,8 @@ type bar struct {
 	labelsFitNobody bool
 	// serial rises whenever the weights that the sites remember may be out of date.
 	serial uint64
-	// seal covers all but the judges.
-	seal, judgesSeal seal.Sum
+	// storedChecksum covers all but the judges.
+	storedChecksum, storedJudgesChecksum checksum.Sum
 }
 
 // thresholds has the results of the methods of scoring.Judges with these names.
@@ -194,9 +194,9 @@ type weighed struct {
 	scoredRevision uint64
 	barSerial      uint64
 	// weights is empty if nothing is remembered.
-	weights []byte
-	yielded []uint16
-	seal    seal.Sum
+	weights        []byte
+	yielded        []uint16
+	storedChecksum checksum.Sum
 }
 
 func (w *weighed) forget() { w.weights = w.weights[:0] }
@@ -227,9 +227,9 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 			scoredRevision: scoredRevision, barSerial: e.bar.serial,
 			weights: e.appendQualityWeights(known.weights[:0], site, score), yielded: e.yieldedClasses(site, score),
 		}
-		known.seal = known.checksum()
+		known.storedChecksum = known.checksum()
 	}
-	e.state.expect(known.seal, known.checksum())
+	e.state.expect(known.storedChecksum, known.checksum())
 	yield(weights, known.yielded)
 	e.abstainWhereMuted(weights, site)
 	copy(weights[len(e.Classes):], known.weights)

@@ -63,7 +63,7 @@ func TestARowInWhichABitHasFlippedOnItsWayToTheDiskIsNeitherLoadedNorSent(t *tes
 	}
 }
 
-// The flip is found by a command, which then seals and saves the site as it is.
+// The flip is found by a command, which then checksums and saves the site as it is.
 func TestAStateWhoseSealIsBrokenIsNotSaved(t *testing.T) {
 	r := newRig(t, alone(), wire.Settings{Shards: 1})
 	must(r.Checkpoint())
@@ -88,7 +88,7 @@ func TestAStateWhoseSealIsBrokenFreesNoPayload(t *testing.T) {
 	}
 }
 
-// Each row in turn is filed under another site, where no search for it looks. The rest of it, and its seal, are right.
+// Each row in turn is filed under another site, where no search for it looks. The rest of it, and its checksum, are right.
 func TestAnArchivedRowInWhoseKeyABitHasFlippedIsNotPassedOver(t *testing.T) {
 	const revisions = 4
 	uploadOf := func(revision uint64) exchange.Upload {

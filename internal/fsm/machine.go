@@ -107,7 +107,7 @@ func (m *Machine) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		_ = m.Saved(m.measure) // the node reports a broken seal, and the store its own damage
+		_ = m.Saved(m.measure) // the node reports a checksum mismatch, and the store its own damage
 	}
 }
 
@@ -118,7 +118,7 @@ func (m *Machine) View(f func(*exchange.State)) {
 	f(m.state)
 }
 
-// errSpoilt is why nothing is saved once a seal has been found broken. A wrong value would be loaded as a right one,
+// errSpoilt is why nothing is saved once a checksum has failed to match. A wrong value would be loaded as a right one,
 // whereas a start that replays the log from the last rows gives the right state.
 var errSpoilt = errors.New("its state has changed in its memory, and is not saved any more. Test its memory, and restart it")
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/census"
 	"github.com/lanternway/logitx/internal/wire"
@@ -29,8 +29,8 @@ const (
 // latestCensus is that of one exchange. Callers share one count, which goes on without them.
 type latestCensus struct {
 	sync.Mutex
-	coverage wire.Coverage
-	seal     seal.Sum
+	coverage       wire.Coverage
+	storedChecksum checksum.Sum
 	// taken is zero unless the last count has succeeded.
 	taken   time.Time
 	visited int
@@ -39,22 +39,22 @@ type latestCensus struct {
 }
 
 var (
-	shortageLayout     = seal.LayoutOf[wire.Shortage]()
-	contributionLayout = seal.LayoutOf[wire.Contribution]()
+	shortageLayout     = checksum.LayoutOf[wire.Shortage]()
+	contributionLayout = checksum.LayoutOf[wire.Contribution]()
 )
 
-func (l *latestCensus) checksum() seal.Sum {
+func (l *latestCensus) checksum() checksum.Sum {
 	c := &l.coverage
-	var sum seal.Sum // in no order
+	var sum checksum.Sum // in no order
 	var one wire.Contribution
 	for name, contribution := range c.Contributions {
 		one = contribution
-		sum += contributionLayout.Of(seal.Sum(0).WithText(name), &one)
+		sum += contributionLayout.Of(checksum.Sum(0).WithText(name), &one)
 	}
 	for _, counts := range [][]uint32{c.Sites, c.Hospitals, c.Newest, c.Voices} {
-		sum = seal.Of(sum, counts)
+		sum = checksum.Of(sum, counts)
 	}
-	return shortageLayout.Of(seal.Of(sum, []wire.Generation{c.Generation}), &c.Shortage)
+	return shortageLayout.Of(checksum.Of(sum, []wire.Generation{c.Generation}), &c.Shortage)
 }
 
 // Coverage says who is on each shard of the caller's exchange. The result is shared, and must not be modified.
@@ -95,7 +95,7 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration, deadline t
 	latest := entry.(*latestCensus)
 	latest.Lock()
 	defer latest.Unlock()
-	if time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) && latest.seal == latest.checksum() {
+	if time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) && latest.storedChecksum == latest.checksum() {
 		return latest.coverage, true
 	}
 	if latest.counted == nil {
@@ -114,7 +114,7 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration, deadline t
 	case <-timeout:
 	}
 	latest.Lock()
-	return latest.coverage, !latest.taken.IsZero() && latest.seal == latest.checksum()
+	return latest.coverage, !latest.taken.IsZero() && latest.storedChecksum == latest.checksum()
 }
 
 // slotsWorthAWait are counted in milliseconds, so the answer for a small state need not depend on how busy the node is.
@@ -129,7 +129,7 @@ func (l *latestCensus) renew(n *Node, key exchangeKey) {
 	l.taken = time.Time{}
 	if count != nil {
 		l.coverage = count.Result()
-		l.seal = l.checksum()
+		l.storedChecksum = l.checksum()
 		l.taken = time.Now()
 		l.visited = count.Visited
 	}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -72,14 +72,14 @@ func (c *pastRows) makeRoom() {
 
 // A pastRow is its site's latest receipt in the versions from its own to through. An archived receipt never changes.
 type pastRow struct {
-	row     *exchange.Row
-	through uint64
-	seal    seal.Sum
+	row            *exchange.Row
+	through        uint64
+	storedChecksum checksum.Sum
 }
 
-var rowLayout = seal.LayoutOf[exchange.Row]()
+var rowLayout = checksum.LayoutOf[exchange.Row]()
 
-func (p *pastRow) checksum() seal.Sum { return rowLayout.Of(0, p.row).With(p.through) }
+func (p *pastRow) checksum() checksum.Sum { return rowLayout.Of(0, p.row).With(p.through) }
 
 func (p *pastRow) answers(s *exchange.Search) bool {
 	return s.MaxVersion <= p.through && p.row.Site == s.Site && s.Wants(&p.row.Receipt)
@@ -109,7 +109,7 @@ func (c *pastRows) answer(key cacheKey, searches []exchange.Search) (open []int)
 	}
 	c.mu.Unlock()
 	for i, p := range found {
-		if p.row != nil && p.row.Shard == key.shard && p.row.Exchange == key.exchange && p.seal == p.checksum() {
+		if p.row != nil && p.row.Shard == key.shard && p.row.Exchange == key.exchange && p.storedChecksum == p.checksum() {
 			searches[i].Found = p.row
 		} else {
 			open = append(open, i)
@@ -131,7 +131,7 @@ func (c *pastRows) note(key cacheKey, searches []exchange.Search) {
 			continue
 		}
 		p := pastRow{row: s.Found, through: max(s.MaxVersion+1, s.Found.End) - 1}
-		p.seal = p.checksum()
+		p.storedChecksum = p.checksum()
 		rows := bySite[s.Site]
 		if len(rows) == pastRowsPerSite {
 			rows = slices.Delete(rows, 0, 1)

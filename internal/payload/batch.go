@@ -30,29 +30,29 @@ type Batch struct {
 	Seeks int
 
 	// contents is nil at each payload that has not been obtained yet.
-	contents []wire.Content
-	seals    []batchSeal
-	entries  []entry
-	records  [][]byte // those that are mapped
-	loans    []loan
+	contents  []wire.Content
+	checksums []batchChecksum
+	entries   []entry
+	records   [][]byte // those that are mapped
+	loans     []loan
 	// memory is in use up to its length.
 	memory []byte
 }
 
-// A batchSeal is the checksum of some bytes that end with a content.
-type batchSeal struct {
+// A batchChecksum is the checksum of some bytes that end with a content.
+type batchChecksum struct {
 	covered  []byte
 	checksum uint32
 }
 
-func (s batchSeal) broken() bool { return crc32c.Update(0, s.covered) != s.checksum }
+func (s batchChecksum) broken() bool { return crc32c.Update(0, s.covered) != s.checksum }
 
 var batches = sync.Pool{New: func() any { return new(Batch) }}
 
 func newBatch(count int) *Batch {
 	b := batches.Get().(*Batch)
 	b.contents = slices.Grow(b.contents[:0], count)[:count]
-	b.seals = slices.Grow(b.seals[:0], count)[:count]
+	b.checksums = slices.Grow(b.checksums[:0], count)[:count]
 	return b
 }
 
@@ -63,9 +63,9 @@ func (s *Store) ReadBatch(digests []wire.Digest, preloaded Preloaded) (b *Batch,
 	b.entries = s.table.appendAll(b.entries[:0], digests)
 	survivesFaults(func() { s.readMapped(b, digests) })
 	for _, r := range preloaded.records {
-		content, seal, ok := b.open(r.bytes)
+		content, sum, ok := b.open(r.bytes)
 		if ok && parseDescription(r.bytes[markBytes+checksumBytes:], 0).digest == digests[r.index] {
-			b.contents[r.index], b.seals[r.index] = content, seal
+			b.contents[r.index], b.checksums[r.index] = content, sum
 		}
 	}
 	for i, d := range digests {
@@ -79,7 +79,7 @@ func (s *Store) ReadBatch(digests []wire.Digest, preloaded Preloaded) (b *Batch,
 // Set copies a content that has been checked.
 func (b *Batch) Set(i int, content []byte) {
 	own := b.take(len(content))
-	b.seals[i] = batchSeal{own, crc32c.Update(0, content)}
+	b.checksums[i] = batchChecksum{own, crc32c.Update(0, content)}
 	copy(own, content)
 	b.contents[i] = own
 }
@@ -89,7 +89,7 @@ func (b *Batch) Set(i int, content []byte) {
 func (b *Batch) Use(use func([]wire.Content)) (intact bool) {
 	survivesFaults(func() {
 		use(b.contents)
-		intact = !slices.ContainsFunc(b.seals, batchSeal.broken)
+		intact = !slices.ContainsFunc(b.checksums, batchChecksum.broken)
 	})
 	return intact
 }
@@ -102,7 +102,7 @@ func (b *Batch) Release() {
 	clear(b.loans)
 	clear(b.records)
 	clear(b.contents)
-	clear(b.seals)
+	clear(b.checksums)
 	b.Seeks = 0
 	b.loans = b.loans[:0]
 	b.memory = b.memory[:0]
@@ -157,8 +157,8 @@ func (s *Store) readMapped(b *Batch, digests []wire.Digest) {
 		if r.digest != digests[i] || r.size != e.size {
 			continue
 		}
-		content, seal, ok := b.open(record)
-		b.seals[i] = seal
+		content, sum, ok := b.open(record)
+		b.checksums[i] = sum
 		if ok && e.matchesDigest {
 			b.contents[i] = content
 		} else if ok {
@@ -198,23 +198,23 @@ func (s *Store) mappedRecord(b *Batch, e *entry) []byte {
 
 // open gives the content of a record, if that matches its checksum once it has been unpacked.
 // A content that is stored as it is stays where it is, under the record's checksum.
-func (b *Batch) open(record []byte) (content wire.Content, seal batchSeal, ok bool) {
-	whole := batchSeal{record[markBytes+checksumBytes:], le.Uint32(record[markBytes:])}
-	content, seal = record[headerBytes:], whole
+func (b *Batch) open(record []byte) (content wire.Content, sum batchChecksum, ok bool) {
+	whole := batchChecksum{record[markBytes+checksumBytes:], le.Uint32(record[markBytes:])}
+	content, sum = record[headerBytes:], whole
 	if isPacked(content) {
 		content, ok = unpackInto(b.take, content)
 		if !ok {
-			return nil, seal, false
+			return nil, sum, false
 		}
-		seal = batchSeal{content, crc32c.Update(0, content)}
+		sum = batchChecksum{content, crc32c.Update(0, content)}
 	}
-	return content, seal, !whole.broken()
+	return content, sum, !whole.broken()
 }
 
 func (s *Store) readInto(b *Batch, i int, d wire.Digest) error {
 	if record, err := s.readWhole(d, b.take, &b.Seeks); err == nil {
-		if content, seal, ok := b.open(record); ok {
-			b.contents[i], b.seals[i] = content, seal
+		if content, sum, ok := b.open(record); ok {
+			b.contents[i], b.checksums[i] = content, sum
 			return nil
 		}
 	}

@@ -200,7 +200,7 @@ func (s *Store) useTogether(sweep *Sweep, some []found) (intact bool) {
 			continue
 		}
 		if content, seal, ok := b.open(f.record); ok {
-			contents[i], b.seals[i] = content, seal
+			contents[i], b.checksums[i] = content, seal
 		}
 	}
 	return b.Use(func([]wire.Content) {

@@ -9,7 +9,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 )
 
 // A Change sets or empties one place of a list. A site's place is its number in the order of enrolment, from 0.
@@ -69,10 +69,10 @@ type ListBlock struct {
 	changedIn uint64 // the latest of its entries' versions
 	// entries has the last change of each place, in order. An emptied place keeps its entry, since a reader
 	// with an earlier list must be told of it.
-	entries []blockEntry
-	lines   []byte
-	totals  listTotals
-	seal    seal.Sum
+	entries        []blockEntry
+	lines          []byte
+	totals         listTotals
+	storedChecksum checksum.Sum
 }
 
 type blockEntry struct {
@@ -143,24 +143,24 @@ func (l *SharedList) Bytes() int {
 // Checksum is for whoever keeps a served list, to find out that a bit has flipped. Of each block it covers only the
 // block's own checksum, and what decides whether a reader needs the block. So a read tests only as much as it uses.
 func (l *SharedList) Checksum() uint32 {
-	s := l.listTotals.checksum().With(l.number, seal.Flag(l.served))
+	s := l.listTotals.checksum().With(l.number, checksum.Flag(l.served))
 	for _, b := range l.blocks {
-		s = s.With(uint64(b.index), b.changedIn, uint64(b.seal))
+		s = s.With(uint64(b.index), b.changedIn, uint64(b.storedChecksum))
 	}
 	return uint32(s)
 }
 
 // IntactSince tests the blocks of a served list that have changed after a version, which for 0 is all of them.
 func (l *SharedList) IntactSince(base uint64) bool {
-	return !slices.ContainsFunc(l.blocks, func(b *ListBlock) bool { return b.changedIn > base && b.seal != b.checksum() })
+	return !slices.ContainsFunc(l.blocks, func(b *ListBlock) bool { return b.changedIn > base && b.storedChecksum != b.checksum() })
 }
 
-func (t *listTotals) checksum() seal.Sum {
-	return seal.Of(seal.Of(0, t.digest[:]), t.withheldDigest[:]).With(uint64(t.receipts), uint64(t.lineBytes))
+func (t *listTotals) checksum() checksum.Sum {
+	return checksum.Of(checksum.Of(0, t.digest[:]), t.withheldDigest[:]).With(uint64(t.receipts), uint64(t.lineBytes))
 }
 
-func (b *ListBlock) checksum() seal.Sum {
-	return seal.Of(seal.Of(b.totals.checksum(), b.entries), b.lines).With(uint64(b.index), b.changedIn)
+func (b *ListBlock) checksum() checksum.Sum {
+	return checksum.Of(checksum.Of(b.totals.checksum(), b.entries), b.lines).With(uint64(b.index), b.changedIn)
 }
 
 // Receipts yields the whole list in order.
@@ -229,7 +229,7 @@ func (l *SharedList) applyBeside(other *SharedList, number uint64, changes []Cha
 		next.add(&old.totals, -1)
 		next.add(&next.blocks[at].totals, +1)
 		if l.served && found {
-			next.blocks[at].seal ^= old.seal ^ old.checksum() // a copy of a block that was not intact is not intact either
+			next.blocks[at].storedChecksum ^= old.storedChecksum ^ old.checksum() // a copy of a block that was not intact is not intact either
 		}
 		changes = changes[count:]
 	}
@@ -282,7 +282,7 @@ func mergeBlock(old *ListBlock, changes []Change, served bool) *ListBlock {
 	}
 	b.addUnchanged(old, kept, len(old.entries))
 	if served {
-		b.seal = b.checksum()
+		b.storedChecksum = b.checksum()
 	}
 	return b
 }

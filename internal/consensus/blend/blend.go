@@ -12,7 +12,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -50,13 +50,13 @@ type Labels struct {
 	// Exact has a little-endian uint16 for each label, class-major.
 	Exact []byte
 
-	seal    seal.Sum
-	compact atomic.Pointer[compactLabels]
+	storedChecksum checksum.Sum
+	compact        atomic.Pointer[compactLabels]
 }
 
 type compactLabels struct {
-	packed []byte
-	seal   seal.Sum
+	packed         []byte
+	storedChecksum checksum.Sum
 }
 
 // Compact returns the compact labels as packed values.
@@ -68,7 +68,7 @@ func (l *Labels) Compact() []byte {
 	compact(values, l.Exact)
 	unbias(values)
 	packed := wire.AppendPacked(nil, values, len(l.Present))
-	l.compact.Store(&compactLabels{packed, seal.Of(0, packed)})
+	l.compact.Store(&compactLabels{packed, checksum.Of(0, packed)})
 	return packed
 }
 

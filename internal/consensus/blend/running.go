@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -28,16 +28,16 @@ type Running struct {
 	generations map[uint32]int // how many uploads are from each
 	seats       [seatCount]tally
 	// classTallies is by seat, and then by class. Those of allClinics are all 0, since no ballot has that seat.
-	classTallies []classTally
-	seal         seal.Sum
+	classTallies   []classTally
+	storedChecksum checksum.Sum
 }
 
 // A member is a site's upload. Its record is nil if the site has none.
 type member struct {
-	record record
-	site   uint32
-	seat   seat
-	seal   seal.Sum
+	record         record
+	site           uint32
+	seat           seat
+	storedChecksum checksum.Sum
 }
 
 // seats has the member's own seat, and allClinics too if it is a clinic.
@@ -78,7 +78,7 @@ func NewRunning(shape wire.Shape, halfLife uint32, rule wire.Rule) *Running {
 		return r.members[index].record
 	}
 	r.classTallies = make([]classTally, seatCount*shape.Classes)
-	r.seal = r.checksum()
+	r.storedChecksum = r.checksum()
 	return r
 }
 
@@ -144,7 +144,7 @@ func (r *Running) beginWhole(uploads []Upload) error {
 		if known && checkForm(u, r.b.shape.Classes) == nil {
 			stays[at] = true
 			wanted.fill(u)
-			if bytes.Equal(wanted, r.members[at].record) { // which tests it as well as its seal would
+			if bytes.Equal(wanted, r.members[at].record) { // which tests it as well as its checksum would
 				continue
 			}
 		}
@@ -274,7 +274,7 @@ func (r *Running) remove(gone []member, sites []uint32) []member {
 		}
 		m := r.members[at]
 		r.members[at].record = nil
-		r.members[at].seal = r.members[at].checksum()
+		r.members[at].storedChecksum = r.members[at].checksum()
 		r.countInShard(m.record[poolAt], m.record.generation(), -1)
 		r.countInSeat(m, -1)
 		gone = append(gone, m)
@@ -336,7 +336,7 @@ func (r *Running) seat(site uint32, upload record) {
 
 // place makes m the member of its site, and counts it in its seat.
 func (r *Running) place(m member) {
-	m.seal = m.checksum()
+	m.storedChecksum = m.checksum()
 	if at, known := r.memberOf[m.site]; known {
 		r.members[at] = m
 	} else {

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// No seal covers sums while they are being changed, and a bit that flips then would be sealed with them. So a node works
+// No checksum covers sums while they are being changed, and a bit that flips then would be checksummed with them. So a node works
 // out all labels twice, in separate memory, and uses them only if both agree. Each payload is still fetched only once.
 
 // Twice is Blend, but fails with ErrChanged if a second blend differs.

@@ -26,7 +26,7 @@ type twin struct {
 func (t twin) finish() (*Labels, error) {
 	labels, err := t.labels()
 	if t.running != nil {
-		t.running.seal = t.running.checksum()
+		t.running.storedChecksum = t.running.checksum()
 	}
 	return labels, err
 }
@@ -85,9 +85,9 @@ func (w *Work) Finish(fetch Fetch) (*Labels, error) {
 	if err != nil || len(w.twins) == 1 {
 		return first, err
 	}
-	// The seals are compared too, since the first labels are to be tested against theirs from now on.
+	// The checksums are compared too, since the first labels are to be tested against theirs from now on.
 	second, err := w.twins[1].finish()
-	if err != nil || first.seal != second.seal || !bytes.Equal(first.Exact, second.Exact) {
+	if err != nil || first.storedChecksum != second.storedChecksum || !bytes.Equal(first.Exact, second.Exact) {
 		return nil, ErrChanged
 	}
 	spareLabels.Put(second)

@@ -43,20 +43,20 @@ func appendPlace(k []byte, shard, site uint32, revision uint64) []byte {
 	return k
 }
 
-const sealBytes = 4
+const checksumBytes = 4
 
 func appendArchived(b []byte, a *exchange.Archived) []byte {
-	return appendRow(be.AppendUint32(b, a.Seal), &a.Row)
+	return appendRow(be.AppendUint32(b, a.Checksum), &a.Row)
 }
 
-// readArchived tests the row's seal, and that it is filed under its own revision. The checksums of files do not cover
+// readArchived tests the row's checksum, and that it is filed under its own revision. The checksums of files do not cover
 // a row on its way to them, or in the cache.
 func (p *rowReader) readArchived(k, v []byte) (exchange.Row, error) {
-	if len(k) <= siteKeyBytes || len(v) < sealBytes {
+	if len(k) <= siteKeyBytes || len(v) < checksumBytes {
 		return exchange.Row{}, exchange.ErrRowChanged
 	}
-	r, err := p.read(be.Uint32(k[1:]), be.Uint32(k[volumeKeyBytes:]), be.Uint32(k[volumeKeyBytes+4:]), v[sealBytes:])
-	a := exchange.Archived{Row: r, Seal: be.Uint32(v)}
+	r, err := p.read(be.Uint32(k[1:]), be.Uint32(k[volumeKeyBytes:]), be.Uint32(k[volumeKeyBytes+4:]), v[checksumBytes:])
+	a := exchange.Archived{Row: r, Checksum: be.Uint32(v)}
 	var place [17]byte
 	if err != nil || !a.Intact() || !bytes.Equal(k[volumeKeyBytes:], appendPlace(place[:0], r.Shard, r.Site, r.Revision)) {
 		return r, exchange.ErrRowChanged

@@ -11,7 +11,7 @@ import (
 // This file has all that reads the rows of a release from before level 0. They arrive only in backups, and are
 // converted as they are restored. Rows of level 0 need no conversion: later levels only add to them.
 
-// formatBeforeLevels is that of commit 33f31e5. Its archived rows have no seals, and its head has no checksum.
+// formatBeforeLevels is that of commit 33f31e5. Neither its archived rows nor its head have checksums.
 // Its other rows lack only fields that may be empty.
 const formatBeforeLevels = 4
 

@@ -121,7 +121,7 @@ func TestAnArchivedRowInWhichABitHasFlippedDoesNotTravelInASnapshot(t *testing.T
 		k, v = slices.Clone(key), slices.Clone(value)
 		return nil
 	}))
-	v[sealBytes] ^= 1
+	v[checksumBytes] ^= 1
 	check(s.db.Set(k, v, pebble.NoSync))
 	_, rows, err := s.Snapshot()
 	check(err)
@@ -175,7 +175,7 @@ func TestASavedRowThatHasChangedOrGoneIsNeitherLoadedNorSent(t *testing.T) {
 	}
 }
 
-// A row's seal does not cover its era. Every node that took the snapshot would stop, once it had verified its archive.
+// A row's checksum does not cover its era. Every node that took the snapshot would stop, once it had verified its archive.
 func TestAnArchiveThatDoesNotAddUpDoesNotTravelInASnapshot(t *testing.T) {
 	s, n := open(t, newFS()), newNetwork()
 	n.playSecond(2000)

@@ -17,11 +17,11 @@ import (
 	"github.com/lanternway/logitx/internal/network/peer"
 )
 
-// An answer is a seal, then which classes are present, and then the exact labels. The seal joins that of the labels to the
+// An answer is a checksum, then which classes are present, and then the exact labels. The checksum joins that of the labels to the
 // checksum of the job as it was when they had been made.
-const sealBytes = 4
+const checksumBytes = 4
 
-// ErrDeclined is sent as labels with a wrong seal, which a node of any release discards without hanging up.
+// ErrDeclined is sent as labels with a wrong checksum, which a node of any release discards without hanging up.
 var ErrDeclined = errors.New("the peer has declined the job, or the job or its labels have changed in memory")
 
 // Delegates does peers' jobs, and gives them this node's.
@@ -55,7 +55,7 @@ func serve(c net.Conn, do func(*Job) (*blend.Labels, error)) {
 		} else if err != nil {
 			return
 		}
-		answer = binary.LittleEndian.AppendUint32(answer[:0], labels.Seal()^job.Checksum()^spoiler)
+		answer = binary.LittleEndian.AppendUint32(answer[:0], labels.Checksum()^job.Checksum()^spoiler)
 		answer = append(answer, labels.Present...)
 		answer = append(answer, labels.Exact...)
 		if _, err := c.Write(answer); err != nil {
@@ -68,7 +68,7 @@ func serve(c net.Conn, do func(*Job) (*blend.Labels, error)) {
 func (d *Delegates) Ask(ctx context.Context, name, peer string, job *Job) (*blend.Labels, error) {
 	pool, _ := d.pools.LoadOrStore(address{name, peer}, new(idle.Pool))
 	dial := func() (net.Conn, error) { return d.network.Dial(ctx, name, peer, service) }
-	answer := make([]byte, sealBytes+int(job.Classes)+2*job.Shape().Values())
+	answer := make([]byte, checksumBytes+int(job.Classes)+2*job.Shape().Values())
 	err := pool.(*idle.Pool).Call(ctx, dial, func(c *idle.Conn) error {
 		c.Buffer = job.append(c.Buffer[:0])
 		_, err := c.Write(c.Buffer)
@@ -80,9 +80,9 @@ func (d *Delegates) Ask(ctx context.Context, name, peer string, job *Job) (*blen
 	if err != nil {
 		return nil, err
 	}
-	body := answer[sealBytes:]
+	body := answer[checksumBytes:]
 	labels := blend.NewLabels(body[:job.Classes:job.Classes], body[job.Classes:])
-	if labels.Seal()^job.Checksum() != binary.LittleEndian.Uint32(answer) {
+	if labels.Checksum()^job.Checksum() != binary.LittleEndian.Uint32(answer) {
 		return nil, ErrDeclined
 	}
 	return labels, nil

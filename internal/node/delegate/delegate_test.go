@@ -57,7 +57,7 @@ func TestAJobArrivesWholeAndAFailureIsNoAnswer(t *testing.T) {
 	}
 }
 
-// The labels are right for the list that the peer blended, and have a right seal.
+// The labels are right for the list that the peer blended, and have the right checksum.
 func TestTheLabelsOfAJobInWhichABitHasFlippedAreNotTaken(t *testing.T) {
 	authority := peertest.NewAuthority(t)
 	start := func(name string) (*Delegates, string) {

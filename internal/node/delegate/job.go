@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -47,7 +47,7 @@ type Options uint8
 
 // NewOptions takes a cache of false for a look back at a short list, which is not worth keeping.
 func NewOptions(rule wire.Rule, cache bool) Options {
-	return Options(rule)<<1 | Options(seal.Flag(cache))
+	return Options(rule)<<1 | Options(checksum.Flag(cache))
 }
 
 // Rule is that of the version.
@@ -64,7 +64,7 @@ func (j *Job) Checksum() uint32 {
 	buffer := encodings.Get().(*[]byte)
 	defer encodings.Put(buffer)
 	*buffer = j.append((*buffer)[:0])
-	return uint32(seal.Of(0, *buffer))
+	return uint32(checksum.Of(0, *buffer))
 }
 
 var encodings = sync.Pool{New: func() any { return new([]byte) }}

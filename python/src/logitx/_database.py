@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ._disk import make_folder, sync_names
 from ._errors import SpoolError
-from ._migration.databases import seal_notes
+from ._migration.databases import checksum_notes
 
 _BUSY_S = 60.0
 SMALL_LOG_BYTES = 600_000
@@ -76,7 +76,7 @@ Upgrade = Callable[[sqlite3.Connection], object]
 
 
 class Database(_Connection):
-    def __init__(self, path: Path, schema: str, *, durable: bool, upgrade: Upgrade = seal_notes) -> None:
+    def __init__(self, path: Path, schema: str, *, durable: bool, upgrade: Upgrade = checksum_notes) -> None:
         super().__init__()
         self._path = path
         self._process = os.getpid()
@@ -144,7 +144,7 @@ class Disposable(Database):
 
     is_discarded = False
 
-    def __init__(self, path: Path, schema: str, upgrade: Upgrade = seal_notes) -> None:
+    def __init__(self, path: Path, schema: str, upgrade: Upgrade = checksum_notes) -> None:
         def upgrade_and_check(db: sqlite3.Connection) -> None:
             try:
                 upgrade(db)

@@ -36,17 +36,17 @@ def unpack(packed: bytes, classes: int, items: int) -> Values:
     return np.asarray(raw[classes:].reshape(classes, items) + raw[:classes, None])
 
 
-def seal(positives: bytes, packed: bytes) -> bytes:
+def with_checksum(positives: bytes, packed: bytes) -> bytes:
     """A frame's body and checksum. Made before spooling, so that the checksum covers the disk as well as the link."""
     return positives + packed + _U32.pack(zlib.crc32(positives + packed))
 
 
-def is_intact(sealed: bytes) -> bool:
-    return sealed[-4:] == _U32.pack(zlib.crc32(sealed[:-4]))
+def is_intact(checksummed: bytes) -> bool:
+    return checksummed[-4:] == _U32.pack(zlib.crc32(checksummed[:-4]))
 
 
 def checksum(*fields: object) -> int:
-    """For the fields of a spool's row that go into a frame's header, which is sealed only when it is sent."""
+    """For the fields of a spool's row that go into a frame's header, which has no checksum until it is sent."""
     return zlib.crc32(repr(fields).encode())
 
 
@@ -68,6 +68,6 @@ def made_for(identity: int, reference: int, is_fixed: bool) -> dict[str, str]:
     return {"Logitx-For": ",".join(parts)} if parts else {}
 
 
-def frame(classes: int, shard: int, revision: int, generation: int, sealed: bytes) -> bytes:
-    header = _HEADER.pack(FORMAT, _PACKED, classes, shard, revision, generation, len(sealed) - 4)
-    return header + _U32.pack(zlib.crc32(header)) + sealed
+def frame(classes: int, shard: int, revision: int, generation: int, checksummed: bytes) -> bytes:
+    header = _HEADER.pack(FORMAT, _PACKED, classes, shard, revision, generation, len(checksummed) - 4)
+    return header + _U32.pack(zlib.crc32(header)) + checksummed

@@ -282,10 +282,10 @@ class Sender:
     def _send_validation(self, model: sqlite3.Row) -> None:
         """The model's uploads go ahead whatever the answer is: with its own score, an inherited one, or none."""
         revision = model["revision"]
-        sealed = self._backlog.validation(model["id"])
-        if sealed is None:
+        checksummed = self._backlog.validation(model["id"])
+        if checksummed is None:
             return
-        content = frame(len(model["positives"]), 0, revision, model["generation"], sealed)
+        content = frame(len(model["positives"]), 0, revision, model["generation"], checksummed)
         path, origin = (
             f"/revisions/{revision}/validation",
             made_for(model["identity"], model["reference"], model["is_fixed"]),

@@ -278,7 +278,7 @@ func TestSharesNoRuleCodeWithTheServer(t *testing.T) {
 		}
 	}
 	// The first two are the checksums by which a node tests the lists in its memory.
-	allowed := []string{"internal/base/crc32c", "internal/base/seal", "internal/wire", "test/lab/history", "test/lab/check"}
+	allowed := []string{"internal/base/crc32c", "internal/base/checksum", "internal/wire", "test/lab/history", "test/lab/check"}
 	if diff := cmp.Diff(allowed, ours); diff != "" {
 		t.Error(diff)
 	}

@@ -47,7 +47,7 @@ def score(context: Context, outputs: Outputs, validation: Validation, table: Tab
     else:
         probabilities = (1 + np.tanh(given / 2)) / 2
     values = Layout(x, None, codes).values("", None, probabilities, items=None, stride=1, unreadable=table.unreadable)
-    frame = frames.frame(len(x.classes), 0, 1, context.generation, frames.seal(codes, frames.pack(values, 1)))
+    frame = frames.frame(len(x.classes), 0, 1, context.generation, frames.with_checksum(codes, frames.pack(values, 1)))
     present = context.top.present(context.settings)
     if present is None or not present.is_scored:
         return

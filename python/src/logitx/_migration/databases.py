@@ -17,7 +17,7 @@ _UNKNOWN_INCARNATION = -1
 _COARSER_THAN_ANY = 1 << 30
 
 
-def seal_notes(db: sqlite3.Connection) -> bool:
+def checksum_notes(db: sqlite3.Connection) -> bool:
     """Gives the notes of format 1 their checksums. Returns whether the file was of that format."""
     if len(db.execute("PRAGMA table_info(notes)").fetchall()) != len(("name", "value")):
         return False
@@ -31,7 +31,7 @@ def seal_notes(db: sqlite3.Connection) -> bool:
 
 
 def upgrade_spool(db: sqlite3.Connection, schema: str, directory: Path, credentials: Credentials) -> None:
-    if not seal_notes(db):
+    if not checksum_notes(db):
         return
     _add_columns(db, schema)
     _add_checksums(db)
@@ -50,7 +50,7 @@ def upgrade_spool(db: sqlite3.Connection, schema: str, directory: Path, credenti
 
 
 def upgrade_cache(db: sqlite3.Connection, credentials: Credentials) -> None:
-    if not seal_notes(db):
+    if not checksum_notes(db):
         return
     match notes.get(db, "owner"):
         case [cluster, exchange] if _is_same_cluster(cluster, credentials):
@@ -91,8 +91,8 @@ def _add_checksums(db: sqlite3.Connection) -> None:
            FROM uploads u JOIN models m ON m.id = u.model WHERE u.answer NOT LIKE '%"checksum":%'"""
     ).fetchall():
         with suppress(ValueError, TypeError):  # a damaged answer stays so
-            sealed = write_answer(json.loads(answer), shard, revision)
-            db.execute("UPDATE uploads SET answer = ? WHERE id = ?", (sealed, upload))
+            checksummed = write_answer(json.loads(answer), shard, revision)
+            db.execute("UPDATE uploads SET answer = ? WHERE id = ?", (checksummed, upload))
 
 
 def _cached_pin(directory: Path, owner: list[Any]) -> str | None:

@@ -1,16 +1,16 @@
 package exchange
 
 import (
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 // A check comes to a slot only once in a pass, which at full size takes 17 minutes. A wrong value would be served for so
 // long, and a shard's generation is overwritten much sooner, without a trace. So each slot, each calibration, and each shard's
-// number and generation, also have a seal. Whoever reads them for a version or a verdict, or changes them, tests it first.
+// number and generation, also have a checksum. Whoever reads them for a version or a verdict, or changes them, tests it first.
 //
-// So have an exchange's settings, its validation set, and each site and reader. Whatever saves one of those seals it again.
+// So have an exchange's settings, its validation set, and each site and reader. Whatever saves one of those updates its checksum.
 // A command tests each only once, and must do so before it changes it. Recognise tests those of the caller, with which
 // each request and most commands begin.
 //
@@ -19,9 +19,9 @@ import (
 //
 // The rules reach slots and sites through the functions of access.go, which make these tests.
 //
-// Seals are no part of the state: they are neither saved nor hashed.
+// Checksums are no part of the state: they are neither saved nor hashed.
 
-// CheckIntact refuses once a seal has been found broken, and from then on. It is to be called after a read, under the same lock.
+// CheckIntact refuses once a checksum has failed to match, and from then on. It is to be called after a read, under the same lock.
 func (s *State) CheckIntact() *wire.Refusal {
 	s.testMeta()
 	if !s.isSpoilt() {
@@ -30,44 +30,46 @@ func (s *State) CheckIntact() *wire.Refusal {
 	return wire.Refuse(wire.Unavailable, "this node's state has changed in its memory, so it answers nothing more")
 }
 
-// Spoil is for a broken seal that was found outside the state. The mark should differ between nodes.
+// Spoil is for a checksum mismatch that was found outside the state. The mark should differ between nodes.
 // It is safe for concurrent readers.
-func (s *State) Spoil(mark uint32) { s.expect(0, seal.Sum(mark|1)) }
+func (s *State) Spoil(mark uint32) { s.expect(0, checksum.Sum(mark|1)) }
 
 func (s *State) isSpoilt() bool { return s.spoilt.Load() != 0 }
 
-// expect notes a broken seal. It is safe for concurrent readers.
-func (s *State) expect(sealed, found seal.Sum) {
-	if sealed != found {
+// expect notes a checksum mismatch. It is safe for concurrent readers.
+func (s *State) expect(stored, found checksum.Sum) {
+	if stored != found {
 		// It depends on the damage, so that two nodes that are both spoilt do not come to agree.
-		s.spoilt.CompareAndSwap(0, 1<<32|uint64(sealed^found))
+		s.spoilt.CompareAndSwap(0, 1<<32|uint64(stored^found))
 	}
 }
 
-func (s *State) metaChecksum() seal.Sum {
+func (s *State) metaChecksum() checksum.Sum {
 	meta := s.Meta
 	meta.Requests, meta.Users, meta.Hashes = nil, nil, Hashes{}
 	meta.EndedTokens, meta.Ancestors = nil, nil
 	return metaLayout.Of(0, &meta)
 }
 
-func (s *State) sealMeta() { s.metaSeal = s.metaChecksum() }
+func (s *State) updateMetaChecksum() { s.storedMetaChecksum = s.metaChecksum() }
 
-func (s *State) testMeta() { s.expect(s.metaSeal, s.metaChecksum()) }
+func (s *State) testMeta() { s.expect(s.storedMetaChecksum, s.metaChecksum()) }
 
-func (s *State) sealRequests() { s.requestsSeal = requestsLayout.Of(0, &s.Requests) }
+func (s *State) updateRequestsChecksum() {
+	s.storedRequestsChecksum = requestsLayout.Of(0, &s.Requests)
+}
 
-func (s *State) testRequests() { s.expect(s.requestsSeal, requestsLayout.Of(0, &s.Requests)) }
+func (s *State) testRequests() { s.expect(s.storedRequestsChecksum, requestsLayout.Of(0, &s.Requests)) }
 
 // versionChecksum is 0 for a shard that has had no upload.
-func (sh *shard) versionChecksum() seal.Sum {
-	return seal.Sum(0).With(sh.version, uint64(sh.classes)<<40|uint64(sh.generation)<<8|uint64(sh.rule), sh.widenedBy, seal.Flag(sh.mayHoldStale))
+func (sh *shard) versionChecksum() checksum.Sum {
+	return checksum.Sum(0).With(sh.version, uint64(sh.classes)<<40|uint64(sh.generation)<<8|uint64(sh.rule), sh.widenedBy, checksum.Flag(sh.mayHoldStale))
 }
 
 func (sh *shard) setVersion(number uint64, generation uint32) {
 	sh.version = number
 	sh.generation = generation
-	sh.seal = sh.versionChecksum()
+	sh.storedChecksum = sh.versionChecksum()
 }
 
 // setForm takes the rule and the classes of the receipt that made a version. The shard's version has just been tested.
@@ -77,16 +79,16 @@ func (e *Exchange) setForm(sh *shard, version uint64, rule wire.Rule, classes in
 	}
 	if rule != sh.rule || classes != int(sh.classes) {
 		sh.rule, sh.classes = rule, uint16(classes)
-		sh.seal = sh.versionChecksum()
+		sh.storedChecksum = sh.versionChecksum()
 	}
 }
 
-func (e *Exchange) testVersion(sh *shard) { e.state.expect(sh.seal, sh.versionChecksum()) }
+func (e *Exchange) testVersion(sh *shard) { e.state.expect(sh.storedChecksum, sh.versionChecksum()) }
 
 func (e *Exchange) setMayHoldStale(sh *shard, may bool) {
 	e.testVersion(sh)
 	sh.mayHoldStale = may
-	sh.seal = sh.versionChecksum()
+	sh.storedChecksum = sh.versionChecksum()
 }
 
 func (sh *shard) setLiveGeneration(i int, generation uint32) {
@@ -100,12 +102,12 @@ func (e *Exchange) testLiveGenerations(sh *shard) {
 	for _, s := range sh.seats {
 		sum += s.site + s.liveGeneration
 	}
-	e.state.expect(seal.Sum(sh.liveSum), seal.Sum(sum))
+	e.state.expect(checksum.Sum(sh.liveSum), checksum.Sum(sum))
 }
 
 // slotChecksum covers the receipt at a place in a page, its weights and its mutings.
-func (e *Exchange) slotChecksum(p *page, at int) seal.Sum {
-	sum := seal.Of(seal.Of(0, p.receipts[at:at+1]), p.weightsAt(at, 2*len(e.Classes)))
+func (e *Exchange) slotChecksum(p *page, at int) checksum.Sum {
+	sum := checksum.Of(checksum.Of(0, p.receipts[at:at+1]), p.weightsAt(at, 2*len(e.Classes)))
 	for _, m := range p.mutingsAt(at) {
 		sum = sum.With(m.Version, uint64(m.Class), uint64(m.Positives))
 	}
@@ -113,44 +115,46 @@ func (e *Exchange) slotChecksum(p *page, at int) seal.Sum {
 }
 
 // testSlot tests the slot at a place in a page.
-func (e *Exchange) testSlot(p *page, at int) { e.state.expect(p.seals[at], e.slotChecksum(p, at)) }
+func (e *Exchange) testSlot(p *page, at int) { e.state.expect(p.checksums[at], e.slotChecksum(p, at)) }
 
 // testSeat tests the slot of seat i, and that the seat agrees with it.
 func (e *Exchange) testSeat(sh *shard, i int) {
 	s, r := sh.seats[i], sh.receipt(i)
 	e.testSlot(&sh.pages[s.slot/pageSlots], int(s.slot%pageSlots))
-	e.state.expect(seal.Sum(r.Site), seal.Sum(s.site))
+	e.state.expect(checksum.Sum(r.Site), checksum.Sum(s.site))
 	if r.Fate == Live {
-		e.state.expect(seal.Sum(r.Generation), seal.Sum(s.liveGeneration))
+		e.state.expect(checksum.Sum(r.Generation), checksum.Sum(s.liveGeneration))
 	} else {
-		e.state.expect(0, seal.Sum(s.liveGeneration))
+		e.state.expect(0, checksum.Sum(s.liveGeneration))
 	}
 }
 
 // testPage tests the mark by which a search for changes skips a page.
-func (e *Exchange) testPage(p *page) { e.state.expect(p.seal, seal.Sum(0).With(p.changedIn)) }
+func (e *Exchange) testPage(p *page) {
+	e.state.expect(p.storedChecksum, checksum.Sum(0).With(p.changedIn))
+}
 
 var (
-	charterLayout     = seal.LayoutOf[Charter]()
-	progressLayout    = seal.LayoutOf[Progress]()
-	validationLayout  = seal.LayoutOf[ValidationSet]()
-	auditLayout       = seal.LayoutOf[AuditSet]()
-	profileLayout     = seal.LayoutOf[Profile]()
-	accountLayout     = seal.LayoutOf[Account]()
-	metaLayout        = seal.LayoutOf[Meta]()
-	requestsLayout    = seal.LayoutOf[[]Request]()
-	trendLayout       = seal.LayoutOf[Trend]()
-	predictionsLayout = seal.LayoutOf[Predictions]()
-	earlierLayout     = seal.LayoutOf[[]EarlierPredictions]()
-	judgesLayout      = seal.LayoutOf[[]scoring.Judges]()
+	charterLayout     = checksum.LayoutOf[Charter]()
+	progressLayout    = checksum.LayoutOf[Progress]()
+	validationLayout  = checksum.LayoutOf[ValidationSet]()
+	auditLayout       = checksum.LayoutOf[AuditSet]()
+	profileLayout     = checksum.LayoutOf[Profile]()
+	accountLayout     = checksum.LayoutOf[Account]()
+	metaLayout        = checksum.LayoutOf[Meta]()
+	requestsLayout    = checksum.LayoutOf[[]Request]()
+	trendLayout       = checksum.LayoutOf[Trend]()
+	predictionsLayout = checksum.LayoutOf[Predictions]()
+	earlierLayout     = checksum.LayoutOf[[]EarlierPredictions]()
+	judgesLayout      = checksum.LayoutOf[[]scoring.Judges]()
 )
 
-// seals has those of an exchange's own rows.
-type seals struct {
-	charter, progress, trend, audit seal.Sum
+// checksums has those of an exchange's own rows.
+type checksums struct {
+	charter, progress, trend, audit checksum.Sum
 	// The labels may be a megabyte, and few need them, so validationHead covers the rest of the set.
-	validation, validationHead seal.Sum
-	readers                    []seal.Sum
+	validation, validationHead checksum.Sum
+	readers                    []checksum.Sum
 	// testedIn is the last command that tested the settings.
 	testedIn uint64
 }
@@ -165,47 +169,47 @@ func (s *State) isTested(in *uint64) bool {
 	return was
 }
 
-func (e *Exchange) sealProgress() { e.seals.progress = progressLayout.Of(0, &e.Progress) }
+func (e *Exchange) updateProgressChecksum() { e.checksums.progress = progressLayout.Of(0, &e.Progress) }
 
-func (e *Exchange) sealValidation() {
-	e.seals.validation, e.seals.validationHead = validationLayout.Of(0, e.Validation), e.Validation.headChecksum()
+func (e *Exchange) updateValidationChecksums() {
+	e.checksums.validation, e.checksums.validationHead = validationLayout.Of(0, e.Validation), e.Validation.headChecksum()
 }
 
-func (v *ValidationSet) headChecksum() seal.Sum {
-	return seal.Sum(0).WithText(v.Name).With(uint64(v.Serial), uint64(len(v.Labels)))
+func (v *ValidationSet) headChecksum() checksum.Sum {
+	return checksum.Sum(0).WithText(v.Name).With(uint64(v.Serial), uint64(len(v.Labels)))
 }
 
 // testSettings tests all that Describe gives.
 func (e *Exchange) testSettings() {
-	if e.state.isTested(&e.seals.testedIn) {
+	if e.state.isTested(&e.checksums.testedIn) {
 		return
 	}
-	e.state.expect(e.seals.charter, charterLayout.Of(0, &e.Charter))
-	e.state.expect(e.seals.progress, progressLayout.Of(0, &e.Progress))
-	e.state.expect(e.seals.validationHead, e.Validation.headChecksum())
+	e.state.expect(e.checksums.charter, charterLayout.Of(0, &e.Charter))
+	e.state.expect(e.checksums.progress, progressLayout.Of(0, &e.Progress))
+	e.state.expect(e.checksums.validationHead, e.Validation.headChecksum())
 }
 
 // TestedValidation gives the validation set to one who will use its labels.
 func (e *Exchange) TestedValidation() *ValidationSet {
-	e.state.expect(e.seals.validation, validationLayout.Of(0, e.Validation))
+	e.state.expect(e.checksums.validation, validationLayout.Of(0, e.Validation))
 	return e.Validation
 }
 
-func (s *Site) checksum() seal.Sum {
+func (s *Site) checksum() checksum.Sum {
 	return profileLayout.Of(0, &s.Profile).With(uint64(s.pool), uint64(s.group))
 }
 
 // briefChecksum covers what is asked of every site by those who go through all of them.
-func (s *Site) briefChecksum() seal.Sum {
-	return seal.Sum(0).WithText(s.Name).WithText(s.Kind).WithText(s.Region).WithText(string(s.Findings.Fault.Kind)).WithText(string(s.Findings.Skill)).With(
-		seal.Flag(s.Revoked), seal.Flag(s.Withdrawn), uint64(s.pool), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, s.LostReceipts, s.Freed.Slots)
+func (s *Site) briefChecksum() checksum.Sum {
+	return checksum.Sum(0).WithText(s.Name).WithText(s.Kind).WithText(s.Region).WithText(string(s.Findings.Fault.Kind)).WithText(string(s.Findings.Skill)).With(
+		checksum.Flag(s.Revoked), checksum.Flag(s.Withdrawn), uint64(s.pool), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, s.LostReceipts, s.Freed.Slots)
 }
 
 // uploadChecksum covers all of the profile that an ordinary upload depends on: see recogniseUploader.
-func (s *Site) uploadChecksum() seal.Sum {
-	sum := seal.Sum(0).With(uint64(s.Serial), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, uint64(s.ReleasedBeforeS),
+func (s *Site) uploadChecksum() checksum.Sum {
+	sum := checksum.Sum(0).With(uint64(s.Serial), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, uint64(s.ReleasedBeforeS),
 		s.Freed.Activity.HighestRevision, s.Freed.Version,
-		uint64(s.pool)|uint64(s.group)<<8|seal.Flag(s.Withdrawn)<<16|seal.Flag(s.Models.NewestIsFixed)<<17,
+		uint64(s.pool)|uint64(s.group)<<8|checksum.Flag(s.Withdrawn)<<16|checksum.Flag(s.Models.NewestIsFixed)<<17,
 		uint64(len(s.Mutes)), uint64(len(s.Models.Branched)), uint64(len(s.Scores)), uint64(len(s.DroppedClasses)))
 	if n := len(s.Scores); n > 0 {
 		sum = s.Scores[n-1].headChecksum(sum)
@@ -217,28 +221,28 @@ func (s *Site) uploadChecksum() seal.Sum {
 }
 
 // headChecksum covers what a receipt takes from a score, and what the score is found by.
-func (s *Score) headChecksum(sum seal.Sum) seal.Sum {
+func (s *Score) headChecksum(sum checksum.Sum) checksum.Sum {
 	return sum.With(s.Revision, uint64(s.ScoredIn), uint64(s.Calibration))
 }
 
-func (s *Site) scoresChecksum() (sum seal.Sum) {
+func (s *Site) scoresChecksum() (sum checksum.Sum) {
 	for i := range s.Scores {
 		sum = s.Scores[i].headChecksum(sum)
 	}
 	return sum
 }
 
-func (s *Site) sealProfile() {
-	s.seal = s.checksum()
-	s.briefSeal = s.briefChecksum()
-	s.uploadSeal = s.uploadChecksum()
-	s.scoresSeal = s.scoresChecksum()
+func (s *Site) updateProfileChecksums() {
+	s.storedChecksum = s.checksum()
+	s.storedBriefChecksum = s.briefChecksum()
+	s.storedUploadChecksum = s.uploadChecksum()
+	s.storedScoresChecksum = s.scoresChecksum()
 }
 
 // testBriefly tests what briefChecksum and countChecksum cover. It is not for a site that the present command has changed.
 func (e *Exchange) testBriefly(s *Site) {
-	e.state.expect(s.briefSeal, s.briefChecksum())
-	e.state.expect(s.countSeal, s.countChecksum())
+	e.state.expect(s.storedBriefChecksum, s.briefChecksum())
+	e.state.expect(s.storedCountChecksum, s.countChecksum())
 }
 
 // TestSitesBriefly is for totals over the sites, and for searches among them.
@@ -248,20 +252,20 @@ func (e *Exchange) TestSitesBriefly() {
 	}
 }
 
-func (s *Site) countChecksum() seal.Sum {
-	return seal.Sum(0).With(s.HighestRevision, uint64(s.ModelGeneration), uint64(s.UploadedIn), uint64(s.UploadedAtS), s.Receipts,
+func (s *Site) countChecksum() checksum.Sum {
+	return checksum.Sum(0).With(s.HighestRevision, uint64(s.ModelGeneration), uint64(s.UploadedIn), uint64(s.UploadedAtS), s.Receipts,
 		s.Live, s.Retained, s.Archived, s.Calibrations)
 }
 
-func (w *weighed) checksum() seal.Sum {
-	return seal.Of(seal.Of(0, w.weights), w.yielded).With(w.scoredRevision, w.barSerial)
+func (w *weighed) checksum() checksum.Sum {
+	return checksum.Of(checksum.Of(0, w.weights), w.yielded).With(w.scoredRevision, w.barSerial)
 }
 
 // testBar tests what quality weights are worked out from.
-func (e *Exchange) testBar() { e.state.expect(e.bar.seal, e.bar.checksum()) }
+func (e *Exchange) testBar() { e.state.expect(e.bar.storedChecksum, e.bar.checksum()) }
 
-func (b *bar) checksum() seal.Sum {
-	sum := seal.Of(0, b.thresholds).With(b.serial)
+func (b *bar) checksum() checksum.Sum {
+	sum := checksum.Of(0, b.thresholds).With(b.serial)
 	if b.labelsFitNobody {
 		return ^sum
 	}
@@ -271,25 +275,25 @@ func (b *bar) checksum() seal.Sum {
 // changeBar is the only way to change the bar.
 func (e *Exchange) changeBar(change func()) {
 	e.testBar()
-	e.state.expect(e.bar.judgesSeal, judgesLayout.Of(0, &e.bar.judges))
+	e.state.expect(e.bar.storedJudgesChecksum, judgesLayout.Of(0, &e.bar.judges))
 	change()
-	e.bar.seal = e.bar.checksum()
-	e.bar.judgesSeal = judgesLayout.Of(0, &e.bar.judges)
+	e.bar.storedChecksum = e.bar.checksum()
+	e.bar.storedJudgesChecksum = judgesLayout.Of(0, &e.bar.judges)
 }
 
 func (e *Exchange) holdTrend(trend Trend) {
 	e.Trend = trend
-	e.seals.trend = trendLayout.Of(0, &e.Trend)
+	e.checksums.trend = trendLayout.Of(0, &e.Trend)
 }
 
 // TestedTrend gives the trend.
 func (e *Exchange) TestedTrend() Trend {
-	e.state.expect(e.seals.trend, trendLayout.Of(0, &e.Trend))
+	e.state.expect(e.checksums.trend, trendLayout.Of(0, &e.Trend))
 	return e.Trend
 }
 
 // checksum leaves out the earlier predictions, which are larger and seldom needed. It is 0 for nil.
-func (p *Predictions) checksum() seal.Sum {
+func (p *Predictions) checksum() checksum.Sum {
 	if p == nil {
 		return 0
 	}
@@ -300,21 +304,21 @@ func (p *Predictions) checksum() seal.Sum {
 
 func (s *Site) holdPredictions(p *Predictions) {
 	s.predictions = p
-	s.predictionsSeal = p.checksum()
+	s.storedPredictionsChecksum = p.checksum()
 	if p != nil {
-		s.earlierSeal = earlierLayout.Of(0, &p.Earlier)
+		s.storedEarlierChecksum = earlierLayout.Of(0, &p.Earlier)
 	}
 }
 
 // testedPredictions gives a site's predictions, or nil. It has not tested their Earlier.
 func (e *Exchange) testedPredictions(s *Site) *Predictions {
-	e.state.expect(s.predictionsSeal, s.predictions.checksum())
+	e.state.expect(s.storedPredictionsChecksum, s.predictions.checksum())
 	return s.predictions
 }
 
 // testedEarlier is for a site that has predictions.
 func (e *Exchange) testedEarlier(s *Site) []EarlierPredictions {
-	e.state.expect(s.earlierSeal, earlierLayout.Of(0, &s.predictions.Earlier))
+	e.state.expect(s.storedEarlierChecksum, earlierLayout.Of(0, &s.predictions.Earlier))
 	return s.predictions.Earlier
 }
 
@@ -322,8 +326,8 @@ func (e *Exchange) testedEarlier(s *Site) []EarlierPredictions {
 func (e *Exchange) testedSite(id uint32) *Site {
 	s := e.Sites[id]
 	if !e.state.isTested(&s.testedIn) {
-		e.state.expect(s.seal, s.checksum())
-		e.state.expect(s.countSeal, s.countChecksum())
+		e.state.expect(s.storedChecksum, s.checksum())
+		e.state.expect(s.storedCountChecksum, s.countChecksum())
 	}
 	return s
 }
@@ -338,12 +342,12 @@ func (e *Exchange) testSites() {
 // testedName is for lists, which would take too long if they tested the whole of each site.
 func (e *Exchange) testedName(site uint32) string {
 	s := e.Sites[site]
-	e.state.expect(s.nameSeal, seal.Sum(0).WithText(s.Name))
+	e.state.expect(s.storedNameChecksum, checksum.Sum(0).WithText(s.Name))
 	return s.Name
 }
 
 // TestedReader gives a reader's account.
 func (e *Exchange) TestedReader(id uint32) *Account {
-	e.state.expect(e.seals.readers[id], accountLayout.Of(0, &e.Readers[id]))
+	e.state.expect(e.checksums.readers[id], accountLayout.Of(0, &e.Readers[id]))
 	return &e.Readers[id]
 }

@@ -1,6 +1,6 @@
-// Package seal has the checksum by which a node finds out that something which it keeps in memory has changed.
+// Package checksum lets a node find out that something which it keeps in memory has changed.
 // That of anything but bytes depends on the processor's byte order, and so must not leave the process.
-package seal
+package checksum
 
 import (
 	"math/bits"

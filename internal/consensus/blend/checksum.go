@@ -3,58 +3,58 @@ package blend
 import (
 	"errors"
 
-	"github.com/lanternway/logitx/internal/base/seal"
+	"github.com/lanternway/logitx/internal/base/checksum"
 )
 
-// Labels and sums may be kept for days, and nodes do not compare them with each other. So each is sealed when it is
-// made, and its seal is tested before it is used again.
+// Labels and sums may be kept for days, and nodes do not compare them with each other. So each is checksummed when it is
+// made, and its checksum is tested before it is used again.
 
 // ErrChanged means that sums are no longer as they were left, or that two blends of one list differ, which only bad memory can cause.
 var ErrChanged = errors.New("what labels are made from has changed in memory")
 
-// NewLabels seals labels, and keeps the slices.
+// NewLabels gives labels their checksum, and keeps the slices.
 func NewLabels(present, exact []byte) *Labels {
 	l := &Labels{Present: present, Exact: exact}
-	l.seal = l.checksum()
+	l.storedChecksum = l.checksum()
 	return l
 }
 
-func (l *Labels) checksum() seal.Sum { return seal.Of(seal.Of(0, l.Present), l.Exact) }
+func (l *Labels) checksum() checksum.Sum { return checksum.Of(checksum.Of(0, l.Present), l.Exact) }
 
-// Seal is the checksum that the labels had when they were made.
-func (l *Labels) Seal() uint32 { return uint32(l.seal) }
+// Checksum is the one that the labels had when they were made.
+func (l *Labels) Checksum() uint32 { return uint32(l.storedChecksum) }
 
 // Intact says whether the labels, in both their forms, are still as they were made.
 func (l *Labels) Intact() bool {
 	compact := l.compact.Load()
-	return l.seal == l.checksum() && (compact == nil || compact.seal == seal.Of(0, compact.packed))
+	return l.storedChecksum == l.checksum() && (compact == nil || compact.storedChecksum == checksum.Of(0, compact.packed))
 }
 
-func (m *member) checksum() seal.Sum {
-	return seal.Of(0, m.record).With(uint64(m.site)<<8 | uint64(m.seat))
+func (m *member) checksum() checksum.Sum {
+	return checksum.Of(0, m.record).With(uint64(m.site)<<8 | uint64(m.seat))
 }
 
-func (m *member) intact() bool { return m.seal == m.checksum() }
+func (m *member) intact() bool { return m.storedChecksum == m.checksum() }
 
-// checksum leaves out the members, which have seals of their own, so that its cost does not grow with the list.
+// checksum leaves out the members, which have checksums of their own, so that its cost does not grow with the list.
 // It also leaves out the totals, which are most of the memory. Each twin has its own, so a bit that flips there
 // is found as soon as it changes a label.
-func (r *Running) checksum() seal.Sum {
-	var generations seal.Sum // in no order
+func (r *Running) checksum() checksum.Sum {
+	var generations checksum.Sum // in no order
 	for generation, count := range r.generations {
-		generations += seal.Sum(0).With(uint64(generation), uint64(count))
+		generations += checksum.Sum(0).With(uint64(generation), uint64(count))
 	}
 	s := generations.With(uint64(r.b.shape.Classes), uint64(r.b.shape.Items), uint64(r.b.halfLife), uint64(r.b.rule), uint64(r.b.base),
-		uint64(len(r.members)), uint64(r.uploads), uint64(r.hospitals), seal.Flag(r.grouped), seal.Flag(r.b.kept))
-	s = seal.Of(seal.Of(s, r.seats[:]), r.classTallies)
+		uint64(len(r.members)), uint64(r.uploads), uint64(r.hospitals), checksum.Flag(r.grouped), checksum.Flag(r.b.kept))
+	s = checksum.Of(checksum.Of(s, r.seats[:]), r.classTallies)
 	for c := 0; r.b.trimming != nil && c < len(r.b.trimming.tails); c++ {
 		for _, tail := range r.b.trimming.tails[c] {
-			s = seal.Of(s, tail.keys).With(uint64(tail.stride), uint64(tail.flip))
+			s = checksum.Of(s, tail.keys).With(uint64(tail.stride), uint64(tail.flip))
 		}
 	}
 	for i, v := range r.b.voices {
 		if v != nil {
-			s = seal.Of(seal.Of(seal.Of(seal.Of(s, v.classes), v.weights), v.values), v.valuesAreTrue)
+			s = checksum.Of(checksum.Of(checksum.Of(checksum.Of(s, v.classes), v.weights), v.values), v.valuesAreTrue)
 			s = s.With(uint64(i), uint64(v.shape.Classes), uint64(v.shape.Items), uint64(v.base), uint64(v.uploads))
 		}
 	}
@@ -63,7 +63,7 @@ func (r *Running) checksum() seal.Sum {
 
 // checkSums leaves out the members.
 func (r *Running) checkSums() error {
-	if r.seal != r.checksum() {
+	if r.storedChecksum != r.checksum() {
 		return ErrChanged
 	}
 	return nil

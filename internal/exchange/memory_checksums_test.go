@@ -100,8 +100,8 @@ func TestASitesNameInWhichABitHasFlippedIsNotServed(t *testing.T) {
 	}
 }
 
-// TestEverySeal lets the tests of the rules show that no command breaks one.
-func (s *State) TestEverySeal() *wire.Refusal {
+// TestEveryChecksum lets the tests of the rules show that no command breaks one.
+func (s *State) TestEveryChecksum() *wire.Refusal {
 	s.testRequests()
 	for hash := range s.tokens.first {
 		s.Principal(hash)
@@ -113,7 +113,7 @@ func (s *State) TestEverySeal() *wire.Refusal {
 		e.changeBar(func() {})
 		e.TestedTrend()
 		e.TestSitesBriefly()
-		e.state.expect(e.pools.seal, e.pools.checksum())
+		e.state.expect(e.pools.storedChecksum, e.pools.checksum())
 		for i := range e.windows {
 			e.testWindow(&e.windows[i])
 			e.isSaved(&e.windows[i])
@@ -216,12 +216,12 @@ func TestSettingsAndSitesInWhichABitHasFlippedGiveNoWrongAnswer(t *testing.T) {
 			}
 		}
 	}
-	if refusal := right.TestEverySeal(); refusal != nil {
+	if refusal := right.TestEveryChecksum(); refusal != nil {
 		t.Error(refusal)
 	}
 }
 
-// A command that changes a site or the settings seals them again, and must not make a wrong value pass for a right one.
+// A command that changes a site or the settings updates their checksums, and must not make a wrong value pass for a right one.
 func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 	commands := map[string]func(s *State) Command{
 		"a score": func(s *State) Command { return scoreOfSite(s, 4) },
@@ -241,7 +241,7 @@ func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 		},
 		"the end of an era": func(s *State) Command {
 			s.ClockMs = eraMs(s.Exchanges[0].Horizon) - 1
-			s.sealMeta()
+			s.updateMetaChecksum()
 			return Command{Step: &Step{FromMs: s.ClockMs, StepMs: 1}}
 		},
 	}
@@ -255,7 +255,7 @@ func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 			s := scoredState()
 			flip(s.Exchanges[0])
 			s.Apply(command(s))
-			if s.TestEverySeal() == nil {
+			if s.TestEveryChecksum() == nil {
 				t.Errorf("after a flip in %s and %s, nothing has noticed", where, name)
 			}
 		}
