@@ -32,7 +32,7 @@ func (e *Exchange) findSlot(sh *shard, site uint32) (int, bool) {
 func (e *Exchange) slots(sh *shard) iter.Seq2[int, *Receipt] {
 	return func(yield func(int, *Receipt) bool) {
 		for i := range sh.seats {
-			if r := e.slotAt(sh, i); e.state.isSpoilt() || !yield(i, r) {
+			if r := e.slotAt(sh, i); e.state.isCorrupt() || !yield(i, r) {
 				return
 			}
 		}
@@ -53,7 +53,7 @@ func (e *Exchange) liveSlots(sh *shard) iter.Seq2[int, *Receipt] {
 			}
 			sh.warm(live, 2*len(e.Classes))
 			for _, i := range live {
-				if r := e.slotAt(sh, int(i)); e.state.isSpoilt() || !yield(int(i), r) {
+				if r := e.slotAt(sh, int(i)); e.state.isCorrupt() || !yield(int(i), r) {
 					return
 				}
 			}

@@ -152,7 +152,7 @@ func (s *State) readExpired(x Expiry, into []Row) ([]Row, error) {
 			passOver(&row)
 		}
 	}
-	if s.isSpoilt() {
+	if s.isCorrupt() {
 		return nil, ErrRowChanged
 	}
 	return into, nil

@@ -216,7 +216,7 @@ func playAfter(s *flipScript, read string, answer func(to, text string)) {
 	give("the checksum of the rows", s.TakeChanges().Checksum)
 }
 
-// Each field of the state is spoilt in turn, whether or not it is saved, so one that is added later is tried too.
+// Each field of the state is corrupted in turn, whether or not it is saved, so one that is added later is tried too.
 // No peer is there to compare hashes with.
 func TestNoBitThatFlipsInTheStateLeadsToAWrongAnswer(t *testing.T) {
 	t.Parallel()
@@ -242,7 +242,7 @@ func TestNoBitThatFlipsInTheStateLeadsToAWrongAnswer(t *testing.T) {
 			s := newFlipScript()
 			placesOf(s)[i].Flip()
 			for _, read := range plays {
-				s.spoilt.Store(0) // each read must notice by itself
+				s.corrupt.Store(0) // each read must notice by itself
 				playAfter(s, read, func(to, text string) {
 					if text != want[to] && wrong == "" {
 						wrong = to

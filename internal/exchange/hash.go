@@ -78,7 +78,7 @@ func (s *State) check() {
 	if int(h.Next.Exchange) == len(s.Exchanges) {
 		h.Next = Cursor{}
 	}
-	h.State = xxhash.Sum64(b) ^ s.spoilt.Load() // so that a node with a checksum mismatch differs from its peers at once
+	h.State = xxhash.Sum64(b) ^ s.corrupt.Load() // so that a node with a checksum mismatch differs from its peers at once
 	s.encoded = b
 }
 

@@ -24,23 +24,23 @@ import (
 // CheckIntact refuses once a checksum has failed to match, and from then on. It is to be called after a read, under the same lock.
 func (s *State) CheckIntact() *wire.Refusal {
 	s.testMeta()
-	if !s.isSpoilt() {
+	if !s.isCorrupt() {
 		return nil
 	}
 	return wire.Refuse(wire.Unavailable, "this node's state has changed in its memory, so it answers nothing more")
 }
 
-// Spoil is for a checksum mismatch that was found outside the state. The mark should differ between nodes.
+// MarkCorrupt is for a checksum mismatch that was found outside the state. The mark should differ between nodes.
 // It is safe for concurrent readers.
-func (s *State) Spoil(mark uint32) { s.expect(0, checksum.Sum(mark|1)) }
+func (s *State) MarkCorrupt(mark uint32) { s.expect(0, checksum.Sum(mark|1)) }
 
-func (s *State) isSpoilt() bool { return s.spoilt.Load() != 0 }
+func (s *State) isCorrupt() bool { return s.corrupt.Load() != 0 }
 
 // expect notes a checksum mismatch. It is safe for concurrent readers.
 func (s *State) expect(stored, found checksum.Sum) {
 	if stored != found {
-		// It depends on the damage, so that two nodes that are both spoilt do not come to agree.
-		s.spoilt.CompareAndSwap(0, 1<<32|uint64(stored^found))
+		// It depends on the damage, so that two nodes that are both corrupt do not come to agree.
+		s.corrupt.CompareAndSwap(0, 1<<32|uint64(stored^found))
 	}
 }
 

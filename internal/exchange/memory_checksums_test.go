@@ -36,7 +36,7 @@ func TestAWrongVersionThatWasServedIsFoundEvenOnceItIsOverwritten(t *testing.T) 
 	}
 }
 
-// Each number of a shard is spoilt in turn, long before a pass would come to it.
+// Each number of a shard is corrupted in turn, long before a pass would come to it.
 func TestAShardInWhichABitHasFlippedGivesNoWrongList(t *testing.T) {
 	reads := map[string]func(e *Exchange) any{
 		"the newest number": func(e *Exchange) any { return e.NewestNumber(0) },
@@ -173,7 +173,7 @@ func settingsAndSite(s *State) []bitflip.Place {
 	return places
 }
 
-// Each value of the settings, a site and a reader is spoilt in turn, long before a pass would come to it.
+// Each value of the settings, a site and a reader is corrupted in turn, long before a pass would come to it.
 func TestSettingsAndSitesInWhichABitHasFlippedGiveNoWrongAnswer(t *testing.T) {
 	reads := map[string]func(s *State, e *Exchange) any{
 		"the description":    func(_ *State, e *Exchange) any { return e.Describe() },

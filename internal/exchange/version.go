@@ -157,7 +157,7 @@ func (e *Exchange) pagesChangedSince(shard uint32, base uint64) iter.Seq[*page] 
 			for at := range p.receipts {
 				e.testSlot(p, at)
 			}
-			if e.state.isSpoilt() || !yield(p) {
+			if e.state.isCorrupt() || !yield(p) {
 				return
 			}
 		}

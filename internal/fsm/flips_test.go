@@ -122,7 +122,7 @@ func TestANodeIsNotWholeAfterACountOfUsesThatAFlipHasCutShort(t *testing.T) {
 	r.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
 		{Revision: 1, Generation: 1, Digest: wire.Digest{1}, Positives: []byte{1}},
 	}}})
-	r.state.Spoil(1)
+	r.state.MarkCorrupt(1)
 	r.uses.recount(r.state, r.index, r.members)
 	if r.Whole(r.index) || r.HasAllWithinReach(r.index) {
 		t.Error("the node is whole without the payload")

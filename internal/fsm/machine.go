@@ -118,9 +118,9 @@ func (m *Machine) View(f func(*exchange.State)) {
 	f(m.state)
 }
 
-// errSpoilt is why nothing is saved once a checksum has failed to match. A wrong value would be loaded as a right one,
+// errCorrupt is why nothing is saved once a checksum has failed to match. A wrong value would be loaded as a right one,
 // whereas a start that replays the log from the last rows gives the right state.
-var errSpoilt = errors.New("its state has changed in its memory, and is not saved any more. Test its memory, and restart it")
+var errCorrupt = errors.New("its state has changed in its memory, and is not saved any more. Test its memory, and restart it")
 
 // Saved runs f on the store, once that has every row applied before the call.
 func (m *Machine) Saved(f func(*state.Store) error) error {
@@ -145,14 +145,14 @@ func (m *Machine) save() (index uint64, err error) {
 		return m.saved, nil
 	}
 	changes := m.state.TakeChanges()
-	spoilt := m.state.CheckIntact() != nil
+	corrupt := m.state.CheckIntact() != nil
 	select {
 	case <-m.saveSoon: // it was for these
 	default:
 	}
 	m.mu.Unlock()
-	if spoilt {
-		return 0, errSpoilt
+	if corrupt {
+		return 0, errCorrupt
 	}
 	readExpired := changes.ReadExpired
 	changes.ReadExpired = func(x exchange.Expiry, rows []exchange.Row) (_ []exchange.Row, err error) {
@@ -161,8 +161,8 @@ func (m *Machine) save() (index uint64, err error) {
 	}
 	m.savingExpired.Store(int64(changes.ExpiredSlots()))
 	if err := m.store.Save(changes, state.Position(mark)); errors.Is(err, exchange.ErrRowChanged) {
-		m.View(func(s *exchange.State) { s.Spoil(rand.Uint32()) })
-		return 0, errSpoilt
+		m.View(func(s *exchange.State) { s.MarkCorrupt(rand.Uint32()) })
+		return 0, errCorrupt
 	} else if errors.Is(err, state.ErrAbandoned) {
 		m.abandoned = true
 		return 0, err
@@ -210,7 +210,7 @@ func (a archive) Search(ex, shard uint32, searches []exchange.Search) error {
 		err = a.prove(ex, shard, searches, lacking)
 	}
 	if errors.Is(err, exchange.ErrRowChanged) {
-		a.m.View(func(s *exchange.State) { s.Spoil(rand.Uint32()) })
+		a.m.View(func(s *exchange.State) { s.MarkCorrupt(rand.Uint32()) })
 	}
 	return err
 }
@@ -236,7 +236,7 @@ func (a archive) prove(ex, shard uint32, searches []exchange.Search, lacking boo
 	if err == nil {
 		a.m.View(func(s *exchange.State) {
 			if err = s.Prove(ex, sequels); s.CheckIntact() != nil {
-				err = errSpoilt
+				err = errCorrupt
 			}
 		})
 	}

@@ -56,13 +56,13 @@ func (n *Node) outgrowUnscanned(ctx context.Context) {
 	}
 }
 
-const spoiltAdvice = "its state has changed in its memory, so it answers no client. Test its memory, and restart it"
+const corruptionAdvice = "its state has changed in its memory, so it answers no client. Test its memory, and restart it"
 
-// reportSpoiltState logs, once, that the state has changed in memory.
-func (n *Node) reportSpoiltState(ctx context.Context) {
+// reportCorruptState logs, once, that the state has changed in memory.
+func (n *Node) reportCorruptState(ctx context.Context) {
 	for pace.Sleep(ctx, time.Second) {
 		if n.checkIntact() != nil {
-			n.Log.Error("this node has stalled", "why", spoiltAdvice)
+			n.Log.Error("this node has stalled", "why", corruptionAdvice)
 			return
 		}
 	}

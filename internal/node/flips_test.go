@@ -13,15 +13,15 @@ import (
 )
 
 // twoViews is one crowd, whose shard is followed, as seen from two nodes of three.
-func twoViews(t *testing.T) (spoilt, intact *crowd) {
+func twoViews(t *testing.T) (corrupt, intact *crowd) {
 	t.Parallel()
 	const sites = 160 // ten in each pool, so that every pool has sums
 	nodes := startNodes(t, 3, node.ListThresholds{SentAsChanges: sites, Followed: sites})
-	spoilt = newCrowd(nodes[0], sites, 1, wire.Shape{Classes: 2, Items: 3})
-	spoilt.upload(spoilt.sites, 1, 7)
-	other := *spoilt
+	corrupt = newCrowd(nodes[0], sites, 1, wire.Shape{Classes: 2, Items: 3})
+	corrupt.upload(corrupt.sites, 1, 7)
+	other := *corrupt
 	other.testNode = nodes[1]
-	return spoilt, &other
+	return corrupt, &other
 }
 
 // answers gives the node's answer to each kind of read that what it keeps can serve: the administrator's, and then a site's.
@@ -64,15 +64,15 @@ func TestABitThatFlipsInCachedLabelsIsFound(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	spoilt, intact := twoViews(t)
+	corrupt, intact := twoViews(t)
 	want := intact.answers()
-	spoilt.answers()
-	for _, path := range spoilt.FlipKept("") {
-		spoilt.FlipKept(path)
-		if !spoilt.exportHas(want[0]) {
+	corrupt.answers()
+	for _, path := range corrupt.FlipKept("") {
+		corrupt.FlipKept(path)
+		if !corrupt.exportHas(want[0]) {
 			t.Fatalf("after a flip in %s, the node exports another version than its peer serves", path)
 		}
-		if !slices.EqualFunc(spoilt.answers(), want, bytes.Equal) {
+		if !slices.EqualFunc(corrupt.answers(), want, bytes.Equal) {
 			t.Fatalf("after a flip in %s, the node serves another version than its peer", path)
 		}
 	}
@@ -83,12 +83,12 @@ func TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	spoilt, intact := twoViews(t)
-	spoilt.answers()
-	for i, path := range spoilt.FlipKept("") {
-		spoilt.FlipKept(path)
-		spoilt.upload(spoilt.sites[:2], uint64(2+i), byte(40+i))
-		if !slices.EqualFunc(spoilt.answers(), intact.answers(), bytes.Equal) {
+	corrupt, intact := twoViews(t)
+	corrupt.answers()
+	for i, path := range corrupt.FlipKept("") {
+		corrupt.FlipKept(path)
+		corrupt.upload(corrupt.sites[:2], uint64(2+i), byte(40+i))
+		if !slices.EqualFunc(corrupt.answers(), intact.answers(), bytes.Equal) {
 			t.Fatalf("after a flip in %s, the node serves another next version than its peer", path)
 		}
 	}

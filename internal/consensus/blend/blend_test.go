@@ -324,7 +324,7 @@ func TestHeaviestVersionDoesNotOverflow(t *testing.T) {
 
 func TestWhatCouldGiveWrongLabelsIsRefused(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 3}, 2)
-	for name, spoil := range map[string]func(*Upload){
+	for name, corrupt := range map[string]func(*Upload){
 		"too many half-lives": func(u *Upload) { u.Generation = 20 },
 		"positives":           func(u *Upload) { u.Positives[0] = 12 },
 		"quality":             func(u *Upload) { u.Quality[1] = 129 },
@@ -337,7 +337,7 @@ func TestWhatCouldGiveWrongLabelsIsRefused(t *testing.T) {
 		"no payload":          func(u *Upload) { delete(w.payloads, u.Digest) },
 	} {
 		uploads := []Upload{w.upload(2, 0, 0), w.upload(2, 0, 1)}
-		spoil(&uploads[1])
+		corrupt(&uploads[1])
 		if _, err := Blend(w.shape, w.halfLife, w.rule, uploads, w.fetch); err == nil {
 			t.Errorf("%s: no error", name)
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/logitx/test/bitflip"
 )
 
-// Each number that the sums hold is spoilt in turn. They must then notice, or else go on giving the right labels.
+// Each number that the sums hold is corrupted in turn. They must then notice, or else go on giving the right labels.
 func TestSumsInWhichABitHasFlippedGiveNoWrongLabels(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 3}, 4)
 	var list []Upload

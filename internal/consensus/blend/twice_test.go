@@ -22,7 +22,7 @@ func listOfThirteen(w *world) (list []Upload) {
 	return list
 }
 
-// Each number of the sums is spoilt in turn after their checksum has been tested, and before they are checksummed again.
+// Each number of the sums is corrupted in turn after their checksum has been tested, and before they are checksummed again.
 func TestABitThatFlipsInTheMiddleOfABlendGivesNoWrongLabels(t *testing.T) {
 	w := newWorld(1, wire.Shape{Classes: 2, Items: 3}, 4)
 	list := listOfThirteen(w)

@@ -13,8 +13,8 @@ import (
 	"github.com/lanternway/logitx/internal/base/sched"
 )
 
-// spoilArchive has harm done to the archive's largest file, and lets the store find that.
-func (f *follower) spoilArchive(t *testing.T, harm func(fs vfs.FS, path string)) {
+// corruptArchive has harm done to the archive's largest file, and lets the store find that.
+func (f *follower) corruptArchive(t *testing.T, harm func(fs vfs.FS, path string)) {
 	check(f.Flush())
 	f.fs = f.fs.CrashClone(vfs.CrashCloneCfg{})
 	f.Store = open(t, f.fs) // with nothing in its cache
@@ -52,7 +52,7 @@ func TestTwoDamagedStoresKeepTheArchiveThroughTheSnapshotOfOneThatLacksIt(t *tes
 		}
 	}
 	empty.takeSnapshotOf(intact)
-	a.spoilArchive(t, flipAtPercent(1))
+	a.corruptArchive(t, flipAtPercent(1))
 	// The other has a row that changed on its way to the disk.
 	var last []byte
 	check(scan(b.db, kindArchived, func(k, _ []byte) error { last = slices.Clone(k); return nil }))
@@ -76,7 +76,7 @@ func TestADamagedStoreLacksOnlyItsBadVolume(t *testing.T) {
 	damaged, intact := newFollower(t), newFollower(t)
 	damaged.advance(8)
 	intact.advance(8)
-	damaged.spoilArchive(t, flipAtPercent(1))
+	damaged.corruptArchive(t, flipAtPercent(1))
 	damaged.takeSnapshotOf(intact)
 	if lacked := damaged.LackedVolumes(); len(lacked) != 1 {
 		t.Errorf("it lacks the volumes %v", lacked)
@@ -119,7 +119,7 @@ func TestAStoreThatHasLostAFileOfItsArchiveKeepsTheOthers(t *testing.T) {
 	damaged, intact := newFollower(t), newFollower(t)
 	damaged.advance(8)
 	intact.advance(8)
-	damaged.spoilArchive(t, func(fs vfs.FS, path string) {
+	damaged.corruptArchive(t, func(fs vfs.FS, path string) {
 		flipAtPercent(1)(fs, path) // in case Pebble has it open
 		check(fs.Remove(path))
 	})

@@ -39,7 +39,7 @@ func TestTheArchiveIsVerifiedAgainstItsHashes(t *testing.T) {
 	}
 }
 
-// The row is spoilt on its way to the files, so their checksums are of the wrong bytes.
+// The row is corrupted on its way to the files, so their checksums are of the wrong bytes.
 func TestASavedRowOfTheArchiveInWhichABitHasFlippedIsNotServed(t *testing.T) {
 	s, n := open(t, newFS()), newNetwork()
 	n.playSecond(2000)
@@ -110,7 +110,7 @@ func BenchmarkVerifyArchive(b *testing.B) {
 	b.ReportMetric(float64(s.db.head.Load().Archived)*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 }
 
-// The row was spoilt on its way to one node's files. A snapshot must not hand it on to a healthy node, or to a backup.
+// The row was corrupted on its way to one node's files. A snapshot must not hand it on to a healthy node, or to a backup.
 func TestAnArchivedRowInWhichABitHasFlippedDoesNotTravelInASnapshot(t *testing.T) {
 	s, n := open(t, newFS()), newNetwork()
 	n.playSecond(2000)
@@ -140,7 +140,7 @@ func TestASavedRowThatHasChangedOrGoneIsNeitherLoadedNorSent(t *testing.T) {
 	n := newNetwork()
 	n.playSecond(200)
 	changes := n.TakeChanges()
-	for name, spoil := range map[string]func(db *database, k, v []byte){
+	for name, corrupt := range map[string]func(db *database, k, v []byte){
 		"has gone": func(db *database, k, _ []byte) { check(db.Delete(k, pebble.NoSync)) },
 		"is under another key": func(db *database, k, v []byte) {
 			check(db.Delete(k, pebble.NoSync))
@@ -159,7 +159,7 @@ func TestASavedRowThatHasChangedOrGoneIsNeitherLoadedNorSent(t *testing.T) {
 			it.SeekGE([]byte{kind})
 			k, v := slices.Clone(it.Key()), slices.Clone(it.Value())
 			check(it.Close())
-			spoil(s.db, k, v)
+			corrupt(s.db, k, v)
 			if _, _, err := s.Load(); err == nil {
 				t.Errorf("a row of the kind %c %s, and the state is loaded", k[0], name)
 			}

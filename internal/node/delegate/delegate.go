@@ -48,14 +48,14 @@ func serve(c net.Conn, do func(*Job) (*blend.Labels, error)) {
 			return
 		}
 		labels, err := do(job)
-		var spoiler uint32
+		var corruption uint32
 		if errors.Is(err, ErrDeclined) {
 			labels = blend.NewLabels(make([]byte, job.Classes), make([]byte, 2*job.Shape().Values()))
-			spoiler = math.MaxUint32
+			corruption = math.MaxUint32
 		} else if err != nil {
 			return
 		}
-		answer = binary.LittleEndian.AppendUint32(answer[:0], labels.Checksum()^job.Checksum()^spoiler)
+		answer = binary.LittleEndian.AppendUint32(answer[:0], labels.Checksum()^job.Checksum()^corruption)
 		answer = append(answer, labels.Present...)
 		answer = append(answer, labels.Exact...)
 		if _, err := c.Write(answer); err != nil {

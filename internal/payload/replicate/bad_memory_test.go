@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// flipping is a connection whose reader's memory spoils the last byte of some content wherever it arrives.
+// flipping is a connection whose reader's memory corrupts the last byte of some content wherever it arrives.
 type flipping struct {
 	net.Conn
 	content []byte

@@ -15,7 +15,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
-// loseAllButAnUnreadableCopy reboots every node but one of those that have an upload, and spoils their copies meanwhile.
+// loseAllButAnUnreadableCopy reboots every node but one of those that have an upload, and corrupts their copies meanwhile.
 // The last copy cannot be read until the fault that is returned ends.
 func (l *lab) loseAllButAnUnreadableCopy(nodes int, id wire.ReceiptID) (holder int, others []int, failing *cluster.Active) {
 	var holders []int
@@ -37,7 +37,7 @@ func (l *lab) loseAllButAnUnreadableCopy(nodes int, id wire.ReceiptID) (holder i
 	stopped, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.Kill, Target: cluster.Several(others...), Reboot: true})
 	l.must(err)
 	for _, node := range others {
-		l.spoil(node, id.Shard)
+		l.corrupt(node, id.Shard)
 	}
 	failing, err = l.Begin(l.ctx, cluster.Fault{Do: cluster.FailRead, Target: fmt.Sprint(holder), In: server.PayloadDir, Percent: 100})
 	l.must(err)

@@ -20,15 +20,15 @@ func TestAFlippedBitIsRepairedAndNeverServed(t *testing.T) {
 		l.awaitCopies(node)
 	}
 	for shard := range l.receipted {
-		l.spoil(2, shard)
+		l.corrupt(2, shard)
 	}
 	l.readAll(2)
 	l.awaitCopies(2)
 
 	// The repaired copies are now the only intact ones.
 	for shard := range l.receipted {
-		l.spoil(1, shard)
-		l.spoil(3, shard)
+		l.corrupt(1, shard)
+		l.corrupt(3, shard)
 	}
 	l.readAll(1)
 	l.readAll(3)
@@ -42,7 +42,7 @@ func TestAPayloadDamagedEverywhereIsNotServedAndStopsNothingElse(t *testing.T) {
 		l.awaitCopies(node)
 	}
 	for node := 1; node <= 3; node++ {
-		l.spoil(node, lost)
+		l.corrupt(node, lost)
 	}
 	for node := 1; node <= 3; node++ {
 		t.Log(l.read(node, lost)) // a refusal or errEmpty, unless an intact copy was still on its way

@@ -104,13 +104,13 @@ func (l *lab) awaitLoss(node int, id wire.ReceiptID) (fate *wire.Fate) {
 	return fate
 }
 
-// spoilEverywhere damages a shard's payload on each of the nodes, once they all have it.
-func (l *lab) spoilEverywhere(shard uint32, nodes ...int) {
+// corruptEverywhere damages a shard's payload on each of the nodes, once they all have it.
+func (l *lab) corruptEverywhere(shard uint32, nodes ...int) {
 	for _, node := range nodes {
 		l.awaitCopies(node)
 	}
 	for _, node := range nodes {
-		l.spoil(node, shard)
+		l.corrupt(node, shard)
 	}
 }
 
@@ -119,7 +119,7 @@ func TestAnUploadThatNoNodeHasIsDeclaredLostAndItsShardGoesOn(t *testing.T) {
 	l.uploadSome(1, 3)
 	frame := l.newFrame()
 	id := l.receiptOf(1, frame)
-	l.spoilEverywhere(frame.Shard, 1, 2, 3)
+	l.corruptEverywhere(frame.Shard, 1, 2, 3)
 
 	fate := l.awaitLoss(1, id)
 	for node := 1; node <= 3; node++ {
@@ -169,8 +169,8 @@ func TestARetryRepairsAPayloadThatNoNodeCanGive(t *testing.T) {
 	l.awaitCopies(3)
 	// While a member is silent, nothing can be declared lost.
 	down := l.begin(cluster.Kill, 3)
-	l.spoilEverywhere(frame.Shard, 1, 2)
-	l.spoil(3, frame.Shard)
+	l.corruptEverywhere(frame.Shard, 1, 2)
+	l.corrupt(3, frame.Shard)
 	l.must(l.WaitHealthy(l.ctx))
 	if l.read(1, frame.Shard) == nil {
 		t.Fatal("the shard can be read with every copy damaged")
@@ -203,7 +203,7 @@ func TestALossIsDeclaredWhileNoNodeIsInSync(t *testing.T) {
 			cut, err := l.Begin(l.ctx, cluster.Fault{Do: cluster.PowerCut, Target: cluster.All})
 			l.must(err)
 			for _, node := range nodes {
-				l.spoil(node, frame.Shard)
+				l.corrupt(node, frame.Shard)
 			}
 			l.must(cut.End())
 			l.awaitLoss(1, id)
@@ -258,7 +258,7 @@ func TestALossIsDeclaredInZones(t *testing.T) {
 	id := l.receiptOf(1, frame)
 	l.eventually("the receipt is lost", func() error {
 		for node := 1; node <= 6; node++ { // again and again, since the third copy may be on its way
-			l.spoil(node, frame.Shard)
+			l.corrupt(node, frame.Shard)
 		}
 		request, err := l.site.NewRequest(l.ctx, 0, http.MethodGet, client.ExchangePath("xray")+"/receipts/"+id.String()+"/content", nil)
 		l.must(err)
@@ -282,7 +282,7 @@ func TestARemovalThatWaitsForALostPayloadSaysHowToGoOn(t *testing.T) {
 	l.flushState(1) // so that a restart takes the payload to be older than the membership
 	l.awaitCopies(3)
 	dead := l.begin(cluster.Wipe, 3)
-	l.spoilEverywhere(frame.Shard, 1, 2)
+	l.corruptEverywhere(frame.Shard, 1, 2)
 	l.eventually("the damage to be found", func() error {
 		_ = l.read(1, frame.Shard)
 		if len(l.filesOf(1, integrity.DamagedDir+"/*")) == 0 {

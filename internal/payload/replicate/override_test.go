@@ -27,7 +27,7 @@ func TestAnOverrideCountsWhatItWillLoseAndThenDeclaresIt(t *testing.T) {
 	l.begin(cluster.Kill, 3)
 	stopped := l.begin(cluster.Kill, 1)
 	for _, id := range ids {
-		l.spoil(1, id.Shard)
+		l.corrupt(1, id.Shard)
 	}
 	l.must(stopped.End())
 
@@ -87,7 +87,7 @@ func TestAnOverrideLosesNoMoreThanItsPlanSaysWhenACopyHasRotted(t *testing.T) {
 	l.statusOf(1, id)
 	l.begin(cluster.Kill, 2)
 	l.begin(cluster.Kill, 3)
-	l.spoil(1, id.Shard)
+	l.corrupt(1, id.Shard)
 
 	var plan wire.OverridePlan
 	l.eventually("the override", func() (err error) {
@@ -113,8 +113,8 @@ func TestAnOverridesPlanCountsNoCopyThatAPeerHasNotRead(t *testing.T) {
 		l.begin(cluster.Kill, node)
 	}
 	for shard := range l.receipted {
-		l.spoil(1, shard)
-		l.spoil(2, shard)
+		l.corrupt(1, shard)
+		l.corrupt(2, shard)
 	}
 	if plan := l.awaitPlan(1); plan.LostUploads != uploads {
 		t.Fatalf("every copy of %d uploads has rotted, and the plan is: %s", uploads, plan.Detail)

@@ -231,8 +231,8 @@ func (l *lab) awaitCopies(node int) {
 	})
 }
 
-// spoil flips a bit, one that would change a label, in a node's every copy of a shard's payload.
-func (l *lab) spoil(node int, shard uint32) {
+// corrupt flips a bit, one that would change a label, in a node's every copy of a shard's payload.
+func (l *lab) corrupt(node int, shard uint32) {
 	l.eachSegment(node, func(f *os.File, data []byte) {
 		for at := bytes.Index(data, l.receipted[shard]); at >= 0; at = bytes.Index(data, l.receipted[shard]) {
 			at += 100

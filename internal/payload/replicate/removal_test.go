@@ -31,7 +31,7 @@ func TestARemovalWaitsWhileOnlyTheRemovedNodeHasAnUpload(t *testing.T) {
 	l.receiptOf(1, frame)
 	l.awaitCopies(1)
 	l.awaitCopies(3)
-	l.spoil(1, frame.Shard)
+	l.corrupt(1, frame.Shard)
 	holder := l.begin(cluster.Kill, 3)
 	l.must(l.begin(cluster.Kill, 1).End()) // which also drops the push that was waiting for node 2
 	l.must(away.End())
@@ -52,7 +52,7 @@ func TestARemovalWaitsForCopiesThatHaveRottedSinceTheLastChange(t *testing.T) {
 	l.receiptOf(1, frame)
 	l.awaitCopies(3)
 	l.begin(cluster.Kill, 3)
-	l.spoilEverywhere(frame.Shard, 1, 2)
+	l.corruptEverywhere(frame.Shard, 1, 2)
 	l.must(l.WaitHealthy(l.ctx))
 	if l.read(1, frame.Shard) == nil {
 		t.Fatal("the shard can be read with both copies damaged")

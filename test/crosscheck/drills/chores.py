@@ -71,10 +71,10 @@ def chores(rig):
     passed = []
     for path in [rig.folder / "backup", *sorted((rig.folder / "export").iterdir())]:
         whole = path.read_bytes()
-        spoilt = [whole[:-1], whole[: len(whole) // 2]] if path.name != "manifest.json" else []
+        corrupt = [whole[:-1], whole[: len(whole) // 2]] if path.name != "manifest.json" else []
         for at in random.integers(len(whole), size=12 if path.name != "manifest.json" else 0):
-            spoilt.append(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
-        for content in spoilt:
+            corrupt.append(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
+        for content in corrupt:
             path.write_bytes(content)
             rig.counts["spoilt copies"] += 1
             if run("verify", path if path.name == "backup" else path.parent).returncode != 1:

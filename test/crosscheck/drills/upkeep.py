@@ -86,10 +86,10 @@ def upkeep(rig):
 
     rig.stop([2], signal.SIGTERM)
     segment = max(rig.data(2).glob("payloads/*.seg2"), key=lambda path: len(path.read_bytes().rstrip(b"\0")))
-    spoilt = bytearray(segment.read_bytes())
-    for at in range(5000, len(spoilt.rstrip(b"\0")), 20_000):
-        spoilt[at] ^= 4
-    segment.write_bytes(spoilt)
+    corrupt = bytearray(segment.read_bytes())
+    for at in range(5000, len(corrupt.rstrip(b"\0")), 20_000):
+        corrupt[at] ^= 4
+    segment.write_bytes(corrupt)
     rig.start([2])
     await_true(lambda: rig.get(2, "/readyz")[0] == 200, 30)
     rig.expect(
@@ -99,7 +99,7 @@ def upkeep(rig):
     rig.expect_within(
         60,
         "M2 the damaged file is set aside",
-        lambda: any(p.is_file() and p.read_bytes()[:50_000] == spoilt[:50_000] for p in aside.rglob("*")),
+        lambda: any(p.is_file() and p.read_bytes()[:50_000] == corrupt[:50_000] for p in aside.rglob("*")),
     )
     rig.await_health()
 

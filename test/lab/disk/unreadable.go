@@ -187,7 +187,7 @@ func (f *unreadableFile) Read(b []byte) (int, error) {
 		return 0, err
 	}
 	read, err := f.File.Read(b)
-	n, err := f.spoil(b, offset, read, err)
+	n, err := f.failRead(b, offset, read, err)
 	if n < read { // a read that fails does not move the position
 		_, seekErr := unix.Seek(int(f.Fd()), offset, io.SeekStart)
 		err = errors.Join(err, seekErr)
@@ -197,11 +197,11 @@ func (f *unreadableFile) Read(b []byte) (int, error) {
 
 func (f *unreadableFile) ReadAt(b []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(b, offset)
-	return f.spoil(b, offset, n, err)
+	return f.failRead(b, offset, n, err)
 }
 
-// spoil turns the result of a read into a failure, if a fault says so. The caller must not get the bytes by accident.
-func (f *unreadableFile) spoil(b []byte, offset int64, n int, err error) (int, error) {
+// failRead turns the result of a read into a failure, if a fault says so. The caller must not get the bytes by accident.
+func (f *unreadableFile) failRead(b []byte, offset int64, n int, err error) (int, error) {
 	if n == 0 || !f.faults.fail(f, offset, int64(n)) {
 		return n, err
 	}

@@ -78,7 +78,7 @@ func (s *site) make(due time.Duration, backlog bool) {
 	l, g := s.l, s.group
 	u := &upload{Upload: s.nextIdentity(), site: s, due: due, backlog: backlog}
 	if s.random.Float64() < g.Invalid {
-		s.spoil(u)
+		s.invalidate(u)
 	} else {
 		u.resend = s.random.Float64() < g.Resend
 		if u.Shard == l.hot {
@@ -105,8 +105,8 @@ func (s *site) nextIdentity() history.Upload {
 	return history.Upload{Site: s.index, Shard: shard, Revision: m.revision, Generation: m.generation}
 }
 
-// spoil makes u invalid: half of the time as other content for an identity that has its receipt.
-func (s *site) spoil(u *upload) {
+// invalidate makes u invalid: half of the time as other content for an identity that has its receipt.
+func (s *site) invalidate(u *upload) {
 	l := s.l
 	reuse, how := s.random.IntN(2) == 0, damage(1+s.random.IntN(int(damages)-1))
 	if valid := s.tally.lastCounted(); reuse && valid.Revision != 0 {
