@@ -318,7 +318,7 @@ func Counts(c exchange.Command, m *ledger.Membership) bool {
 	switch {
 	case c.Record != nil:
 		// If a holder has since lost its disk or the cluster has grown, the payloads may be on a minority.
-		return c.Record.Epoch == m.Epoch && m.Covers(c.Record.Holders, slicesOf(c.Record))
+		return c.Record.Epoch == m.Epoch && m.Covers(c.Record.Holders, partitionsOf(c.Record))
 	case c.OpenInquiry != nil:
 		return c.OpenInquiry.Epoch == m.Epoch
 	case c.DeclareLost != nil:
@@ -342,7 +342,7 @@ func (m *Machine) TakeChecks() []ledger.Check {
 	return checks
 }
 
-func slicesOf(r *exchange.Record) (s ledger.Slices) {
+func partitionsOf(r *exchange.Record) (s ledger.Partitions) {
 	for i := range r.Uploads {
 		s.Add(r.Uploads[i].Shard)
 	}

@@ -46,13 +46,13 @@ type usesAt struct {
 	uses        []exchange.Use
 	first, last uint64
 	cutoffMs    uint64
-	// held is the slices whose uses count here.
-	held ledger.Slices
-	// shifted takes up or lets go of the payloads in slices that the entries gave to this node or took from it.
+	// held is the partitions whose uses count here.
+	held ledger.Partitions
+	// shifted takes up or lets go of the payloads in partitions that the entries gave to this node or took from it.
 	shifted []exchange.Rows[exchange.Use]
 }
 
-// withShare fills in which slices this node held before some entries, and what they have shifted.
+// withShare fills in which partitions this node held before some entries, and what they have shifted.
 func (q *uses) withShare(u usesAt, st *exchange.State, members *ledger.Membership) usesAt {
 	u.held = q.members.HeldBy(q.self)
 	q.members = members
@@ -106,7 +106,7 @@ func (q *uses) count() {
 func (q *uses) countAt(at usesAt) {
 	uses := slices.DeleteFunc(at.uses, func(u exchange.Use) bool { return !at.held.Has(u.Shard) })
 	q.payloads.InGroups(len(uses), func(i int) *wire.Digest { return &uses[i].Digest }, func(i int) { q.tell(uses[i], at.first) })
-	// A payload may be in a slice that comes and in one that goes, and must not look unused in between.
+	// A payload may be in a partition that comes and in one that goes, and must not look unused in between.
 	for _, gained := range []bool{true, false} {
 		for _, uses := range at.shifted {
 			for i := range uses.Len() {

@@ -61,7 +61,7 @@ func (n *Node) watchForRoom(ctx context.Context) {
 func (n *Node) heldShardsLackRoom(ctx context.Context) bool {
 	membership := n.Ledger.Membership()
 	var haveRoom []uint64
-	var atFull ledger.Slices
+	var atFull ledger.Partitions
 	for i, polled := range n.statuses.askAll(ctx, membership.Members, struct{}{}) {
 		member := membership.Members[i]
 		if polled.err == nil && polled.answer.ShortBytes == 0 {

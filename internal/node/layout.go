@@ -14,11 +14,11 @@ func (n *Node) Layout(c Caller) (wire.Layout, error) {
 	m := n.Ledger.Membership()
 	layout := wire.Layout{Epoch: m.Epoch, Zones: []wire.Zone{}}
 	for _, name := range m.Zones() {
-		zone := wire.Zone{Name: name, Slices: make([]int, roster.SliceCount)}
+		zone := wire.Zone{Name: name, Partitions: make([]int, roster.PartitionCount)}
 		for _, member := range m.Members {
 			if member.Zone == name {
-				for slice := range member.Keeps.All() {
-					zone.Slices[slice] = len(zone.Addresses)
+				for partition := range member.Keeps.All() {
+					zone.Partitions[partition] = len(zone.Addresses)
 				}
 				zone.Addresses = append(zone.Addresses, member.Public)
 			}

@@ -95,9 +95,9 @@ func (g *ownerGroup) release(bytes int) {
 // ownerGroups finds the group of each shard. It belongs to Node.gather.
 type ownerGroups struct {
 	members *ledger.Membership
-	// bySlices lets a group outlive a change of the membership that leaves its shards together.
-	bySlices map[ledger.Slices]*ownerGroup
-	ofSlice  [roster.SliceCount]*ownerGroup
+	// byPartitions lets a group outlive a change of the membership that leaves its shards together.
+	byPartitions map[ledger.Partitions]*ownerGroup
+	ofPartition  [roster.PartitionCount]*ownerGroup
 }
 
 // split deals uploads into their groups, and keeps their order within each.
@@ -105,43 +105,43 @@ func (gs *ownerGroups) split(members *ledger.Membership, uploads []*Upload) map[
 	if members != gs.members {
 		gs.regroup(members)
 	}
-	if first := gs.ofSlice[0]; first.alone {
+	if first := gs.ofPartition[0]; first.alone {
 		return map[*ownerGroup][]*Upload{first: uploads}
 	}
-	dealt := make(map[*ownerGroup][]*Upload, len(gs.bySlices))
+	dealt := make(map[*ownerGroup][]*Upload, len(gs.byPartitions))
 	for _, u := range uploads {
-		g := gs.ofSlice[u.record.Shard%roster.SliceCount]
+		g := gs.ofPartition[u.record.Shard%roster.PartitionCount]
 		dealt[g] = append(dealt[g], u)
 	}
 	return dealt
 }
 
 func (gs *ownerGroups) regroup(members *ledger.Membership) {
-	before := gs.bySlices
+	before := gs.byPartitions
 	gs.members = members
-	gs.bySlices = map[ledger.Slices]*ownerGroup{}
-	for _, set := range slicesByOwners(members) {
+	gs.byPartitions = map[ledger.Partitions]*ownerGroup{}
+	for _, set := range partitionsByOwners(members) {
 		g := before[set]
 		if g == nil {
 			turn := make(chan struct{})
 			close(turn)
 			g = &ownerGroup{alone: set == roster.Everything, turn: turn}
 		}
-		gs.bySlices[set] = g
-		for slice := range set.All() {
-			gs.ofSlice[slice] = g
+		gs.byPartitions[set] = g
+		for partition := range set.All() {
+			gs.ofPartition[partition] = g
 		}
 	}
 }
 
-// slicesByOwners cuts the slices into the fewest sets of which each member keeps all or nothing.
-func slicesByOwners(members *ledger.Membership) []ledger.Slices {
-	sets := []ledger.Slices{roster.Everything}
+// partitionsByOwners cuts the partitions into the fewest sets of which each member keeps all or nothing.
+func partitionsByOwners(members *ledger.Membership) []ledger.Partitions {
+	sets := []ledger.Partitions{roster.Everything}
 	for i := range members.Members {
 		kept := members.Members[i].Kept()
-		var finer []ledger.Slices
+		var finer []ledger.Partitions
 		for _, set := range sets {
-			for _, part := range []ledger.Slices{set.And(kept), set.Without(kept)} {
+			for _, part := range []ledger.Partitions{set.And(kept), set.Without(kept)} {
 				if !part.IsZero() {
 					finer = append(finer, part)
 				}

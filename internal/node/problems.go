@@ -101,7 +101,7 @@ func movesOf(m ledger.Member) []problem {
 	case m.Heir:
 		words = fmt.Sprintf("%s is new, and has yet to get the vote of zone %s.", m.Name, m.Zone)
 	case !coming.IsZero():
-		words = fmt.Sprintf("%s is taking over %.0f%% of the shards in zone %s.", m.Name, 100*float64(coming.Len())/roster.SliceCount, m.Zone)
+		words = fmt.Sprintf("%s is taking over %.0f%% of the shards in zone %s.", m.Name, 100*float64(coming.Len())/roster.PartitionCount, m.Zone)
 	case !m.Settled():
 		words = fmt.Sprintf("%s is handing shards over within zone %s.", m.Name, m.Zone)
 	default:

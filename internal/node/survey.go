@@ -34,8 +34,8 @@ type survey struct {
 // need is the live receipts that have one payload.
 type need struct {
 	receipts int
-	// slices has those of their shards.
-	slices ledger.Slices
+	// partitions has those of their shards.
+	partitions ledger.Partitions
 }
 
 // surveyPayloads counts a receipt as safe only if its content has just been read, here or by a member that answers.
@@ -50,7 +50,7 @@ func (n *Node) surveyPayloads(ctx context.Context) (survey, error) {
 		return survey{}, err
 	}
 	result := survey{receipts: len(needed)}
-	result.LastCopies = map[string]ledger.Slices{}
+	result.LastCopies = map[string]ledger.Partitions{}
 	members := n.Ledger.KnownMembership()
 	// Asking about nothing finds out who answers, so that the silent are waited for only once.
 	roll := inquiry.Begin(members, nil)
@@ -105,7 +105,7 @@ func (n *Node) notReadHere(ctx context.Context, needed []payload.Item) (map[wire
 		if !read[i] {
 			of := elsewhere[item.Digest]
 			of.receipts++
-			of.slices.Add(item.Group)
+			of.partitions.Add(item.Group)
 			elsewhere[item.Digest] = of
 		}
 	}
@@ -123,14 +123,14 @@ func (s *survey) note(round *inquiry.Round, needs map[wire.Digest]need) {
 		s.unreadable += needs[d].receipts
 	}
 	for i, d := range round.Payloads() {
-		s.noteCopies(round.Claimants(i), needs[d].slices)
+		s.noteCopies(round.Claimants(i), needs[d].partitions)
 	}
 }
 
-// noteCopies takes the members that have one payload, and the slices that need it. A member keeps what it has handed
+// noteCopies takes the members that have one payload, and the partitions that need it. A member keeps what it has handed
 // over only for a while, so the count may rely on such a copy only if the override has that member hold it again.
 // It does so even if an owner claims the payload too, since the owner may be unable to read its copy.
-func (s *survey) noteCopies(claimants []*ledger.Member, needed ledger.Slices) {
+func (s *survey) noteCopies(claimants []*ledger.Member, needed ledger.Partitions) {
 	for _, member := range claimants {
 		s.LastCopies[member.Name] = s.LastCopies[member.Name].Or(needed.Without(member.Held()))
 	}

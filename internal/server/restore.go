@@ -112,7 +112,7 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, later *wire.
 }
 
 // stagePayloads reads the backup to its end. The payloads need no stamp, since the first start counts their uses.
-func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Slices, exchanges []*exchange.Exchange) (err error) {
+func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Partitions, exchanges []*exchange.Exchange) (err error) {
 	const batchBytes = 8 << 20
 	// A backup does not say which exchange a payload is of. A wrong shape of the right length would only pack worse.
 	classesByLength := map[int]int{}

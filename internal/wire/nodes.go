@@ -81,8 +81,8 @@ type Layout struct {
 type Zone struct {
 	Name      string   `json:"name"`
 	Addresses []string `json:"addresses"`
-	// Slices has indexes into Addresses. The one for a shard is at its number modulo the length.
-	Slices []int `json:"slices"`
+	// Partitions has indexes into Addresses. The one for a shard is at its number modulo the length.
+	Partitions []int `json:"slices"`
 }
 
 // EpochBits is how many of a succession's low bits hold an epoch of the membership.

@@ -29,15 +29,15 @@ func digestOf(number uint64) (d wire.Digest) {
 }
 
 func numberOf(d wire.Digest) uint64 { return binary.LittleEndian.Uint64(d[:]) }
-func shardOf(number uint64) uint32  { return uint32(number % roster.SliceCount) }
+func shardOf(number uint64) uint32  { return uint32(number % roster.PartitionCount) }
 
-// newState has one exchange, with a shard in each slice, and one site. The clock never moves, so a payload
+// newState has one exchange, with a shard in each partition, and one site. The clock never moves, so a payload
 // whose upload is replaced stays in its window, and in use, for the whole run.
 func newState() *exchange.State {
 	st := exchange.New()
 	st.Apply(exchange.Command{Genesis: &exchange.Genesis{}})
 	admin, _ := st.Principal(wire.Digest{})
-	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: roster.SliceCount, ItemsPerShard: 1}
+	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: roster.PartitionCount, ItemsPerShard: 1}
 	site := &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "site", TokenHash: wire.Digest{1}}}}
 	for i, act := range []exchange.Act{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: site}} {
 		act.By, act.Nonce = admin, uint64(i)
@@ -149,8 +149,8 @@ func (p *process) upload() { p.submit(p.w.unique()) }
 func (p *process) submit(number uint64) {
 	w, m := p.w, p.mark.Membership
 	var holders []uint64
-	var slice roster.Slices
-	slice.Add(shardOf(number))
+	var partition roster.Partitions
+	partition.Add(shardOf(number))
 	for _, member := range m.Members {
 		if !member.Held().Has(shardOf(number)) {
 			continue
@@ -159,10 +159,10 @@ func (p *process) submit(number uint64) {
 			holder.write(number, func() {
 				id, healthy := holder.replica.Healthy()
 				w.send(holder.node, p.node, false, func(caller *process) {
-					if caller != p || !healthy || m.Covers(holders, slice) {
+					if caller != p || !healthy || m.Covers(holders, partition) {
 						return
 					}
-					if holders = append(holders, id); m.Covers(holders, slice) && p.ready() {
+					if holders = append(holders, id); m.Covers(holders, partition) && p.ready() {
 						p.replica.Propose(p.recordOf(number, m, holders))
 					}
 				})

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
-// settled says whether no member is still to get a vote, or slices, or to leave.
+// settled says whether no member is still to get a vote, or partitions, or to leave.
 func (w *world) settled() bool {
 	m := w.membership
 	if !m.Zoned() {
@@ -70,7 +70,7 @@ func (n *nemesis) planInZone(target *node) {
 	n.change = change
 }
 
-// Nodes d and e keep the same slices in two zones, and have no vote. While e is dead, d's disk must stay.
+// Nodes d and e keep the same partitions in two zones, and have no vote. While e is dead, d's disk must stay.
 func TestNoReplacementLeavesASliceInOneZone(t *testing.T) {
 	w := newZonedWorld(1, 6, 3, "")
 	if err := w.play(func(w *world) {

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// layout has, for each zone and slice, the node that holds it: NoNode if the credentials lack its address.
+// layout has, for each zone and partition, the node that holds it: NoNode if the credentials lack its address.
 // It is empty if every node holds everything. One that is out of date only costs the cluster some work.
 type layout [][]int
 
@@ -21,7 +21,7 @@ func (c *Client) LearnLayout(ctx context.Context, exchange string) (wire.Layout,
 	var zones layout
 	for _, zone := range l.Zones {
 		var holders []int
-		for _, i := range zone.Slices {
+		for _, i := range zone.Partitions {
 			if i < 0 || i >= len(zone.Addresses) {
 				return l, garbled("zone %s has no address %d", zone.Name, i)
 			}

@@ -16,7 +16,7 @@ func TestHoldersComeFirst(t *testing.T) {
 	// The credentials lack the second node of the last zone.
 	c.layout.Store(&layout{{0, 3}, {1, 4}, {2, NoNode}})
 	homes := func(o UploaderOptions) (nodes []int) {
-		for _, u := range c.NewStripes(o, 1).bySlice {
+		for _, u := range c.NewStripes(o, 1).byPartition {
 			nodes = append(nodes, u.Home)
 		}
 		return nodes

@@ -20,8 +20,8 @@ func (p Path) Stripes() int {
 
 // Stripes are Uploaders that share a link. Each shard keeps to one of them, and so to its order.
 type Stripes struct {
-	uploaders []*Uploader
-	bySlice   []*Uploader
+	uploaders   []*Uploader
+	byPartition []*Uploader
 	// home and path are those of the site as a whole.
 	home int
 	path Path
@@ -38,25 +38,25 @@ func (c *Client) NewStripes(o UploaderOptions, n int) (s Stripes) {
 		for range n {
 			s.uploaders = append(s.uploaders, c.NewUploader(o))
 		}
-		s.bySlice = s.uploaders
+		s.byPartition = s.uploaders
 		return s
 	}
-	for slice, holder := range zones[zones.zoneOf(home)] {
+	for partition, holder := range zones[zones.zoneOf(home)] {
 		if o.Home = holder; holder == NoNode {
 			o.Home = home
 		}
 		at := slices.IndexFunc(s.uploaders, func(u *Uploader) bool { return u.Home == o.Home })
 		if at < 0 {
 			at, s.uploaders = len(s.uploaders), append(s.uploaders, c.NewUploader(o))
-			s.uploaders[at].spares = zones.holders(uint32(slice), home)
+			s.uploaders[at].spares = zones.holders(uint32(partition), home)
 		}
-		s.bySlice = append(s.bySlice, s.uploaders[at])
+		s.byPartition = append(s.byPartition, s.uploaders[at])
 	}
 	return s
 }
 
 // Submit is that of the upload's Uploader.
-func (s Stripes) Submit(up *Upload) { s.bySlice[int(up.Shard)%len(s.bySlice)].Submit(up) }
+func (s Stripes) Submit(up *Upload) { s.byPartition[int(up.Shard)%len(s.byPartition)].Submit(up) }
 
 // Run runs every Uploader. If connected is not nil, it opens a stream to each of their homes at once, and then calls that.
 func (s Stripes) Run(ctx context.Context, connected func()) error {

@@ -138,7 +138,7 @@ func (r *Replica) grant(request *Request, askedAt int64) (*roster.Membership, er
 // allow is grant for a membership in which the named node may have lost its seat or its disk.
 // A majority of those that stay must have answered since the tick askedAt, and hold the payloads up to index.
 func (r *Replica) allow(next *roster.Membership, name string, askedAt int64, index uint64) (*roster.Membership, error) {
-	var givenUp roster.Slices
+	var givenUp roster.Partitions
 	was, listed := r.membership.Named(name)
 	_, stays := next.Replica(was.Replica)
 	// Even a node without a vote may have the last copy of a payload, unless an override has given its disk up already.

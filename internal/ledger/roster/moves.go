@@ -7,10 +7,10 @@ import (
 	"strings"
 )
 
-// A slice moves within its zone in three memberships, so that the zone is at no moment without its payloads:
+// A partition moves within its zone in three memberships, so that the zone is at no moment without its payloads:
 //
 //  1. It is due to the new member, which begins to fetch it. The old one's copy still counts.
-//  2. Once the new one has all from before that, it keeps the slice. The old one still holds it, since
+//  2. Once the new one has all from before that, it keeps the partition. The old one still holds it, since
 //     what was recorded between the two may be there alone.
 //  3. Once the new one has all from before that too, the old one lets go.
 //

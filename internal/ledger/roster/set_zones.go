@@ -8,7 +8,7 @@ import (
 )
 
 // A cluster without zones gains them in one change, which makes each voter the only member of a zone and gives it every
-// slice. A majority of the zones is then the same nodes as a majority of the voters, and each node holds what it held.
+// partition. A majority of the zones is then the same nodes as a majority of the voters, and each node holds what it held.
 // So nothing has to be copied or waited for, and nodes that have yet to hear of the change count copies as the others do.
 
 // setZones returns the membership in which each member is in the zone that zoneOf has for its name.

@@ -8,23 +8,23 @@ import (
 // MaxZones is the most zones that a cluster can have.
 const MaxZones = 5
 
-// Share is a member's part of the payloads in a cluster with zones. Within a zone, each slice is
-// due to exactly one member and kept by exactly one. The three sets differ only while slices move.
+// Share is a member's part of the payloads in a cluster with zones. Within a zone, each partition is
+// due to exactly one member and kept by exactly one. The three sets differ only while partitions move.
 type Share struct {
 	// Due is what the member is to keep in the end.
-	Due Slices `json:",omitzero"`
+	Due Partitions `json:",omitzero"`
 	// Keeps is what it answers for: its copy is the one that counts for the zone.
-	Keeps Slices `json:",omitzero"`
+	Keeps Partitions `json:",omitzero"`
 	// Holds is what it is sent, fetches and retains: both of those, and what it has handed
 	// over to a member that has yet to show that it has all of it.
-	Holds Slices `json:",omitzero"`
+	Holds Partitions `json:",omitzero"`
 }
 
 // Settled says whether nothing is moving to or from the member.
 func (s Share) Settled() bool { return s.Holds == s.Keeps && s.Keeps == s.Due }
 
 // Held is the one place that says which payloads a member holds. With no zones, that is all of them.
-func (m *Member) Held() Slices {
+func (m *Member) Held() Partitions {
 	if m.Zone == "" {
 		return Everything
 	}
@@ -32,7 +32,7 @@ func (m *Member) Held() Slices {
 }
 
 // Kept is the payloads of which the member's copy counts towards a majority.
-func (m *Member) Kept() Slices {
+func (m *Member) Kept() Partitions {
 	if m.Zone == "" && m.Voter {
 		return Everything
 	}
@@ -54,7 +54,7 @@ func (m *Membership) Zones() (zones []string) {
 }
 
 // HeldBy is what the node of that name is to hold, be it a member or not.
-func (m *Membership) HeldBy(name string) Slices {
+func (m *Membership) HeldBy(name string) Partitions {
 	if !m.Zoned() {
 		return Everything
 	}
@@ -62,20 +62,20 @@ func (m *Membership) HeldBy(name string) Slices {
 	return member.Holds
 }
 
-// Covers says whether the replicas keep each of the slices for a majority: of the zones if there
+// Covers says whether the replicas keep each of the partitions for a majority: of the zones if there
 // are any, and otherwise of the voters.
-func (m *Membership) Covers(replicas []uint64, wanted Slices) bool {
+func (m *Membership) Covers(replicas []uint64, wanted Partitions) bool {
 	if !m.Zoned() {
 		return m.IsMajority(replicas)
 	}
 	return m.Uncovered(replicas).And(wanted).IsZero()
 }
 
-// Uncovered is the slices that the replicas do not keep for a majority. With no zones that is all or none.
-func (m *Membership) Uncovered(replicas []uint64) Slices {
+// Uncovered is the partitions that the replicas do not keep for a majority. With no zones that is all or none.
+func (m *Membership) Uncovered(replicas []uint64) Partitions {
 	if !m.Zoned() {
 		if m.IsMajority(replicas) {
-			return Slices{}
+			return Partitions{}
 		}
 		return Everything
 	}
@@ -83,7 +83,7 @@ func (m *Membership) Uncovered(replicas []uint64) Slices {
 	return Everything.Without(atLeast[majority])
 }
 
-// Spare is by how many zones the replicas exceed a majority, for the worst off of the slices.
+// Spare is by how many zones the replicas exceed a majority, for the worst off of the partitions.
 func (m *Membership) Spare(replicas []uint64) int {
 	atLeast, majority := m.copies(replicas)
 	fewest := MaxZones
@@ -93,8 +93,8 @@ func (m *Membership) Spare(replicas []uint64) int {
 	return fewest - majority
 }
 
-// copies gives, for each n, the slices that the replicas keep for at least n zones.
-func (m *Membership) copies(replicas []uint64) (atLeast [MaxZones + 1]Slices, majority int) {
+// copies gives, for each n, the partitions that the replicas keep for at least n zones.
+func (m *Membership) copies(replicas []uint64) (atLeast [MaxZones + 1]Partitions, majority int) {
 	atLeast[0] = Everything
 	zones := 0
 	for i := range m.Members {
@@ -117,8 +117,8 @@ func (m *Membership) divide() {
 		members := m.in(zone)
 		// So that node2 comes before node10.
 		slices.SortStableFunc(members, func(a, b *Member) int { return cmp.Compare(len(a.Name), len(b.Name)) })
-		for slice := range Everything.All() {
-			members[int(slice)%len(members)].Due.Add(slice)
+		for partition := range Everything.All() {
+			members[int(partition)%len(members)].Due.Add(partition)
 		}
 		for i, member := range members {
 			member.Keeps, member.Holds, member.Voter = member.Due, member.Due, i == 0
@@ -142,32 +142,32 @@ func (m *Membership) rebalance(zone string) {
 	var staying []*Member
 	for _, member := range m.in(zone) {
 		if member.Leaving {
-			member.Due = Slices{}
+			member.Due = Partitions{}
 		} else {
 			staying = append(staying, member)
 		}
 	}
-	// By their slices and not their names, so that zones which were alike and grow alike stay alike.
+	// By their partitions and not their names, so that zones which were alike and grow alike stay alike.
 	slices.SortStableFunc(staying, func(a, b *Member) int {
 		return cmp.Or(cmp.Compare(b.Due.Len(), a.Due.Len()), slices.Compare(a.Due[:], b.Due[:]))
 	})
-	fill := func(i int, from Slices) {
-		quota := (SliceCount + len(staying) - 1 - i) / len(staying)
+	fill := func(i int, from Partitions) {
+		quota := (PartitionCount + len(staying) - 1 - i) / len(staying)
 		// They are taken at even steps, so that an exchange with few shards is divided too.
 		offered := from.Len()
 		wanted, credit := min(quota-staying[i].Due.Len(), offered), 0
-		for slice := range from.All() {
+		for partition := range from.All() {
 			credit += wanted
 			if credit > 0 {
 				credit -= offered
-				staying[i].Due.Add(slice)
+				staying[i].Due.Add(partition)
 			}
 		}
 		free = free.Without(staying[i].Due)
 	}
 	for i, member := range staying {
 		had := member.Due
-		member.Due = Slices{}
+		member.Due = Partitions{}
 		fill(i, had)
 	}
 	for i, member := range staying {

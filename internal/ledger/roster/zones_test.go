@@ -44,7 +44,7 @@ func TestCoversAgreesWithCounting(t *testing.T) {
 		zones := 3 + 2*random.IntN(2)
 		m, shard := zoned(zones, zones+random.IntN(12)), random.Uint32()
 		var replicas []uint64
-		var wanted Slices
+		var wanted Partitions
 		wanted.Add(shard)
 		keeping := map[string]bool{}
 		for _, member := range m.Members {
@@ -65,16 +65,16 @@ func TestCoversAgreesWithCounting(t *testing.T) {
 type world struct {
 	*testing.T
 	m *Membership
-	// has is by machine and slice, with a bit for the payloads of each of the latest epochs.
-	has     map[string]*[SliceCount]uint64
+	// has is by machine and partition, with a bit for the payloads of each of the latest epochs.
+	has     map[string]*[PartitionCount]uint64
 	current map[string]bool
 }
 
 func (w *world) enter(next *Membership) {
 	w.m, w.current = next, map[string]bool{}
 	for _, zone := range next.Zones() {
-		var due, keeps Slices
-		var inZone [SliceCount]uint64
+		var due, keeps Partitions
+		var inZone [PartitionCount]uint64
 		seats := 0
 		for _, member := range next.in(zone) {
 			if !due.And(member.Due).IsZero() || !keeps.And(member.Keeps).IsZero() || !member.Due.Or(member.Keeps).Without(member.Holds).IsZero() {
@@ -85,16 +85,16 @@ func (w *world) enter(next *Membership) {
 				seats++
 			}
 			if w.has[member.Name] == nil {
-				w.has[member.Name] = new([SliceCount]uint64)
+				w.has[member.Name] = new([PartitionCount]uint64)
 			}
 			has := w.has[member.Name]
-			for slice := range Everything.All() {
-				if has[slice] <<= 1; member.Keeps.Has(slice) {
-					has[slice] |= 1
-				} else if !member.Holds.Has(slice) {
-					has[slice] = 0
+			for partition := range Everything.All() {
+				if has[partition] <<= 1; member.Keeps.Has(partition) {
+					has[partition] |= 1
+				} else if !member.Holds.Has(partition) {
+					has[partition] = 0
 				}
-				inZone[slice] |= has[slice]
+				inZone[partition] |= has[partition]
 			}
 		}
 		if due != Everything || keeps != Everything || seats < 1 || next.Seats() > len(next.Zones())+1 {
@@ -108,8 +108,8 @@ func (w *world) enter(next *Membership) {
 
 // fetch gives a machine what it holds from before this membership.
 func (w *world) fetch(member Member) {
-	for slice := range member.Holds.All() {
-		w.has[member.Name][slice] |= 1<<64 - 2
+	for partition := range member.Holds.All() {
+		w.has[member.Name][partition] |= 1<<64 - 2
 	}
 	w.current[member.Name] = true
 }
@@ -133,11 +133,11 @@ func (w *world) lead() bool {
 func TestNoZoneLosesAPayloadOrItsVoteWhileMachinesComeAndGo(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		w := &world{T: t, m: zoned(3+2*int(seed%2), 5+random.IntN(6)), has: map[string]*[SliceCount]uint64{}, current: map[string]bool{}}
+		w := &world{T: t, m: zoned(3+2*int(seed%2), 5+random.IntN(6)), has: map[string]*[PartitionCount]uint64{}, current: map[string]bool{}}
 		for _, member := range w.m.Members {
-			w.has[member.Name] = new([SliceCount]uint64)
-			for slice := range member.Keeps.All() {
-				w.has[member.Name][slice] = 1<<64 - 1
+			w.has[member.Name] = new([PartitionCount]uint64)
+			for partition := range member.Keeps.All() {
+				w.has[member.Name][partition] = 1<<64 - 1
 			}
 		}
 		for step := range 300 {
@@ -166,7 +166,7 @@ func TestNoZoneLosesAPayloadOrItsVoteWhileMachinesComeAndGo(t *testing.T) {
 			}
 		}
 		for _, member := range w.m.Members {
-			even := SliceCount / len(w.m.in(member.Zone))
+			even := PartitionCount / len(w.m.in(member.Zone))
 			if n := member.Keeps.Len(); !member.Settled() || member.Leaving || n < even || n > even+1 || len(w.m.Voters()) != len(w.m.Zones()) {
 				t.Fatalf("seed %d ends with %+v among the voters %v", seed, member, w.m.Voters())
 			}

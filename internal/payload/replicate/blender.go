@@ -67,16 +67,16 @@ func (c *Copies) OwnShare() (share float64) {
 		return 0
 	}
 	held := m.HeldBy(c.self)
-	for slice := range uint32(roster.SliceCount) {
-		if held.Has(slice) {
+	for partition := range uint32(roster.PartitionCount) {
+		if held.Has(partition) {
 			share++
 		}
 	}
-	return share / roster.SliceCount
+	return share / roster.PartitionCount
 }
 
-// choiceOf also differs between the groups of one slice.
-func choiceOf(group uint32) int { return int(group + group/roster.SliceCount) }
+// choiceOf also differs between the groups of one partition.
+func choiceOf(group uint32) int { return int(group + group/roster.PartitionCount) }
 
 func (c *Copies) ownersOf(group uint32) (owners []*ledger.Member) {
 	m := c.cluster.Membership()

@@ -9,10 +9,10 @@ import (
 	"github.com/lanternway/logitx/internal/payload"
 )
 
-// NoRoom means that the items in some slices cannot be saved, and could be if no disk were full. Save the others again.
+// NoRoom means that the items in some partitions cannot be saved, and could be if no disk were full. Save the others again.
 type NoRoom struct {
-	Slices ledger.Slices
-	// Full and Out name the keepers of those slices that cannot count: those that are out are silent or not healthy.
+	Partitions ledger.Partitions
+	// Full and Out name the keepers of those partitions that cannot count: those that are out are silent or not healthy.
 	Full, Out []string
 }
 
@@ -41,13 +41,13 @@ func (s *saving) noRoom(m *ledger.Membership, synced []uint64, trustSilence bool
 			able = append(able, h.Replica)
 		}
 	}
-	e := &NoRoom{Slices: s.slices.And(m.Uncovered(able)).Without(m.Uncovered(slices.Concat(able, full)))}
-	if e.Slices.IsZero() {
+	e := &NoRoom{Partitions: s.partitions.And(m.Uncovered(able)).Without(m.Uncovered(slices.Concat(able, full)))}
+	if e.Partitions.IsZero() {
 		return nil
 	}
 	for _, h := range s.holders {
 		switch {
-		case h.Kept().And(e.Slices).IsZero():
+		case h.Kept().And(e.Partitions).IsZero():
 		case h.full:
 			e.Full = append(e.Full, h.Name)
 		case !slices.Contains(able, h.Replica):

@@ -55,12 +55,12 @@ func (w waiter) tell(replica uint64, o outcome) {
 // saving is the state of one Save.
 type saving struct {
 	*Copies
-	stamp   uint64
-	began   time.Time
-	slices  ledger.Slices // of all the items
-	holders []holder
-	parcels []*parcel
-	results chan result
+	stamp      uint64
+	began      time.Time
+	partitions ledger.Partitions // of all the items
+	holders    []holder
+	parcels    []*parcel
+	results    chan result
 }
 
 // holder is a member that is to have some of the items.
@@ -72,11 +72,11 @@ type holder struct {
 	full, unhealthy bool
 }
 
-// parcel is the items in some slices. Members that hold the same ones share it.
+// parcel is the items in some partitions. Members that hold the same ones share it.
 type parcel struct {
-	slices ledger.Slices
-	items  []payload.Item
-	push   *push // nil until a peer needs it
+	partitions ledger.Partitions
+	items      []payload.Item
+	push       *push // nil until a peer needs it
 }
 
 // dropPush lets the links drop the encoded push once it is stale. Another try encodes it again.
@@ -95,17 +95,17 @@ func (p *parcel) matchesDigests() bool {
 // deal finds the holders of the items.
 func (s *saving) deal(m *ledger.Membership, items []payload.Item) {
 	for i := range items {
-		s.slices.Add(items[i].Group)
+		s.partitions.Add(items[i].Group)
 	}
 	for i := range m.Members {
-		held := m.Members[i].Held().And(s.slices)
+		held := m.Members[i].Held().And(s.partitions)
 		if held.IsZero() {
 			continue
 		}
-		at := slices.IndexFunc(s.parcels, func(p *parcel) bool { return p.slices == held })
+		at := slices.IndexFunc(s.parcels, func(p *parcel) bool { return p.partitions == held })
 		if at < 0 {
-			p := &parcel{slices: held, items: items}
-			if held != s.slices {
+			p := &parcel{partitions: held, items: items}
+			if held != s.partitions {
 				p.items = slices.DeleteFunc(slices.Clone(items), func(item payload.Item) bool { return !held.Has(item.Group) })
 			}
 			at, s.parcels = len(s.parcels), append(s.parcels, p)
@@ -155,11 +155,11 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 			holder.unhealthy = r.outcome == unhealthy || r.outcome == synced && r.replica != holder.Replica
 			switch {
 			case r.outcome == synced && r.replica == holder.Replica:
-				if replicas = append(replicas, r.replica); m.Covers(replicas, s.slices) {
+				if replicas = append(replicas, r.replica); m.Covers(replicas, s.partitions) {
 					c.health.Carried(bytesOf(items))
 					return replicas, nil
 				}
-			case holder.Kept().And(s.slices).IsZero(): // cannot count, and fetches what it lacks
+			case holder.Kept().And(s.partitions).IsZero(): // cannot count, and fetches what it lacks
 			case r.outcome == wrongContent && !holder.matchesDigests():
 				return nil, fmt.Errorf("saving payloads at %s: %w", holder.Name, payload.ErrWrongContent)
 			case r.outcome == wrongContent: // the bit has flipped at that holder, or in the encoded push
@@ -175,7 +175,7 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 			if current := c.cluster.Membership(); current != nil && current.Epoch > m.Epoch {
 				return nil, ErrNewMembership
 			}
-			if !c.BeyondReach().And(s.slices).IsZero() {
+			if !c.BeyondReach().And(s.partitions).IsZero() {
 				return nil, ErrBeyondReach
 			}
 			looksStalled := stalled != nil && s.looksStalled(m, replicas)
@@ -280,11 +280,11 @@ func (s *saving) untilRetry() time.Duration {
 	return wait
 }
 
-// BeyondReach is the slices whose keepers have long been silent in half of the zones or more. It is empty with no zones.
-func (c *Copies) BeyondReach() ledger.Slices {
+// BeyondReach is the partitions whose keepers have long been silent in half of the zones or more. It is empty with no zones.
+func (c *Copies) BeyondReach() ledger.Partitions {
 	m := c.cluster.Membership()
 	if m == nil || !m.Zoned() {
-		return ledger.Slices{}
+		return ledger.Partitions{}
 	}
 	var heard []uint64
 	for i := range m.Members {

@@ -26,5 +26,5 @@ func (s *saving) looksStalled(m *ledger.Membership, synced []uint64) bool {
 			able = append(able, h.Replica)
 		}
 	}
-	return !m.Covers(able, s.slices)
+	return !m.Covers(able, s.partitions)
 }

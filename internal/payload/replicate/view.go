@@ -88,7 +88,7 @@ func (c *Copies) Keeper(group uint32) *ledger.Member {
 		return nil
 	}
 	// Always the same one for a group, so that only one has to keep its sums.
-	return keepers[int(group+group/roster.SliceCount)%len(keepers)]
+	return keepers[int(group+group/roster.PartitionCount)%len(keepers)]
 }
 
 // gathering is the state of one gather.
@@ -245,7 +245,7 @@ func (l *link) fetchUntilSilent(ctx context.Context, items []payload.Item, wante
 }
 
 // sources returns the peers that have been heard from lately, the likeliest to give a group's payloads first.
-// Those that do not hold the group come last: they may have what was pinned before its slice moved.
+// Those that do not hold the group come last: they may have what was pinned before its partition moved.
 func (c *Copies) sources(group uint32) (links []*link, all bool) {
 	m, turn := c.cluster.Membership(), int(c.turn.Add(1)%(1<<30))
 	if m == nil {
