@@ -38,20 +38,20 @@ func coldCrowd(t *testing.T) (views []*crowd, other *crowd) {
 		})
 	}
 	for shard := range uint32(coldShards) {
-		if keepers := keepersOfSums(views, shard); len(keepers) != 1 {
-			t.Fatalf("%d nodes have the sums of shard %d", len(keepers), shard)
+		if owners := ownersOfSums(views, shard); len(owners) != 1 {
+			t.Fatalf("%d nodes have the sums of shard %d", len(owners), shard)
 		}
 	}
 	return views, other
 }
 
-func keepersOfSums(views []*crowd, shard uint32) (keepers []*crowd) {
+func ownersOfSums(views []*crowd, shard uint32) (owners []*crowd) {
 	for _, c := range views {
 		if c.IsWarm(crowdExchange, shard) {
-			keepers = append(keepers, c)
+			owners = append(owners, c)
 		}
 	}
-	return keepers
+	return owners
 }
 
 // expectLabelsOf asks again if it is told to.
@@ -70,7 +70,7 @@ func TestNodesWithColdStoresDivideTheSumsAndGiveTheSameLabels(t *testing.T) {
 	views, other := coldCrowd(t)
 	shares := map[*crowd]int{}
 	for shard := range uint32(coldShards) {
-		for _, c := range keepersOfSums(views, shard) {
+		for _, c := range ownersOfSums(views, shard) {
 			shares[c]++
 		}
 	}
@@ -94,7 +94,7 @@ func TestAShardCanBeReadWhileTheNodeWithItsSumsHangs(t *testing.T) {
 		t.Skip("it waits for as long as a peer may take")
 	}
 	views, other := coldCrowd(t)
-	hung := keepersOfSums(views, 0)[0]
+	hung := ownersOfSums(views, 0)[0]
 	hung.reads.shut()
 	defer hung.reads.open()
 	for _, c := range []*crowd{views[0], other} {

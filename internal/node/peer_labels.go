@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// keeperTimeout bounds the wait for a peer's labels where the payloads can be fetched instead.
-	keeperTimeout = time.Second
+	// ownerTimeout bounds the wait for a peer's labels where the payloads can be fetched instead.
+	ownerTimeout = time.Second
 	// blenderTimeout is longer, since this node would have to read the whole list from its disk.
 	blenderTimeout = 3 * time.Second
 	// readOftenWithin is the longest time between the reads of a shard for which a node goes on using sums of its own.
@@ -25,10 +25,10 @@ func (n *reader) askPeer(job *delegate.Job) (labels *blend.Labels, _ error) {
 	if n.divides(len(job.Uploads)) {
 		return n.askBlenders(job)
 	}
-	if keeper := n.copies.Keeper(job.Shard); keeper != nil {
-		ctx, cancel := context.WithTimeout(n.whileInContact(), keeperTimeout)
+	if owner := n.copies.Owner(job.Shard); owner != nil {
+		ctx, cancel := context.WithTimeout(n.whileInContact(), ownerTimeout)
 		defer cancel()
-		labels, _ = n.ask(ctx, keeper, job) // the payloads can be fetched instead
+		labels, _ = n.ask(ctx, owner, job) // the payloads can be fetched instead
 	}
 	return labels, nil
 }
@@ -72,13 +72,13 @@ func (n *readPath) sparesLink(job *delegate.Job) bool {
 	kept := n.cache.peek(key)
 	readOften := kept != nil && kept.age() < readOftenWithin && n.cache.hasSums(key)
 	begins := n.linkIsLimited() && !n.payloads.ReadersQueue() && n.cache.mayFollow(key)
-	return (begins || readOften) && !n.isLate(job) && n.copies.Keeper(job.Shard) == nil
+	return (begins || readOften) && !n.isLate(job) && n.copies.Owner(job.Shard) == nil
 }
 
 // declines says whether another node should be tried first. The one that stood in while this node was away may have sums.
 func (n *readPath) declines(job *delegate.Job) bool {
 	return n.divides(len(job.Uploads)) && !n.cache.hasSums(shardKey{job.Exchange, job.Shard}.forGivenLists()) &&
-		(n.cold.sweeping.Load() || n.copies.Keeper(job.Shard) != nil)
+		(n.cold.sweeping.Load() || n.copies.Owner(job.Shard) != nil)
 }
 
 func (n *reader) ask(ctx context.Context, peer *ledger.Member, job *delegate.Job) (*blend.Labels, error) {

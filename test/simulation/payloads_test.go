@@ -74,8 +74,8 @@ func (w *world) applyEntry(st *exchange.State, e *pb.Entry, m *roster.Membership
 	return c, outcome
 }
 
-// keeper is what a process knows of payloads.
-type keeper struct {
+// payloadState is what a process knows of payloads.
+type payloadState struct {
 	state    *exchange.State
 	payloads *payload.Fileless
 	accounts *fsm.Accounts

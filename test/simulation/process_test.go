@@ -22,7 +22,7 @@ type process struct {
 	// anchoredAt is when it last saved its notes.
 	anchoredAt time.Duration
 
-	keeper
+	payloadState
 	// mustHold is the last entry whose payload it must hold before it is in sync; 0 once it is.
 	mustHold uint64
 

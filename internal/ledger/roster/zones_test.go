@@ -61,7 +61,7 @@ func TestCoversAgreesWithCounting(t *testing.T) {
 }
 
 // world is a cluster whose machines fetch what they hold at random times.
-// Payloads are recorded between any two memberships, and reach none but their keepers.
+// Payloads are recorded between any two memberships, and reach none but their owners.
 type world struct {
 	*testing.T
 	m *Membership

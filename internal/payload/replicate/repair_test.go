@@ -142,8 +142,8 @@ func TestANodeThatIsBehindLeavesReadsToAPeer(t *testing.T) {
 	nodes := startNodes(t, 3, "")
 	slow, items := nodes[0], newItems(2*behindBy, 20)
 	must(t, nodes[1].store.Put(items, 1))
-	if keeper := slow.Keeper(0); keeper != nil {
-		t.Errorf("a node that misses nothing turns to %s", keeper.Name)
+	if owner := slow.Owner(0); owner != nil {
+		t.Errorf("a node that misses nothing turns to %s", owner.Name)
 	}
 	slow.stall.Lock()
 	resume := sync.OnceFunc(slow.stall.Unlock)
@@ -152,9 +152,9 @@ func TestANodeThatIsBehindLeavesReadsToAPeer(t *testing.T) {
 		slow.store.Hold(item.Digest, item.Group, 1)
 	}
 	eventually(t, "a peer is named", func() bool {
-		keeper := slow.Keeper(0)
-		return keeper != nil && keeper.Name != slow.self
+		owner := slow.Owner(0)
+		return owner != nil && owner.Name != slow.self
 	})
 	resume()
-	eventually(t, "it reads for itself again", func() bool { return slow.Keeper(0) == nil })
+	eventually(t, "it reads for itself again", func() bool { return slow.Owner(0) == nil })
 }

@@ -12,7 +12,7 @@ import (
 // NoRoom means that the items in some partitions cannot be saved, and could be if no disk were full. Save the others again.
 type NoRoom struct {
 	Partitions ledger.Partitions
-	// Full and Out name the keepers of those partitions that cannot count: those that are out are silent or not healthy.
+	// Full and Out name the owners of those partitions that cannot count: those that are out are silent or not healthy.
 	Full, Out []string
 }
 

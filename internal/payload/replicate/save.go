@@ -280,7 +280,7 @@ func (s *saving) untilRetry() time.Duration {
 	return wait
 }
 
-// BeyondReach is the partitions whose keepers have long been silent in half of the zones or more. It is empty with no zones.
+// BeyondReach is the partitions whose owners have long been silent in half of the zones or more. It is empty with no zones.
 func (c *Copies) BeyondReach() ledger.Partitions {
 	m := c.cluster.Membership()
 	if m == nil || !m.Zoned() {

@@ -57,16 +57,16 @@ func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bo
 	return c.store.ViewEarly(items[i].Digest, func(data []byte) { use(i, data) }) == nil
 }
 
-// Keeper is a peer that is better placed than this node to read a group, and that is there; or nil. If this node
+// Owner is a peer that is better placed than this node to read a group, and that is there; or nil. If this node
 // does not hold the group, that is if possible the one in its zone. If it does but has fallen behind, fetching
 // what it lacks for each reader would take the bandwidth that it needs to catch up.
-func (c *Copies) Keeper(group uint32) *ledger.Member {
+func (c *Copies) Owner(group uint32) *ledger.Member {
 	m := c.cluster.Membership()
 	if m == nil || m.HeldBy(c.self).Has(group) && !c.lag.behind.Load() {
 		return nil
 	}
 	self, _ := m.Named(c.self)
-	var keepers []*ledger.Member
+	var owners []*ledger.Member
 	best := health.Lagging
 	for i := range m.Members {
 		member := &m.Members[i]
@@ -79,16 +79,16 @@ func (c *Copies) Keeper(group uint32) *ledger.Member {
 			return member
 		case standing < best:
 			best = standing
-			keepers = append(keepers[:0], member)
+			owners = append(owners[:0], member)
 		case standing == best:
-			keepers = append(keepers, member)
+			owners = append(owners, member)
 		}
 	}
-	if len(keepers) == 0 {
+	if len(owners) == 0 {
 		return nil
 	}
 	// Always the same one for a group, so that only one has to keep its sums.
-	return keepers[int(group+group/roster.PartitionCount)%len(keepers)]
+	return owners[int(group+group/roster.PartitionCount)%len(owners)]
 }
 
 // gathering is the state of one gather.
