@@ -21,7 +21,7 @@ func playExpiries(t *testing.T) (told []any) {
 			record.Uploads = append(record.Uploads, flipUpload(random.Uint32N(sites), random.Uint32N(shards), 3+second, e.Generation-random.Uint32N(2)))
 		}
 		s.Apply(Command{Record: record})
-		s.Apply(Command{Step: &Step{FromMs: s.ClockMs, StepMs: 1000}})
+		s.Apply(Command{Tick: &Tick{FromMs: s.ClockMs, StepMs: 1000}})
 		c := s.TakeChanges()
 		expired += c.ExpiredSlots()
 		told = append(told, s.Hashes.State, c.Checksum, c.Windows, c.Expired, s.TakeUses())

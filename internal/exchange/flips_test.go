@@ -31,7 +31,7 @@ func (s *flipScript) enrol(role wire.Role, name, kind, region string) Outcome {
 
 func (s *flipScript) wait(seconds int) any {
 	for range seconds {
-		s.Apply(Command{Step: &Step{FromMs: s.clockMs, StepMs: 1000}})
+		s.Apply(Command{Tick: &Tick{FromMs: s.clockMs, StepMs: 1000}})
 		s.clockMs += 1000
 	}
 	return s.TakeUses()

@@ -200,7 +200,7 @@ func (h *harness) act(ex string, a exchange.Act) exchange.Command {
 }
 
 func (h *harness) step(ms uint64) {
-	h.apply(exchange.Command{Step: &exchange.Step{FromMs: h.state.ClockMs, StepMs: ms}})
+	h.apply(exchange.Command{Tick: &exchange.Tick{FromMs: h.state.ClockMs, StepMs: ms}})
 }
 
 // submit gives the settled verdict, or false if the record was void.

@@ -24,7 +24,7 @@ const (
 // Hashes is what lets nodes find out that their states differ. It is part of the state, so it survives restarts and
 // travels in snapshots and backups.
 //
-// Hashing all of a large state at one entry would stop the ledger for a second. Instead, every Step hashes the next
+// Hashing all of a large state at one entry would stop the ledger for a second. Instead, every Tick hashes the next
 // portion of the state into State. All nodes apply the same Steps, so they hash the same portions at the same entries.
 type Hashes struct {
 	// Checks counts the Steps that have been applied, and so names the entry at which State was last changed.
@@ -33,7 +33,7 @@ type Hashes struct {
 	State uint64
 	// Next is where the next portion begins.
 	Next Cursor
-	// Archive stands in for the archive, which is on disk and too large for a Step to read.
+	// Archive stands in for the archive, which is on disk and too large for a Tick to read.
 	// Each node compares it with its disk in the background.
 	Archive []BucketHash
 }

@@ -41,7 +41,7 @@ func hashedState(sites, shards uint32) *State {
 			})
 		}
 		s.Apply(Command{Record: record})
-		s.Apply(Command{Step: &Step{FromMs: s.ClockMs, StepMs: 1000}})
+		s.Apply(Command{Tick: &Tick{FromMs: s.ClockMs, StepMs: 1000}})
 	}
 	return s
 }

@@ -20,7 +20,7 @@ func TestAWrongVersionThatWasServedIsFoundEvenOnceItIsOverwritten(t *testing.T) 
 		right.Apply(c())
 		wrong.Apply(c())
 	}
-	step := func() Command { return Command{Step: &Step{FromMs: wrong.ClockMs, StepMs: 1}} }
+	step := func() Command { return Command{Tick: &Tick{FromMs: wrong.ClockMs, StepMs: 1}} }
 
 	both(step)
 	both(func() Command {
@@ -145,8 +145,8 @@ func scoredState() *State {
 	s := hashedState(3, 1)
 	s.Apply(actOn(s, Act{Validation: &wire.ValidationSet{Name: "set", Labels: []byte{0, 1, 1, 0}}}))
 	s.Apply(scoreOfSite(s, 3))
-	s.Apply(Command{Planned: &Planned{By: siteOne, Plan: []byte{1}}})
-	s.Apply(Command{Made: &Made{By: siteOne, Models: wire.Models{Models: []wire.Model{{Revision: 9, Generation: 1}}}}})
+	s.Apply(Command{SetPlan: &SetPlan{By: siteOne, Plan: []byte{1}}})
+	s.Apply(Command{RegisterModels: &RegisterModels{By: siteOne, Models: wire.Models{Models: []wire.Model{{Revision: 9, Generation: 1}}}}})
 	return s
 }
 
@@ -225,7 +225,7 @@ func TestSettingsAndSitesInWhichABitHasFlippedGiveNoWrongAnswer(t *testing.T) {
 func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 	commands := map[string]func(s *State) Command{
 		"a score": func(s *State) Command { return scoreOfSite(s, 4) },
-		"a plan":  func(*State) Command { return Command{Planned: &Planned{By: siteOne, After: 1}} },
+		"a plan":  func(*State) Command { return Command{SetPlan: &SetPlan{By: siteOne, After: 1}} },
 		"an upload that drops a class": func(s *State) Command {
 			return Command{Record: &Record{StampMs: s.ClockMs, Uploads: []Upload{{Site: 1, Revision: 4, Generation: 1, Positives: []byte{0, 1}}}}}
 		},
@@ -242,7 +242,7 @@ func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 		"the end of an era": func(s *State) Command {
 			s.ClockMs = eraMs(s.Exchanges[0].Horizon) - 1
 			s.updateMetaChecksum()
-			return Command{Step: &Step{FromMs: s.ClockMs, StepMs: 1}}
+			return Command{Tick: &Tick{FromMs: s.ClockMs, StepMs: 1}}
 		},
 	}
 	flips := map[string]func(e *Exchange){

@@ -24,7 +24,7 @@ func newNumberer(t *testing.T) numberer {
 }
 
 func (n numberer) number(above uint64, models ...wire.Model) exchange.Outcome {
-	return n.apply(exchange.Command{Made: &exchange.Made{By: n.site, Models: wire.Models{Above: above, Models: models}}})
+	return n.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: n.site, Models: wire.Models{Above: above, Models: models}}})
 }
 
 // model has its tag for an ID.
@@ -143,7 +143,7 @@ func TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration(t *testing.T
 	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level1}})
 	number := func(m wire.Model) wire.Numbered {
 		asked := wire.Models{AboveIsParent: true, Models: []wire.Model{m}}
-		return n.apply(exchange.Command{Made: &exchange.Made{By: n.site, Models: asked}}).Numbered[0]
+		return n.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: n.site, Models: asked}}).Numbered[0]
 	}
 	later := number(model(1_000_002, 1))
 	n.restart()

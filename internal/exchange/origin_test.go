@@ -67,7 +67,7 @@ func TestARecordSaysWhatItsUploadsWereMadeForInAByteEach(t *testing.T) {
 func TestAnUnsentModelOfAnOldImageReplacesNoLaterOne(t *testing.T) {
 	n := newNetwork(t, 1)
 	number := func(parent uint64, models ...wire.Model) exchange.Outcome {
-		return n.apply(exchange.Command{Made: &exchange.Made{By: n.sites[0], Models: wire.Models{Above: parent, AboveIsParent: true, Models: models}}})
+		return n.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: n.sites[0], Models: wire.Models{Above: parent, AboveIsParent: true, Models: models}}})
 	}
 	parent := number(0, model(1_000_009, 1)).Numbered[0].Revision
 	n.step(1000)

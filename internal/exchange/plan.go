@@ -6,7 +6,7 @@ import (
 
 // SetPlan keeps the advice that a site was given, so that every node repeats it and counts on it.
 // It is opaque here: no rule depends on it. Of two plans made from the same one, the first stands.
-func (s *State) SetPlan(p Planned) *wire.Refusal {
+func (s *State) SetPlan(p SetPlan) *wire.Refusal {
 	if refusal := s.Recognise(p.By); refusal != nil {
 		return refusal
 	}

@@ -136,7 +136,7 @@ func TestAppendingEndsProtectionAndKeepsPlans(t *testing.T) {
 		m.must(auditing(400))
 		site, _ := m.state.Principal(wire.HashToken("site-0"))
 		plan := schedule.Plan{Capacity: 1, Shards: schedule.NewSet(3, 2), Past: schedule.NewSet(3, 2)}
-		m.apply(exchange.Command{Planned: &exchange.Planned{By: site, Plan: plan.Encode()}})
+		m.apply(exchange.Command{SetPlan: &exchange.SetPlan{By: site, Plan: plan.Encode()}})
 		wasProtected := m.e().Protected
 		m.must(changing(c))
 		acts := m.state.Acts

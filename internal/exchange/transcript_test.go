@@ -114,7 +114,7 @@ func (s *script) run() string {
 		s.saveAll()
 		return fmt.Sprintf("generation %d, oldest accepted %d", e.Generation, e.Clock().OldestAccepted)
 	case "step":
-		s.apply(exchange.Command{Step: &exchange.Step{FromMs: arg(s, "from", uint64(0)), StepMs: arg(s, "by", uint64(0))}})
+		s.apply(exchange.Command{Tick: &exchange.Tick{FromMs: arg(s, "from", uint64(0)), StepMs: arg(s, "by", uint64(0))}})
 		return fmt.Sprintf("clock %d, generation %d", s.state.ClockMs, e.Generation)
 	case "restore":
 		s.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: s.number("history", 1)}})

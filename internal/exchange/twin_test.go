@@ -200,7 +200,7 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add(exchange.Command{Record: &exchange.Record{Holders: []uint64{1, 2}, Uploads: []exchange.Upload{{Revision: 9, Positives: []byte{1, 2}}}}}.Encode())
-	f.Add(exchange.Command{Step: &exchange.Step{StepMs: 1}}.Encode())
+	f.Add(exchange.Command{Tick: &exchange.Tick{StepMs: 1}}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if c, err := exchange.Decode(b); err == nil && c.Record != nil {
 			if again, err := exchange.Decode(c.Encode()); err != nil || !slices.Equal(again.Encode(), c.Encode()) {

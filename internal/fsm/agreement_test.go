@@ -186,7 +186,7 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 	generation := e.Generation - min(e.Generation-1, rs.random.Uint32N(3))
 	switch roll := rs.random.IntN(110); {
 	case roll < 25:
-		return exchange.Command{Step: &exchange.Step{FromMs: s.ClockMs, StepMs: rs.random.Uint64N(exchange.MaxStepMs)}}
+		return exchange.Command{Tick: &exchange.Tick{FromMs: s.ClockMs, StepMs: rs.random.Uint64N(exchange.MaxStepMs)}}
 	case roll < 35:
 		return exchange.Command{RecordTurnedAway: &exchange.RecordTurnedAway{By: site, Generation: e.Generation}}
 	case roll < 38:
@@ -208,7 +208,7 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 		}}
 	case roll < 58:
 		models := wire.Models{Models: []wire.Model{{ID: rs.random.Uint64N(50), Revision: revision, Generation: generation}}}
-		return exchange.Command{Made: &exchange.Made{By: site, Models: models}}
+		return exchange.Command{RegisterModels: &exchange.RegisterModels{By: site, Models: models}}
 	case roll < 59:
 		set := &wire.ValidationSet{Name: fmt.Sprint("set", rs.random.IntN(3)), Labels: []byte{1, 0}}
 		return rs.act(s, exchange.Act{Exchange: e.Name, Validation: set})

@@ -17,7 +17,7 @@ func TestEveryCheckOfABatchIsReported(t *testing.T) {
 	var entries []ledger.Entry
 	for i := range uint64(steps) {
 		r.index++
-		step := exchange.Command{Step: &exchange.Step{FromMs: i * stepMs, StepMs: stepMs}}
+		step := exchange.Command{Tick: &exchange.Tick{FromMs: i * stepMs, StepMs: stepMs}}
 		entries = append(entries, ledger.Entry{Index: r.index, Command: step.Encode(), Membership: r.members})
 	}
 	r.Apply(entries, ledger.Mark{Index: r.index, Opaque: replica.Mark{Membership: r.members}.Encode()})

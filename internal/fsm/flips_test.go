@@ -68,7 +68,7 @@ func TestAStateWhoseSealIsBrokenIsNotSaved(t *testing.T) {
 	r := newRig(t, alone(), wire.Settings{Shards: 1})
 	must(r.Checkpoint())
 	r.state.Exchanges[0].Sites[0].Withdrawn = true
-	r.apply(exchange.Command{Planned: &exchange.Planned{By: exchange.Principal{Role: wire.RoleSite}, Plan: []byte{1}}})
+	r.apply(exchange.Command{SetPlan: &exchange.SetPlan{By: exchange.Principal{Role: wire.RoleSite}, Plan: []byte{1}}})
 	if _, err := r.Checkpoint(); err == nil {
 		t.Error("the log from which the state could be made again may be trimmed")
 	}
@@ -82,7 +82,7 @@ func TestAStateWhoseSealIsBrokenIsNotSaved(t *testing.T) {
 func TestAStateWhoseSealIsBrokenFreesNoPayload(t *testing.T) {
 	r := newRig(t, alone(), wire.Settings{Shards: 1})
 	r.state.ClockMs ^= 1 << 40
-	r.apply(exchange.Command{Step: &exchange.Step{}})
+	r.apply(exchange.Command{Tick: &exchange.Tick{}})
 	if counted := r.uses.counted.Load(); counted == r.index {
 		t.Error("the payload store has been given the wrong clock")
 	}

@@ -9,7 +9,7 @@ import (
 
 func TestAFinalizationCountsOnlyForTheMembersThatWereJustAsked(t *testing.T) {
 	r := newRig(t, alone(), wire.Settings{Shards: 1})
-	r.apply(exchange.Command{Step: &exchange.Step{StepMs: 100}})
+	r.apply(exchange.Command{Tick: &exchange.Tick{StepMs: 100}})
 	expect := func(after string, level, logged wire.Level) {
 		t.Helper()
 		r.save()

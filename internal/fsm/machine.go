@@ -285,7 +285,7 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	st := m.state
 	for i, c := range commands {
 		entries[i].Result = st.Apply(c)
-		if c.Step != nil {
+		if c.Tick != nil {
 			m.checks = append(m.checks, latestCheck(st))
 		}
 	}

@@ -86,7 +86,7 @@ func TestASnapshotsPayloadsAreNeededByEarlierEntries(t *testing.T) {
 		{Revision: 2, Generation: 1, Digest: later.Digest(), Positives: []byte{1}},
 	}}})
 	readmitted := leader.index
-	leader.apply(exchange.Command{Step: &exchange.Step{StepMs: 1}})
+	leader.apply(exchange.Command{Tick: &exchange.Tick{StepMs: 1}})
 
 	wiped, payloads := newMachine(t)
 	_, rows, err := leader.Snapshot()
@@ -108,7 +108,7 @@ func TestASnapshotsPayloadsAreNeededByEarlierEntries(t *testing.T) {
 
 func TestNobodyWaitsForTheStoreWhileASnapshotArrives(t *testing.T) {
 	leader, behind := newRig(t, alone(), wire.Settings{Shards: 1}), newRig(t, alone(), wire.Settings{Shards: 1})
-	leader.apply(exchange.Command{Step: &exchange.Step{StepMs: 1}})
+	leader.apply(exchange.Command{Tick: &exchange.Tick{StepMs: 1}})
 	_, rows, err := leader.Snapshot()
 	if err != nil {
 		t.Fatal(err)

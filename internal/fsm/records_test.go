@@ -45,7 +45,7 @@ func TestAPayloadIsKeptForAsLongAsARecordMayNameIt(t *testing.T) {
 	}
 	const stepMs = 1000
 	for ms := uint64(0); ms < exchange.GraceMs; ms += stepMs {
-		r.apply(exchange.Command{Step: &exchange.Step{FromMs: ms, StepMs: stepMs}})
+		r.apply(exchange.Command{Tick: &exchange.Tick{FromMs: ms, StepMs: stepMs}})
 	}
 	// Nothing should happen, so there is no event to wait for. The store looks for garbage ten times a second.
 	time.Sleep(time.Second)
@@ -66,7 +66,7 @@ func TestACheckpointSurvivesAPowerCut(t *testing.T) {
 	store := must(state.Open(disk, "state", log))
 	defer store.Close()
 	r.Machine = must(New("a", store, r.payloads))
-	r.apply(exchange.Command{Step: &exchange.Step{StepMs: 1}})
+	r.apply(exchange.Command{Tick: &exchange.Tick{StepMs: 1}})
 	index := must(r.Checkpoint())
 
 	reopened := must(state.Open(disk.CrashClone(vfs.CrashCloneCfg{}), "state", log))

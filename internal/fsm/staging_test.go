@@ -56,7 +56,7 @@ func TestAStagedImportIsAllOrNothingThroughRestartsAndSnapshots(t *testing.T) {
 	commit(sites)
 
 	for range 61 {
-		r.apply(exchange.Command{Step: &exchange.Step{FromMs: r.state.ClockMs, StepMs: 1000}})
+		r.apply(exchange.Command{Tick: &exchange.Tick{FromMs: r.state.ClockMs, StepMs: 1000}})
 	}
 	restart()
 	if left := r.state.Staged(digest); left != 0 || r.state.Stagings != nil {

@@ -31,7 +31,7 @@ func TestARestartKeepsWhatItsLogNeedsAndNoMore(t *testing.T) {
 		}}})
 	}
 	step := func() {
-		m.apply(exchange.Command{Step: &exchange.Step{FromMs: m.Clock().Ms, StepMs: exchange.MaxStepMs}})
+		m.apply(exchange.Command{Tick: &exchange.Tick{FromMs: m.Clock().Ms, StepMs: exchange.MaxStepMs}})
 		time.Sleep(20 * time.Millisecond)
 	}
 	replaced, live, usedLater, dead := put(1, 1), put(2, 1), put(3, 1), put(4, 4000)

@@ -32,7 +32,7 @@ func TestAMachineInAZone(t *testing.T) {
 	}
 	wants := func(when string, first, second bool) {
 		t.Helper()
-		m.apply(exchange.Command{Step: &exchange.Step{}})
+		m.apply(exchange.Command{Tick: &exchange.Tick{}})
 		if m.payloads.IsMissing(digests[0]) != first || m.payloads.IsMissing(digests[1]) != second || m.Whole(m.index-1) != (!first && !second) {
 			t.Errorf("%s it misses %d payloads, and whole is %t", when, m.payloads.Stats().Missing, m.Whole(m.index-1))
 		}

@@ -60,8 +60,8 @@ func (n *Node) Assign(c Caller, stated wire.Capacity) (wire.Assignments, error) 
 		if attempt == 4 {
 			return wire.Assignments{}, wire.Refuse(wire.Unavailable, "other requests of site %s keep changing its plan", c.Name)
 		}
-		planned := &exchange.Planned{By: c.Principal, After: p.plans, Plan: plan.Encode()}
-		if _, err := n.decideFor(c, exchange.Command{Planned: planned}); err != nil {
+		planned := &exchange.SetPlan{By: c.Principal, After: p.plans, Plan: plan.Encode()}
+		if _, err := n.decideFor(c, exchange.Command{SetPlan: planned}); err != nil {
 			return wire.Assignments{}, err
 		}
 	}

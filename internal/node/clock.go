@@ -27,7 +27,7 @@ func (n *Node) keepTime(ctx context.Context) {
 		passed := time.Since(clock.Since)
 		if due := n.nextStep(step); passed < due {
 			wait = due - passed
-		} else if n.commandFollowing(ctx, exchange.Command{Step: &exchange.Step{FromMs: clock.Ms, StepMs: uint64(passed.Milliseconds())}}) == nil {
+		} else if n.commandFollowing(ctx, exchange.Command{Tick: &exchange.Tick{FromMs: clock.Ms, StepMs: uint64(passed.Milliseconds())}}) == nil {
 			// The time that a step takes to commit is lost to the clock. A slow disk would so keep payloads for longer, and grow slower.
 			took := time.Since(clock.Since) - passed
 			wait, step = 0, min(max(clockStep, 20*took), longestStep)

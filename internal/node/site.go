@@ -18,7 +18,7 @@ func (n *Node) NumberModels(c Caller, models wire.Models) (wire.Numbering, error
 		return wire.Numbering{}, refusal
 	}
 	n.Machine.View(func(s *exchange.State) { models.AboveIsParent = models.AboveIsParent && s.Level >= wire.Level1 })
-	o, err := n.decideFor(c, exchange.Command{Made: &exchange.Made{By: c.Principal, Models: models}})
+	o, err := n.decideFor(c, exchange.Command{RegisterModels: &exchange.RegisterModels{By: c.Principal, Models: models}})
 	if err != nil {
 		return wire.Numbering{}, err
 	}

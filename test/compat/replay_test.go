@@ -41,7 +41,7 @@ func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
 		expectRows(t, m.Machine, want)
 	}
 	for _, kind := range []string{
-		"Record", "Piece", "Step", "Planned", "Made", "Genesis", "BeginIncarnation", "RecordScore", "OpenInquiry", "DeclareLost", "RecordQuality",
+		"Record", "Piece", "Tick", "SetPlan", "RegisterModels", "Genesis", "BeginIncarnation", "RecordScore", "OpenInquiry", "DeclareLost", "RecordQuality",
 		"Create", "Change", "Enrol", "Amend", "Manifest", "Validation", "AdminTokenHash", "Staged", "Note", "NodeChange",
 	} {
 		if !met[kind] {

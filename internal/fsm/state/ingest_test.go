@@ -61,7 +61,7 @@ func (s *busyState) play(seconds int) {
 		}
 		s.Apply(exchange.Command{Record: record})
 		s.Apply(exchange.Command{Piece: &exchange.Piece{Of: wire.Digest{byte(s.revision % 70)}, Bytes: []byte("part")}})
-		s.Apply(exchange.Command{Step: &exchange.Step{FromMs: s.ClockMs, StepMs: 1000}})
+		s.Apply(exchange.Command{Tick: &exchange.Tick{FromMs: s.ClockMs, StepMs: 1000}})
 	}
 }
 

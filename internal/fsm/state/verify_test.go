@@ -85,7 +85,7 @@ func BenchmarkHashing(b *testing.B) {
 	var steps, passes int
 	var slowest time.Duration
 	for b.Loop() {
-		slowest = max(slowest, timed(func() { n.Apply(exchange.Command{Step: &exchange.Step{}}) }))
+		slowest = max(slowest, timed(func() { n.Apply(exchange.Command{Tick: &exchange.Tick{}}) }))
 		steps++
 		if n.Hashes.Next == (exchange.Cursor{}) {
 			passes++

@@ -188,7 +188,7 @@ func (n *network) wait(d time.Duration) {
 
 func (n *network) nextGeneration() {
 	for was := n.exchange().Generation; n.exchange().Generation == was; {
-		n.apply(exchange.Command{Step: &exchange.Step{FromMs: n.state.ClockMs, StepMs: 1000}})
+		n.apply(exchange.Command{Tick: &exchange.Tick{FromMs: n.state.ClockMs, StepMs: 1000}})
 	}
 }
 

@@ -48,7 +48,7 @@ func TestANodeThatIsSentASnapshotHasTheSameQualityAndHash(t *testing.T) {
 			}
 		}
 		for range 10 { // more than a whole pass of the hash
-			step := exchange.Command{Step: &exchange.Step{FromMs: n.state.ClockMs, StepMs: 1}}
+			step := exchange.Command{Tick: &exchange.Tick{FromMs: n.state.ClockMs, StepMs: 1}}
 			n.state.Apply(step)
 			restored.Apply(step)
 		}

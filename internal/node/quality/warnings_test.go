@@ -91,7 +91,7 @@ func TestEachWarningHasACaseThatOnlyItCatches(t *testing.T) {
 			*n.exchange().ParticipationPercent = 5
 			n.publishHonest(2, 0)
 			for range 4 {
-				n.apply(exchange.Command{Step: &exchange.Step{FromMs: n.state.ClockMs, StepMs: 1000}})
+				n.apply(exchange.Command{Tick: &exchange.Tick{FromMs: n.state.ClockMs, StepMs: 1000}})
 			}
 		},
 		wire.WarnGroupsDisagree: func(n *network) { publishSharedError(n, 5) },

@@ -79,7 +79,7 @@ func (w *world) scoreSites(e *exchange.Exchange) {
 	w.act(exchange.Act{Exchange: e.Name, Validation: &wire.ValidationSet{Name: "set", Labels: bytes.Repeat([]byte{0, 1}, classes)}})
 	for id, site := range e.Sites {
 		by, _ := w.Principal(site.TokenHash)
-		commands := []exchange.Command{{Planned: &exchange.Planned{By: by, Plan: make([]byte, 2**shards/8)}}}
+		commands := []exchange.Command{{SetPlan: &exchange.SetPlan{By: by, Plan: make([]byte, 2**shards/8)}}}
 		for revision := range uint64(*scores) {
 			record := &exchange.RecordScore{ScoreRequest: exchange.ScoreRequest{By: by, ValidationSerial: e.Validation.Serial, Revision: revision + 1, Generation: e.Generation}}
 			for range classes {
@@ -111,7 +111,7 @@ func (w *world) act(a exchange.Act) {
 }
 
 func (w *world) step() {
-	w.Apply(exchange.Command{Step: &exchange.Step{FromMs: w.ClockMs, StepMs: 1000}})
+	w.Apply(exchange.Command{Tick: &exchange.Tick{FromMs: w.ClockMs, StepMs: 1000}})
 	w.TakeUses()
 }
 
@@ -209,7 +209,7 @@ func rules() {
 	}
 	fmt.Printf("window: %d B for each ended receipt\n", (w.heap()-filled)/(3*replaced))
 
-	stand := func() { w.Apply(exchange.Command{Step: &exchange.Step{}}) }
+	stand := func() { w.Apply(exchange.Command{Tick: &exchange.Tick{}}) }
 	w.Hashes.Next = exchange.Cursor{}
 	steps := 1
 	took := timed(func() {
