@@ -67,7 +67,7 @@ func rotateAdmin(ctx context.Context, c *client.Client, path string, next wire.C
 	if err != nil {
 		return next, err
 	}
-	// Once the act has taken effect, a repeat of it is refused. Only the new token can tell.
+	// Once the operation has taken effect, a repeat of it is refused. Only the new token can tell.
 	refused := c.RotateAdmin(ctx, wire.HashToken(next.Token))
 	if err := tryToken(ctx, pending, c.Ended()); err != nil {
 		return next, cmp.Or(refused, err)

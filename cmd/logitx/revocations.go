@@ -35,7 +35,7 @@ The file is small, so it can be saved every few minutes. It has names and the to
 		if err := c.Call(ctx, http.MethodGet, "/v1/revocations", nil, &list); err != nil {
 			return err
 		}
-		if old != nil && (old.Authority != list.Authority || old.Incarnation != list.Incarnation || old.Acts > list.Acts) {
+		if old != nil && (old.Authority != list.Authority || old.Incarnation != list.Incarnation || old.AuditEntries > list.AuditEntries) {
 			aside := *out + "." + old.Time.Format("20060102T150405.000Z")
 			if err := config.WriteJSON(aside, old); err != nil {
 				return err
@@ -46,7 +46,7 @@ The file is small, so it can be saved every few minutes. It has names and the to
 		if err := config.WriteJSON(*out, list); err != nil {
 			return err
 		}
-		cmd.Printf("%s has the revocations up to line %d of the audit log\n", *out, list.Acts)
+		cmd.Printf("%s has the revocations up to line %d of the audit log\n", *out, list.AuditEntries)
 		return nil
 	})
 }

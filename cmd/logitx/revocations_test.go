@@ -68,7 +68,7 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 	d.run(restore + "foreign.list --dir wrong")
 	d.fails("create --config wrong/node1.json --revocations foreign.list"+from, "another cluster's")
 	foreign.Exchanges[0].Fingerprint--
-	foreign.Incarnation, foreign.Ancestors = 7, []wire.AuditPoint{{Acts: 2}}
+	foreign.Incarnation, foreign.Ancestors = 7, []wire.AuditPoint{{AuditEntries: 2}}
 	ensure(config.WriteJSON(d.file("branch.list"), foreign))
 	d.run("restore --data-dir {name} --new-authority --dir branch --revocations branch.list" + hosts + from)
 	d.fails("create --config branch/node1.json --revocations branch.list"+from, "do not follow from the backup")

@@ -63,7 +63,7 @@ room for both unless it is on the same file system. docs/troubleshooting.md says
 }
 
 func printFindings(w io.Writer, node string, f salvage.Findings) error {
-	fmt.Fprintf(w, "The disk of %s has %d receipts and %d acts that the cluster lacks.\n", node, len(f.Receipts), len(f.Acts))
+	fmt.Fprintf(w, "The disk of %s has %d receipts and %d acts that the cluster lacks.\n", node, len(f.Receipts), len(f.AuditEntries))
 	if len(f.Receipts) > 0 {
 		fmt.Fprintln(w)
 		err := console.PrintTable(w, "RECEIPT,SITE,SHARD,REVISION,NEXT", f.Receipts, func(r salvage.Receipt) []any {
@@ -77,11 +77,11 @@ func printFindings(w io.Writer, node string, f salvage.Findings) error {
 			return err
 		}
 	}
-	if len(f.Acts) == 0 {
+	if len(f.AuditEntries) == 0 {
 		return nil
 	}
 	fmt.Fprintln(w)
-	return console.PrintTable(w, "TIME,EXCHANGE,ACT TO REPEAT", f.Acts, func(a wire.Act) []any {
+	return console.PrintTable(w, "TIME,EXCHANGE,ACT TO REPEAT", f.AuditEntries, func(a wire.AuditEntry) []any {
 		return []any{a.Time.Format(time.RFC3339), cmp.Or(a.Exchange, "-"), a.What}
 	})
 }

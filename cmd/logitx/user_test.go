@@ -38,10 +38,10 @@ func TestEachUserDoesItsOwnWork(t *testing.T) {
 	d.run("backup copy --credentials nightly.json", "whole backup")
 
 	d.run("site revoke clinic-8 --exchange xray --credentials deputy.json")
-	acts := parse[wire.AuditLog](d.run("audit-log --json --credentials ministry.json")).Acts
+	auditEntries := parse[wire.AuditLog](d.run("audit-log --json --credentials ministry.json")).AuditEntries
 	for by, what := range map[string]string{"deputy": "site clinic-8: revoked", "nightly": "began a backup", "admin": "added user lead as viewer, until"} {
-		if !slices.ContainsFunc(acts, func(a wire.Act) bool { return a.By == by && strings.HasPrefix(a.What, what) }) {
-			t.Errorf("the audit log does not say %q of %s: %v", what, by, acts)
+		if !slices.ContainsFunc(auditEntries, func(a wire.AuditEntry) bool { return a.By == by && strings.HasPrefix(a.What, what) }) {
+			t.Errorf("the audit log does not say %q of %s: %v", what, by, auditEntries)
 		}
 	}
 

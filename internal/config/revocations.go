@@ -14,7 +14,7 @@ func LoadRevocations(path string) (*wire.Revocations, error) {
 	if err := readJSON(path, "list of revocations", list, true); err != nil {
 		return nil, err
 	}
-	if list.Acts == 0 {
+	if list.AuditEntries == 0 {
 		return nil, fmt.Errorf(`%s was not written by "logitx revocations"`, path)
 	}
 	return list, nil

@@ -21,13 +21,13 @@ func TestAVersionKeepsItsCalibrationsForAsLongAsItCanBeRead(t *testing.T) {
 			Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1, StalenessBound: new(uint32(3)), ParticipationPercent: new(uint32(0)),
 			GenerationPeriod: wire.Duration(time.Second), Horizon: wire.Duration(4 * time.Second),
 		}
-		h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}}))
+		h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}}))
 		enrol := &exchange.Enrol{Role: wire.RoleSite}
 		for site := range sites {
 			kind := []string{wire.Hospital, wire.Hospital, wire.Clinic}[site%3]
 			enrol.List = append(enrol.List, wire.Enrolment{Name: fmt.Sprint("s", site), Kind: kind, TokenHash: digestOf(site)})
 		}
-		h.apply(h.act("x", exchange.Act{Enrol: enrol}))
+		h.apply(h.adminOp("x", exchange.AdminOp{Enrol: enrol}))
 
 		type place struct {
 			shard  uint32
@@ -69,9 +69,9 @@ func TestAVersionKeepsItsCalibrationsForAsLongAsItCanBeRead(t *testing.T) {
 				h.step(500)
 			case n < 96:
 				amendment := wire.Amendment{Withdraw: new(random.IntN(4) == 0), PositivesCap: new(uint32(4) << random.IntN(6))}
-				h.apply(h.act("x", exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint("s", site), Amendment: amendment}}))
+				h.apply(h.adminOp("x", exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint("s", site), Amendment: amendment}}))
 			case n < 97:
-				h.apply(h.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: fmt.Sprint(step), Labels: []byte{1, 0}}}))
+				h.apply(h.adminOp("x", exchange.AdminOp{Validation: &wire.ValidationSet{Name: fmt.Sprint(step), Labels: []byte{1, 0}}}))
 			default:
 				h.restart()
 				for at, then := range published {

@@ -33,7 +33,7 @@ type Changes struct {
 	Deleted []uint32
 	// Closed ends windows, and Windows then adds to them.
 	Windows, Closed []Window
-	Acts            []wire.Act
+	AuditEntries    []wire.AuditEntry
 	// Predictions has a nil value for a site whose row is to be deleted.
 	Predictions []Keyed[*Predictions]
 	// Samples are those that Predictions have gained, and are saved after them. Load expects them in the Predictions.

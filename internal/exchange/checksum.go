@@ -19,8 +19,8 @@ import (
 // Checksum is the sum of the hashes of the saved rows. The archive has sums of its own, in Hashes.
 type Checksum struct {
 	Rows uint64
-	// Acts is that of the audit log, which is read by itself.
-	Acts uint64 `json:"Acts" hash:"Acts"`
+	// AuditEntries is that of the audit log, which is read by itself.
+	AuditEntries uint64 `json:"Acts" hash:"Acts"`
 }
 
 // A sum is kept with its negation, so that a flip in it does not make right rows look wrong at the next start.
@@ -50,7 +50,7 @@ func (s *State) Checksum() Checksum {
 	}
 	s.testMeta()
 	s.testRequests()
-	return Checksum{Rows: rows, Acts: s.tested(s.actsSum)}
+	return Checksum{Rows: rows, AuditEntries: s.tested(s.auditSum)}
 }
 
 func hashOf(kind string, row any) uint64 {
@@ -87,8 +87,8 @@ func (e *Exchange) slotHash(shard uint32, i int) uint64 {
 	return row.Hash()
 }
 
-// ActHash is an act's term in Checksum.Acts.
-func ActHash(a *wire.Act) uint64 { return hashOf("act", a) }
+// AuditEntryHash is an audit entry's term in Checksum.AuditEntries.
+func AuditEntryHash(a *wire.AuditEntry) uint64 { return hashOf("act", a) }
 
 // A Summer works out Checksum.Rows from saved rows, but for the slots, each of which adds its Hash.
 // Unlike Load, it can be given rows that are wrong in any way.

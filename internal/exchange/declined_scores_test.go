@@ -15,8 +15,8 @@ func TestAScoreThatWasDeclinedIsNotRecordedByASecondCopy(t *testing.T) {
 		Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1,
 		ParticipationPercent: new(uint32(0)), GenerationPeriod: wire.Duration(time.Second),
 	}
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}}))
-	h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: digestOf(0)}}}}))
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}}))
+	h.apply(h.adminOp("x", exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: digestOf(0)}}}}))
 	by, _ := h.state.Principal(digestOf(0))
 	current := func() *exchange.Exchange { return h.state.Exchanges[0] }
 	fit := func(revision uint64) exchange.Command {

@@ -11,13 +11,13 @@ import (
 func TestAnUploadThatWasFinallyRefusedIsNeverAccepted(t *testing.T) {
 	withdraw := func(withdrawn bool) func(numberer) {
 		return func(n numberer) {
-			n.apply(n.act("x", exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "ann", Amendment: wire.Amendment{Withdraw: &withdrawn}}}))
+			n.apply(n.adminOp("x", exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "ann", Amendment: wire.Amendment{Withdraw: &withdrawn}}}))
 		}
 	}
 	forbid := func(forbidden bool) func(numberer) {
 		return func(n numberer) {
 			n.number(0, wire.Model{ID: 1, Revision: 1, Generation: 1, Fixed: true})
-			n.apply(n.act("x", exchange.Act{Change: &wire.ExchangeChange{ForbidFixedModels: &forbidden}}))
+			n.apply(n.adminOp("x", exchange.AdminOp{Change: &wire.ExchangeChange{ForbidFixedModels: &forbidden}}))
 		}
 	}
 	const farthest = 1<<52 + 1<<28

@@ -18,15 +18,15 @@ type flipScript struct {
 	clockMs, nonce uint64
 }
 
-func (s *flipScript) act(a Act) Outcome {
+func (s *flipScript) adminOp(a AdminOp) Outcome {
 	s.nonce++
 	a.By = Principal{Role: wire.RoleAdmin, Name: "admin", Serial: 1}
-	a.Exchange, a.ActID = "x", ActID{StampMs: s.clockMs, Nonce: s.nonce}
-	return s.Apply(Command{Act: &a})
+	a.Exchange, a.AdminOpID = "x", AdminOpID{StampMs: s.clockMs, Nonce: s.nonce}
+	return s.Apply(Command{AdminOp: &a})
 }
 
 func (s *flipScript) enrol(role wire.Role, name, kind, region string) Outcome {
-	return s.act(Act{Enrol: &Enrol{Role: role, List: []wire.Enrolment{{Name: name, TokenHash: wire.HashToken(name), Kind: kind, Region: region}}}})
+	return s.adminOp(AdminOp{Enrol: &Enrol{Role: role, List: []wire.Enrolment{{Name: name, TokenHash: wire.HashToken(name), Kind: kind, Region: region}}}})
 }
 
 func (s *flipScript) wait(seconds int) any {
@@ -67,7 +67,7 @@ const flipAction = `{"Note":"staged"}`
 func newFlipScript() *flipScript {
 	s := &flipScript{State: New()}
 	s.Apply(Command{Genesis: &Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.Level1}})
-	s.act(Act{Request: 7, Create: &wire.NewExchange{ValidationLabels: []byte{0, 1, 1, 0}, Settings: wire.Settings{
+	s.adminOp(AdminOp{Request: 7, Create: &wire.NewExchange{ValidationLabels: []byte{0, 1, 1, 0}, Settings: wire.Settings{
 		Name: "x", Classes: []string{"a", "b"}, Shards: 2, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
 		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), Horizon: wire.Duration(4 * time.Second), Window: wire.Duration(2 * time.Second),
 	}}})
@@ -75,7 +75,7 @@ func newFlipScript() *flipScript {
 	s.enrol(wire.RoleSite, "bob", wire.Hospital, "")
 	s.enrol(wire.RoleSite, "cat", wire.Clinic, "north")
 	s.enrol(wire.RoleReader, "dan", "", "")
-	s.act(Act{AddUser: &wire.NewUser{Name: "lead", Role: wire.RoleViewer, TokenHash: wire.HashToken("lead"), Lifetime: wire.Duration(6 * time.Second)}})
+	s.adminOp(AdminOp{AddUser: &wire.NewUser{Name: "lead", Role: wire.RoleViewer, TokenHash: wire.HashToken("lead"), Lifetime: wire.Duration(6 * time.Second)}})
 	s.upload(1, 1, 1, 1)
 	s.wait(3)
 	for revision := uint64(1); revision <= 2; revision++ {
@@ -85,8 +85,8 @@ func newFlipScript() *flipScript {
 		}
 	}
 	s.report(3)
-	s.act(Act{Audit: &wire.AuditChange{Items: []uint64{0}, Labels: []byte{0, 1}}})
-	s.act(Act{Amend: &Amend{Role: wire.RoleSite, Name: "ann", Amendment: wire.Amendment{Mute: &wire.MuteChange{Class: "b"}}}})
+	s.adminOp(AdminOp{Audit: &wire.AuditChange{Items: []uint64{0}, Labels: []byte{0, 1}}})
+	s.adminOp(AdminOp{Amend: &Amend{Role: wire.RoleSite, Name: "ann", Amendment: wire.Amendment{Mute: &wire.MuteChange{Class: "b"}}}})
 	lost := []wire.Digest{flipUpload(2, 0, 2, 3).Digest}
 	s.Apply(Command{DeclareLost: &DeclareLost{Inquiry: s.Apply(Command{OpenInquiry: &OpenInquiry{By: "a", Payloads: lost}}).Inquiry, Payloads: lost}})
 	s.Apply(Command{OpenInquiry: &OpenInquiry{By: "a", Payloads: []wire.Digest{{1}}}})
@@ -157,7 +157,7 @@ var flipCommands = []struct {
 	name string
 	give func(s *flipScript) any
 }{
-	{"a repeated request", func(s *flipScript) any { return s.act(Act{Request: 7, Manifest: &wire.Digest{1}}) }},
+	{"a repeated request", func(s *flipScript) any { return s.adminOp(AdminOp{Request: 7, Manifest: &wire.Digest{1}}) }},
 	{"a retry", func(s *flipScript) any { return s.upload(0, 0, 2, 3) }},
 	{"a score", func(s *flipScript) any { return s.score(0, 3, 3, 900) }},
 	{"an upload", func(s *flipScript) any { return s.upload(0, 0, 3, 3) }},
@@ -172,10 +172,10 @@ var flipCommands = []struct {
 	}},
 	{"a staged act", func(s *flipScript) any {
 		s.Apply(Command{Piece: &Piece{Of: wire.HashToken(flipAction), Offset: 5, Bytes: []byte(flipAction[5:])}})
-		return s.act(Act{Staged: new(wire.HashToken(flipAction))})
+		return s.adminOp(AdminOp{Staged: new(wire.HashToken(flipAction))})
 	}},
 	{"an erasure", func(s *flipScript) any {
-		o := s.act(Act{Amend: &Amend{Role: wire.RoleSite, Name: "bob", Amendment: wire.Amendment{Withdraw: new(true), Erase: true}}})
+		o := s.adminOp(AdminOp{Amend: &Amend{Role: wire.RoleSite, Name: "bob", Amendment: wire.Amendment{Withdraw: new(true), Erase: true}}})
 		return []any{o, s.TakeUses()}
 	}},
 	{"the passing of the horizon", func(s *flipScript) any { return s.wait(7) }},

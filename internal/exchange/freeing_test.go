@@ -24,7 +24,7 @@ const rotatingSites, rotatingShards = 90, 3
 func newRotatingScript() *flipScript {
 	s := &flipScript{State: New()}
 	s.Apply(Command{Genesis: &Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.Level1}})
-	s.act(Act{Create: &wire.NewExchange{Settings: wire.Settings{
+	s.adminOp(AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{
 		Name: "x", Classes: []string{"a", "b"}, Shards: rotatingShards, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
 		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), Horizon: wire.Duration(4 * time.Second),
 	}}})

@@ -79,7 +79,7 @@ func (h *harness) saveAll() {
 
 func (h *harness) save(c *exchange.Changes) {
 	s := &h.saved
-	s.Meta, s.Acts = c.Meta, append(s.Acts, c.Acts...)
+	s.Meta, s.AuditEntries = c.Meta, append(s.AuditEntries, c.AuditEntries...)
 	for _, charter := range c.Charters {
 		s.Charters = wire.Padded(s.Charters, int(charter.ID)+1, charter)
 		s.Charters[charter.ID] = charter
@@ -192,11 +192,11 @@ func (h *harness) Search(ex, shard uint32, searches []exchange.Search) error {
 	return nil
 }
 
-func (h *harness) act(ex string, a exchange.Act) exchange.Command {
+func (h *harness) adminOp(ex string, a exchange.AdminOp) exchange.Command {
 	h.nonce++
 	a.By, _ = h.state.Principal(wire.HashToken("admin"))
-	a.Exchange, a.ActID = ex, exchange.ActID{StampMs: h.state.ClockMs, Nonce: h.nonce}
-	return exchange.Command{Act: &a}
+	a.Exchange, a.AdminOpID = ex, exchange.AdminOpID{StampMs: h.state.ClockMs, Nonce: h.nonce}
+	return exchange.Command{AdminOp: &a}
 }
 
 func (h *harness) step(ms uint64) {

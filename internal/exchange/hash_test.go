@@ -26,11 +26,11 @@ func hashedState(sites, shards uint32) *State {
 		enrol.List = append(enrol.List, wire.Enrolment{Name: name, TokenHash: wire.HashToken(name), Kind: wire.Clinic})
 	}
 	reader := &Enrol{Role: wire.RoleReader, List: []wire.Enrolment{{Name: "reader", TokenHash: wire.HashToken("reader")}}}
-	for i, a := range []Act{{Create: &wire.NewExchange{Settings: settings}}, {Enrol: enrol}, {Enrol: reader}} {
+	for i, a := range []AdminOp{{Create: &wire.NewExchange{Settings: settings}}, {Enrol: enrol}, {Enrol: reader}} {
 		a.By, _ = s.Principal(wire.HashToken("admin"))
 		a.Exchange = "x"
 		a.Nonce = uint64(i)
-		s.Apply(Command{Act: &a})
+		s.Apply(Command{AdminOp: &a})
 	}
 	for revision := uint64(1); revision <= 2; revision++ {
 		record := new(Record)
@@ -184,7 +184,7 @@ func TestEveryKindOfRowIsHashed(t *testing.T) {
 	}
 	// The audit log's wording may change with the release, so only Meta's count of its lines is hashed. Uses are not saved.
 	// Meta has the digest of what Pieces make up, and they are checked against it before they take any effect. Checksum is no row.
-	leftOut := []string{"Acts", "Uses", "Pieces", "Checksum"}
+	leftOut := []string{"AuditEntries", "Uses", "Pieces", "Checksum"}
 	for field := range reflect.TypeFor[Changes]().Fields() {
 		if field.IsExported() && !slices.Contains(hashed, field.Name) && !slices.Contains(leftOut, field.Name) {
 			t.Errorf("Changes.%s is new: hash its rows in check, only where there are any, and then list it here", field.Name)

@@ -23,7 +23,7 @@ type Join struct {
 	SecretHash, TokenHash wire.Digest
 }
 
-func (a *Act) needsInvitations() bool {
+func (a *AdminOp) needsInvitations() bool {
 	return a.Join != nil || a.Amend != nil && a.Amend.Invite != nil ||
 		a.Enrol != nil && slices.ContainsFunc(a.Enrol.List, func(n wire.Enrolment) bool { return n.Invite != nil })
 }
@@ -120,7 +120,7 @@ func (s *State) endInvitations(now time.Time) {
 			}
 		}
 		if ended > 0 {
-			s.log(&Act{Time: now, By: Principal{Name: "the cluster"}, Exchange: e.Name}, fmt.Sprintf("ended the invitations of %d sites", ended))
+			s.log(&AdminOp{Time: now, By: Principal{Name: "the cluster"}, Exchange: e.Name}, fmt.Sprintf("ended the invitations of %d sites", ended))
 		}
 	}
 }

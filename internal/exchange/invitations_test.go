@@ -10,16 +10,16 @@ import (
 
 var invitedAt = time.Unix(1_800_000_000, 0).UTC()
 
-func amendingFirstSite(a wire.Amendment) exchange.Act {
-	return exchange.Act{Time: invitedAt, Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site-0", Amendment: a}}
+func amendingFirstSite(a wire.Amendment) exchange.AdminOp {
+	return exchange.AdminOp{Time: invitedAt, Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site-0", Amendment: a}}
 }
 
-func inviting(secret string) exchange.Act {
+func inviting(secret string) exchange.AdminOp {
 	return amendingFirstSite(wire.Amendment{Invite: &wire.Invitation{SecretHash: wire.HashToken(secret), Lifetime: wire.Duration(10 * time.Second)}})
 }
 
-func joining(secret, token string) exchange.Act {
-	return exchange.Act{Time: invitedAt, Join: &exchange.Join{Name: "site-0", SecretHash: wire.HashToken(secret), TokenHash: wire.HashToken(token)}}
+func joining(secret, token string) exchange.AdminOp {
+	return exchange.AdminOp{Time: invitedAt, Join: &exchange.Join{Name: "site-0", SecretHash: wire.HashToken(secret), TokenHash: wire.HashToken(token)}}
 }
 
 func (m mutable) admits(token string) bool {
@@ -52,20 +52,22 @@ func TestAnInvitationReplacesATokenOnlyWhenItIsUsed(t *testing.T) {
 
 func TestWhatEndsAnInvitation(t *testing.T) {
 	revoking := amendingFirstSite(wire.Amendment{Revoke: true})
-	for name, end := range map[string]func(mutable, *exchange.Act){
-		"its use":            func(m mutable, _ *exchange.Act) { m.must(joining("code", "first")) },
-		"another":            func(m mutable, _ *exchange.Act) { m.must(inviting("other")) },
-		"a rotation":         func(m mutable, _ *exchange.Act) { m.must(amendingFirstSite(wire.Amendment{TokenHash: digestOf(1)})) },
-		"a revocation":       func(m mutable, _ *exchange.Act) { m.must(revoking) },
-		"the ledger's clock": func(m mutable, _ *exchange.Act) { m.pass(10) },
-		"a node's clock":     func(_ mutable, a *exchange.Act) { a.Time = a.Time.Add(10 * time.Second) },
-		"another's name":     func(_ mutable, a *exchange.Act) { a.Join.Name = "site-1" },
-		"a second revocation": func(m mutable, _ *exchange.Act) {
+	for name, end := range map[string]func(mutable, *exchange.AdminOp){
+		"its use": func(m mutable, _ *exchange.AdminOp) { m.must(joining("code", "first")) },
+		"another": func(m mutable, _ *exchange.AdminOp) { m.must(inviting("other")) },
+		"a rotation": func(m mutable, _ *exchange.AdminOp) {
+			m.must(amendingFirstSite(wire.Amendment{TokenHash: digestOf(1)}))
+		},
+		"a revocation":       func(m mutable, _ *exchange.AdminOp) { m.must(revoking) },
+		"the ledger's clock": func(m mutable, _ *exchange.AdminOp) { m.pass(10) },
+		"a node's clock":     func(_ mutable, a *exchange.AdminOp) { a.Time = a.Time.Add(10 * time.Second) },
+		"another's name":     func(_ mutable, a *exchange.AdminOp) { a.Join.Name = "site-1" },
+		"a second revocation": func(m mutable, _ *exchange.AdminOp) {
 			m.must(revoking)
 			m.must(inviting("code"))
 			m.must(revoking)
 		},
-		"a new history": func(m mutable, _ *exchange.Act) {
+		"a new history": func(m mutable, _ *exchange.AdminOp) {
 			m.apply(exchange.Command{BeginIncarnation: &exchange.BeginIncarnation{After: m.state.Incarnation, Incarnation: 7}})
 		},
 	} {

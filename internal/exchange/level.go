@@ -51,7 +51,7 @@ func (s *State) setLevel(c *SetLevel) {
 		return
 	}
 	s.raiseLevel(c.Level)
-	s.log(&Act{Time: c.Time, By: Principal{Name: c.By}}, fmt.Sprintf("finalized the upgrade to level %d", c.Level))
+	s.log(&AdminOp{Time: c.Time, By: Principal{Name: c.By}}, fmt.Sprintf("finalized the upgrade to level %d", c.Level))
 }
 
 // raiseLevel is the one place at which a state of a lower level is converted.

@@ -187,7 +187,7 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 		site.LostReceipts += uint64(len(receipts))
 		e.saveSite(id)
 		what := fmt.Sprintf("%s: lost, because no node has the content: %s", site.Name, strings.Join(receipts, ", "))
-		e.state.log(&Act{Time: at, By: Principal{Name: "the cluster"}, Exchange: e.Name}, what)
+		e.state.log(&AdminOp{Time: at, By: Principal{Name: "the cluster"}, Exchange: e.Name}, what)
 	}
 	return lost
 }

@@ -17,8 +17,8 @@ func newLossRig(t *testing.T) lossRig {
 		name := fmt.Sprint("s", site)
 		enrol.List = append(enrol.List, wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)})
 	}
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 2, ItemsPerShard: 1}}}))
-	h.apply(h.act("x", exchange.Act{Enrol: enrol}))
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 2, ItemsPerShard: 1}}}))
+	h.apply(h.adminOp("x", exchange.AdminOp{Enrol: enrol}))
 	return lossRig{h}
 }
 
@@ -118,8 +118,8 @@ func BenchmarkDeclareLost(b *testing.B) {
 		enrol.List = append(enrol.List, wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)})
 	}
 	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1}
-	s.Administer(&exchange.Act{By: admin, Create: &wire.NewExchange{Settings: settings}})
-	s.Administer(&exchange.Act{By: admin, ActID: exchange.ActID{Nonce: 1}, Exchange: "x", Enrol: enrol})
+	s.Administer(&exchange.AdminOp{By: admin, Create: &wire.NewExchange{Settings: settings}})
+	s.Administer(&exchange.AdminOp{By: admin, AdminOpID: exchange.AdminOpID{Nonce: 1}, Exchange: "x", Enrol: enrol})
 	var digests []wire.Digest
 	for i := range uint32(sites * shards) {
 		site := i / shards

@@ -143,7 +143,7 @@ func (s *State) TestEveryChecksum() *wire.Refusal {
 // scoredState has a validation set, and site 1 has a score, a plan and a model.
 func scoredState() *State {
 	s := hashedState(3, 1)
-	s.Apply(actOn(s, Act{Validation: &wire.ValidationSet{Name: "set", Labels: []byte{0, 1, 1, 0}}}))
+	s.Apply(actOn(s, AdminOp{Validation: &wire.ValidationSet{Name: "set", Labels: []byte{0, 1, 1, 0}}}))
 	s.Apply(scoreOfSite(s, 3))
 	s.Apply(Command{SetPlan: &SetPlan{By: siteOne, Plan: []byte{1}}})
 	s.Apply(Command{RegisterModels: &RegisterModels{By: siteOne, Models: wire.Models{Models: []wire.Model{{Revision: 9, Generation: 1}}}}})
@@ -152,10 +152,10 @@ func scoredState() *State {
 
 var siteOne = Principal{Role: wire.RoleSite, ID: 1}
 
-func actOn(s *State, a Act) Command {
+func actOn(s *State, a AdminOp) Command {
 	a.By, _ = s.Principal(wire.HashToken("admin"))
-	a.Exchange, a.ActID = "x", ActID{StampMs: s.ClockMs, Nonce: 100 + s.Acts}
-	return Command{Act: &a}
+	a.Exchange, a.AdminOpID = "x", AdminOpID{StampMs: s.ClockMs, Nonce: 100 + s.AuditEntries}
+	return Command{AdminOp: &a}
 }
 
 func scoreOfSite(s *State, revision uint64) Command {
@@ -230,10 +230,10 @@ func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 			return Command{Record: &Record{StampMs: s.ClockMs, Uploads: []Upload{{Site: 1, Revision: 4, Generation: 1, Positives: []byte{0, 1}}}}}
 		},
 		"a withdrawal": func(s *State) Command {
-			return actOn(s, Act{Amend: &Amend{Role: wire.RoleSite, Name: "site-1", Amendment: wire.Amendment{Withdraw: new(true)}}})
+			return actOn(s, AdminOp{Amend: &Amend{Role: wire.RoleSite, Name: "site-1", Amendment: wire.Amendment{Withdraw: new(true)}}})
 		},
 		"a new set": func(s *State) Command {
-			return actOn(s, Act{Validation: &wire.ValidationSet{Name: "next", Labels: []byte{1, 0, 1, 0}}})
+			return actOn(s, AdminOp{Validation: &wire.ValidationSet{Name: "next", Labels: []byte{1, 0, 1, 0}}})
 		},
 		"a report": func(s *State) Command {
 			findings := []SiteFindings{{Site: 1, Findings: Findings{DisagreementThousandths: 1}}}

@@ -17,8 +17,8 @@ type numberer struct {
 func newNumberer(t *testing.T) numberer {
 	h := newHarness(t)
 	h.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level1}})
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
-	h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}}))
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
+	h.apply(h.adminOp("x", exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}}))
 	site, _ := h.state.Principal(wire.HashToken("ann"))
 	return numberer{h, site}
 }

@@ -44,7 +44,7 @@ func (e *Exchange) savePlaces() {
 }
 
 func (s *State) checkMove(a *Amend) *wire.Refusal {
-	return cmp.Or(s.CheckLevel(&Act{Amend: a}), checkKindAndRegion(a.Name, a.Kind, *cmp.Or(a.Region, new(""))))
+	return cmp.Or(s.CheckLevel(&AdminOp{Amend: a}), checkKindAndRegion(a.Name, a.Kind, *cmp.Or(a.Region, new(""))))
 }
 
 func (a *Amend) moves() bool { return a.Kind != "" || a.Region != nil }

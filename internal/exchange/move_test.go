@@ -12,20 +12,20 @@ import (
 func newMoves(t *testing.T, level wire.Level) *harness {
 	h := newHarness(t)
 	h.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: level}})
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
 	return h
 }
 
 func (h *harness) enrolIn(name, kind, region string) {
 	list := []wire.Enrolment{{Name: name, TokenHash: wire.HashToken(name), Kind: kind, Region: region}}
-	if refusal := h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}})).Refusal; refusal != nil {
+	if refusal := h.apply(h.adminOp("x", exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}})).Refusal; refusal != nil {
 		h.t.Fatal(refusal)
 	}
 }
 
 func (h *harness) moveTo(name, kind, region string) *wire.Refusal {
 	amend := exchange.Amend{Role: wire.RoleSite, Name: name, Amendment: wire.Amendment{Kind: kind, Region: &region}}
-	return h.apply(h.act("x", exchange.Act{Amend: &amend})).Refusal
+	return h.apply(h.adminOp("x", exchange.AdminOp{Amend: &amend})).Refusal
 }
 
 func TestMovesAndRestartsLeaveEveryOtherSiteInItsPlaceAndEachRegionInOnePool(t *testing.T) {
@@ -68,7 +68,7 @@ func TestASiteThatBecomesAHospitalGetsItsCapUnlessItWasGivenAnother(t *testing.T
 	h := newMoves(t, wire.Level1)
 	h.enrolIn("plain", wire.Clinic, "north")
 	h.enrolIn("capped", wire.Clinic, "north")
-	h.apply(h.act("x", exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "capped", Amendment: wire.Amendment{PositivesCap: new(uint32(2))}}}))
+	h.apply(h.adminOp("x", exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "capped", Amendment: wire.Amendment{PositivesCap: new(uint32(2))}}}))
 	h.moveTo("plain", wire.Hospital, "north")
 	h.moveTo("capped", wire.Hospital, "north")
 	if sites := h.state.Exchanges[0].Sites; sites[0].PositivesCap != 64 || sites[1].PositivesCap != 2 {

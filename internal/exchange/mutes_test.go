@@ -20,13 +20,13 @@ type mutable struct{ *harness }
 
 func newMutable(t *testing.T) mutable {
 	m := mutable{newHarness(t)}
-	m.must(exchange.Act{Create: &wire.NewExchange{ValidationLabels: bytes.Repeat([]byte{0, 1}, 200), Settings: wire.Settings{
+	m.must(exchange.AdminOp{Create: &wire.NewExchange{ValidationLabels: bytes.Repeat([]byte{0, 1}, 200), Settings: wire.Settings{
 		Name: "x", Classes: []string{"a", "b"}, Shards: 3, ItemsPerShard: 200, GenerationPeriod: wire.Duration(time.Second),
 		StalenessBound: new(uint32(2)), ParticipationPercent: new(uint32(0)),
 	}}})
 	for site := range 3 {
 		name := fmt.Sprint("site-", site)
-		m.must(exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: name, Kind: wire.Hospital, TokenHash: wire.HashToken(name)}}}})
+		m.must(exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: name, Kind: wire.Hospital, TokenHash: wire.HashToken(name)}}}})
 	}
 	m.step(1000)
 	return m
@@ -34,9 +34,9 @@ func newMutable(t *testing.T) mutable {
 
 func (m mutable) e() *exchange.Exchange { return m.state.Exchanges[0] }
 
-func (m mutable) try(a exchange.Act) *wire.Refusal { return m.apply(m.act("x", a)).Refusal }
+func (m mutable) try(a exchange.AdminOp) *wire.Refusal { return m.apply(m.adminOp("x", a)).Refusal }
 
-func (m mutable) must(a exchange.Act) {
+func (m mutable) must(a exchange.AdminOp) {
 	m.t.Helper()
 	if refusal := m.try(a); refusal != nil {
 		m.t.Fatal(refusal)
@@ -47,18 +47,18 @@ func (m mutable) finalize() {
 	m.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level1}})
 }
 
-func muting(site int, class string, undo bool) exchange.Act {
+func muting(site int, class string, undo bool) exchange.AdminOp {
 	change := wire.Amendment{Mute: &wire.MuteChange{Class: class, Undo: undo}}
-	return exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint("site-", site), Amendment: change}}
+	return exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint("site-", site), Amendment: change}}
 }
 
 // auditing labels the first items, of which every other is positive in both classes.
-func auditing(items int) exchange.Act {
+func auditing(items int) exchange.AdminOp {
 	change := &wire.AuditChange{Labels: bytes.Repeat([]byte{0, 1}, items)}
 	for item := range items {
 		change.Items = append(change.Items, uint64(item))
 	}
-	return exchange.Act{Audit: change}
+	return exchange.AdminOp{Audit: change}
 }
 
 // upload gives the site's line in the version that it has made.
@@ -97,7 +97,7 @@ func TestEveryVersionIsRebuiltAsItWasPublished(t *testing.T) {
 			case n < 17:
 				m.must(auditing(300))
 			case n < 18:
-				m.must(exchange.Act{Audit: &wire.AuditChange{Clear: true}})
+				m.must(exchange.AdminOp{Audit: &wire.AuditChange{Clear: true}})
 			default:
 				m.restart()
 			}
@@ -133,7 +133,7 @@ func describe(v *exchange.Version) string {
 
 func TestLevel0RefusesMutesAndAudits(t *testing.T) {
 	m := newMutable(t)
-	for _, a := range []exchange.Act{muting(0, "a", false), auditing(2)} {
+	for _, a := range []exchange.AdminOp{muting(0, "a", false), auditing(2)} {
 		if refusal := m.state.CheckLevel(&a); refusal == nil || refusal.Reason != wire.NeedsUpgrade {
 			t.Errorf("got %v", refusal)
 		}
@@ -212,11 +212,11 @@ func TestAuditLabelsComeInPartsAndWrongOnesAreRefused(t *testing.T) {
 		onlyOnes.Audit, {}, {Items: []uint64{600}, Labels: []byte{0, 0}}, {Items: []uint64{2, 2}, Labels: make([]byte, 4)},
 		{Items: []uint64{1}, Labels: []byte{0}}, {Items: []uint64{1}, Labels: []byte{0, 2}}, {Items: []uint64{1}, Labels: []byte{0, 0}, Clear: true},
 	} {
-		if refusal := m.try(exchange.Act{Audit: wrong}); refusal == nil || m.e().Rule() != wire.RuleAudited {
+		if refusal := m.try(exchange.AdminOp{Audit: wrong}); refusal == nil || m.e().Rule() != wire.RuleAudited {
 			t.Errorf("%.60v gave %v", fmt.Sprint(wrong), refusal)
 		}
 	}
-	m.must(exchange.Act{Validation: &wire.ValidationSet{Name: "rare", Labels: append(make([]byte, 399), 1)}})
+	m.must(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "rare", Labels: append(make([]byte, 399), 1)}})
 	if m.e().Rule() != wire.RuleUnaudited || m.e().AuditScales()[0].Usable {
 		t.Error("the audit goes on beside a validation set of another prevalence")
 	}

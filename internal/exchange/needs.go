@@ -6,8 +6,8 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// CheckLevel refuses an act that a later level has brought. The node asks before it proposes the act, and the rules ask again.
-func (s *State) CheckLevel(a *Act) *wire.Refusal {
+// CheckLevel refuses an operation that a later level has brought. The node asks before it proposes the operation, and the rules ask again.
+func (s *State) CheckLevel(a *AdminOp) *wire.Refusal {
 	switch {
 	case a.Amend != nil && a.Amend.moves():
 		return s.Require(wire.Level1, "changing a site's kind or region")

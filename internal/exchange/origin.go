@@ -13,7 +13,7 @@ func (e *Exchange) giveIdentity() {
 	if e.state.Level < wire.Level1 {
 		return
 	}
-	e.drawKey(uint64(e.state.Incarnation), e.state.Acts, e.state.ClockMs) // a cluster can create several exchanges under one name
+	e.drawKey(uint64(e.state.Incarnation), e.state.AuditEntries, e.state.ClockMs) // a cluster can create several exchanges under one name
 	e.Identity = max(wire.MarkOf(sha256.Sum256(e.Key[:])), 1)
 	e.saveProgress()
 }

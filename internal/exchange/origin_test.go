@@ -28,7 +28,7 @@ func TestTheLedgerRefusesWhatWasMadeForSomethingElse(t *testing.T) {
 	expect(wire.MadeFor{Identity: own + 1}, wire.WrongExchange)
 	expect(wire.MadeFor{Reference: pin}, wire.WrongExchange)
 	expect(wire.MadeFor{Identity: own, Reference: pin}, "") // as after a restore to before the pin
-	n.apply(n.act("x", exchange.Act{Manifest: &manifest}))
+	n.apply(n.adminOp("x", exchange.AdminOp{Manifest: &manifest}))
 	n.restoreAfter(0)
 	expect(wire.MadeFor{Identity: own}, "")
 	expect(wire.MadeFor{Reference: pin}, "")
@@ -39,7 +39,7 @@ func TestTheLedgerRefusesWhatWasMadeForSomethingElse(t *testing.T) {
 	if !n.state.Exchanges[0].DescribeSite(0).FixedModel {
 		t.Error("the operator is not shown the fixed model")
 	}
-	n.apply(n.act("x", exchange.Act{Change: &wire.ExchangeChange{ForbidFixedModels: new(true)}}))
+	n.apply(n.adminOp("x", exchange.AdminOp{Change: &wire.ExchangeChange{ForbidFixedModels: new(true)}}))
 	expect(wire.MadeFor{Fixed: true}, wire.FixedModel)
 }
 

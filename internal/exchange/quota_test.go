@@ -23,9 +23,9 @@ type loneSite struct {
 func newLoneSite(t *testing.T, shards uint32) *loneSite {
 	h := newHarness(t)
 	settings := wire.Settings{Name: "x", Classes: fourteenClasses, Shards: shards, ItemsPerShard: 500}
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings}}))
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings}}))
 	list := []wire.Enrolment{{Name: "site", Kind: wire.Hospital, TokenHash: digestOf("site")}}
-	h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}}))
+	h.apply(h.adminOp("x", exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}}))
 	return &loneSite{state: h.state, e: h.state.Exchanges[0]}
 }
 

@@ -18,13 +18,13 @@ type network struct {
 func newNetwork(t *testing.T, sites int) network {
 	n := network{harness: newHarness(t)}
 	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level1}})
-	n.apply(n.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{
+	n.apply(n.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{
 		Name: "x", Classes: []string{"a"}, Shards: 2, ItemsPerShard: 1,
 		GenerationPeriod: wire.Duration(time.Second), StalenessBound: new(uint32(2)), ParticipationPercent: new(uint32(0)),
 	}}}))
 	for i := range sites {
 		name := fmt.Sprint("site", i)
-		n.apply(n.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: name, TokenHash: wire.HashToken(name)}}}}))
+		n.apply(n.adminOp("x", exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: name, TokenHash: wire.HashToken(name)}}}}))
 		site, _ := n.state.Principal(wire.HashToken(name))
 		n.sites = append(n.sites, site)
 	}
@@ -133,7 +133,7 @@ func TestClaimsOutlastASecondRestore(t *testing.T) {
 
 func TestLevel0HasNoProofsAndAnUpgradeBringsThem(t *testing.T) {
 	h := newHarness(t)
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
 	if x := h.state.Exchanges[0].Describe(); x.Proof != 0 || x.Identity != 0 {
 		t.Errorf("at level 0: %+v", x)
 	}

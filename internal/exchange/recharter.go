@@ -42,7 +42,7 @@ func (e *Exchange) checkCharterChange(c *wire.ExchangeChange) *wire.Refusal {
 		return nil
 	}
 	next := e.settingsAfter(c)
-	if refusal := cmp.Or(e.state.CheckLevel(&Act{Change: c}), checkCharter(next)); refusal != nil {
+	if refusal := cmp.Or(e.state.CheckLevel(&AdminOp{Change: c}), checkCharter(next)); refusal != nil {
 		return refusal
 	}
 	pinned := cmp.Or(e.ExtendedManifest, e.Manifest)

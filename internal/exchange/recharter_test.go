@@ -10,9 +10,9 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-func changing(c wire.ExchangeChange) exchange.Act { return exchange.Act{Change: &c} }
+func changing(c wire.ExchangeChange) exchange.AdminOp { return exchange.AdminOp{Change: &c} }
 
-var deleting = exchange.Act{Delete: &struct{}{}}
+var deleting = exchange.AdminOp{Delete: &struct{}{}}
 
 func newChangeable(t *testing.T) mutable {
 	m := newMutable(t)
@@ -43,13 +43,13 @@ func reasonOf(r *wire.Refusal) wire.Reason {
 
 func TestChangesThatAreRefused(t *testing.T) {
 	m := newMutable(t)
-	for _, a := range []exchange.Act{deleting, changing(wire.ExchangeChange{Shards: 4}), changing(wire.ExchangeChange{AddClasses: []string{"c"}})} {
+	for _, a := range []exchange.AdminOp{deleting, changing(wire.ExchangeChange{Shards: 4}), changing(wire.ExchangeChange{AddClasses: []string{"c"}})} {
 		if refusal := m.state.CheckLevel(&a); reasonOf(refusal) != wire.NeedsUpgrade {
 			t.Errorf("at level 0, %+v gets %v", a, refusal)
 		}
 	}
 	m.finalize()
-	m.must(exchange.Act{Manifest: new(digestOf("first"))})
+	m.must(exchange.AdminOp{Manifest: new(digestOf("first"))})
 	for name, c := range map[string]wire.ExchangeChange{
 		"fewer shards":              {Shards: 2},
 		"shards that have no items": {Shards: 4},
@@ -139,10 +139,10 @@ func TestAppendingEndsProtectionAndKeepsPlans(t *testing.T) {
 		m.apply(exchange.Command{SetPlan: &exchange.SetPlan{By: site, Plan: plan.Encode()}})
 		wasProtected := m.e().Protected
 		m.must(changing(c))
-		acts := m.state.Acts
+		auditEntries := m.state.AuditEntries
 		m.must(changing(c))
-		if !wasProtected || m.e().Protected || m.state.Acts != acts {
-			t.Errorf("%s: protected %t and then %t; the repeat logged %d acts", name, wasProtected, m.e().Protected, m.state.Acts-acts)
+		if !wasProtected || m.e().Protected || m.state.AuditEntries != auditEntries {
+			t.Errorf("%s: protected %t and then %t; the repeat logged %d acts", name, wasProtected, m.e().Protected, m.state.AuditEntries-auditEntries)
 		}
 		if kept := schedule.DecodePlan(m.e().Shards, m.e().Sites[0].Plan); kept.Capacity != 1 || !kept.Shards.Has(2) {
 			t.Errorf("%s: the plan is %+v", name, kept)
@@ -216,7 +216,7 @@ func TestUndoingADeletionBringsNoEndedAccessBack(t *testing.T) {
 }
 
 func TestARestoreRepeatsLaterChangesAndDeletions(t *testing.T) {
-	restored := func(later ...exchange.Act) mutable {
+	restored := func(later ...exchange.AdminOp) mutable {
 		lost := newChangeable(t)
 		for _, a := range later {
 			lost.must(a)
@@ -225,12 +225,12 @@ func TestARestoreRepeatsLaterChangesAndDeletions(t *testing.T) {
 	}
 	small := wire.SmallCopy{Manifest: digestOf("small")}
 	extension := &wire.ManifestExtension{Digest: digestOf("second"), Extends: digestOf("first")}
-	m := restored(exchange.Act{Manifest: &extension.Extends}, changing(wire.ExchangeChange{AddClasses: []string{"c"}, Shards: 5, Manifest: extension, SmallCopy: &small}))
+	m := restored(exchange.AdminOp{Manifest: &extension.Extends}, changing(wire.ExchangeChange{AddClasses: []string{"c"}, Shards: 5, Manifest: extension, SmallCopy: &small}))
 	if x := m.e().Describe(); x.SmallCopy != small || len(x.Classes) != 3 || x.Shards != 5 || x.Manifest != extension.Extends || x.WholeManifest() != extension.Digest {
 		t.Errorf("the restored exchange is %+v", x)
 	}
 	successor := &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"z"}, Shards: 1, ItemsPerShard: 1}}
-	m = restored(deleting, exchange.Act{Create: successor})
+	m = restored(deleting, exchange.AdminOp{Create: successor})
 	if v := m.send(0, 1, 1); reasonOf(v.Refusal) != wire.UnknownExchange || len(m.state.Existing()) > 0 {
 		t.Errorf("a site of the deleted exchange gets %+v", v)
 	}

@@ -18,7 +18,7 @@ func startTwenty(t *testing.T) (h *harness, upload func(site uint32, generation 
 		Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1,
 		GenerationPeriod: wire.Duration(time.Second), StalenessBound: new(uint32(1)), Window: wire.Duration(time.Hour),
 	}
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings}}))
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings}}))
 	var revision uint64
 	upload = func(site, generation uint32) exchange.Verdict {
 		revision++
@@ -28,7 +28,7 @@ func startTwenty(t *testing.T) (h *harness, upload func(site uint32, generation 
 	}
 	for site := range uint32(20) {
 		name := fmt.Sprint("site-", site)
-		h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: name, TokenHash: wire.HashToken(name)}}}}))
+		h.apply(h.adminOp("x", exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: name, TokenHash: wire.HashToken(name)}}}}))
 	}
 	h.step(1)
 	for generation := uint32(1); generation <= 2; generation++ {
@@ -44,7 +44,7 @@ func startTwenty(t *testing.T) (h *harness, upload func(site uint32, generation 
 }
 
 func (h *harness) withdrawFirstSite() {
-	h.apply(h.act("x", exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site-0", Amendment: wire.Amendment{Withdraw: new(true)}}}))
+	h.apply(h.adminOp("x", exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site-0", Amendment: wire.Amendment{Withdraw: new(true)}}}))
 }
 
 // A client keeps what is refused as withdrawn, so only a final refusal lets it drop an upload that can never count.

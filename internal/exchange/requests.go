@@ -19,9 +19,9 @@ const (
 type Request struct {
 	ID   uint64
 	AtMs uint64
-	// Subject is that of its act.
+	// Subject is that of its operation.
 	Subject string `json:",omitempty"`
-	// Node names the node that the request was to add, replace or remove, and NodeChange is that of its act.
+	// Node names the node that the request was to add, replace or remove, and NodeChange is that of its operation.
 	Node       string `json:",omitempty"`
 	NodeChange string `json:",omitempty"`
 	// Reason and Detail are set if it was refused.
@@ -29,10 +29,10 @@ type Request struct {
 	Detail string      `json:",omitempty"`
 }
 
-// subject is the path of what an act is about. Two acts can be contrary only if one's path begins with the other's.
+// subject is the path of what an operation is about. Two operations can be contrary only if one's path begins with the other's.
 // It is empty for a mere note.
-func (a *Act) subject() string {
-	// The names have not been checked yet, and the path is kept even if the act is refused.
+func (a *AdminOp) subject() string {
+	// The names have not been checked yet, and the path is kept even if the operation is refused.
 	path := func(names ...string) (path string) {
 		for _, name := range names {
 			if wire.CheckName("", name) != nil {
@@ -76,9 +76,9 @@ func (s *State) Point() wire.CommandPoint {
 	return wire.CommandPoint{Incarnation: s.Incarnation, Commands: s.Decided}
 }
 
-// isOvertaken is true if a request about the act's subject has been decided since the point that its sender had seen,
+// isOvertaken is true if a request about the operation's subject has been decided since the point that its sender had seen,
 // or if that can no longer be told. A sender that still waits will send it again. One that has given up will not.
-func (s *State) isOvertaken(a *Act) bool {
+func (s *State) isOvertaken(a *AdminOp) bool {
 	subject := a.subject()
 	if a.After == nil || subject == "" {
 		return false
@@ -109,7 +109,7 @@ func (s *State) LatestRequestAbout(node string) Request {
 }
 
 // answerAgain gives the answer to a further copy of a request, if the request has been decided.
-func (s *State) answerAgain(a *Act) (refusal *wire.Refusal, decided bool) {
+func (s *State) answerAgain(a *AdminOp) (refusal *wire.Refusal, decided bool) {
 	id := a.Request
 	i := slices.IndexFunc(s.Requests, func(r Request) bool { return r.ID == id })
 	if id == 0 || i < 0 {
@@ -135,7 +135,7 @@ func (s *State) answerAgain(a *Act) (refusal *wire.Refusal, decided bool) {
 }
 
 // rememberRequest keeps a final refusal too, because what was refused may be possible by the time that a copy arrives.
-func (s *State) rememberRequest(a *Act, refusal *wire.Refusal) {
+func (s *State) rememberRequest(a *AdminOp, refusal *wire.Refusal) {
 	if a.Request == 0 || refusal != nil && !refusal.Final {
 		return
 	}

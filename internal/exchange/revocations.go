@@ -129,7 +129,7 @@ func (e *Exchange) AddAccess(list *wire.ExchangeAccess, s Stretch) {
 
 // noteAncestor comes just before the incarnation changes.
 func (s *State) noteAncestor() {
-	if s.Level >= wire.Level1 && s.Acts > 0 {
+	if s.Level >= wire.Level1 && s.AuditEntries > 0 {
 		s.testUsers()
 		s.Ancestors = append(slices.Clip(s.Ancestors), s.auditPoint())
 		s.updateUsersChecksum()
@@ -137,7 +137,7 @@ func (s *State) noteAncestor() {
 }
 
 func (s *State) auditPoint() wire.AuditPoint {
-	return wire.AuditPoint{Incarnation: s.Incarnation, Acts: s.Acts}
+	return wire.AuditPoint{Incarnation: s.Incarnation, AuditEntries: s.AuditEntries}
 }
 
 // BeginRevocations fills in all that the state knows of a list, except what AddAccess adds.
@@ -237,7 +237,7 @@ func (s *State) repeatRevocations(now time.Time) {
 		e, later := s.Exchanges[pending.Exchange], pending.Access
 		log := func(what string, refusal *wire.Refusal) bool {
 			if what != "" {
-				s.log(&Act{Time: now, By: Principal{Name: "the restore"}, Exchange: e.Name}, what)
+				s.log(&AdminOp{Time: now, By: Principal{Name: "the restore"}, Exchange: e.Name}, what)
 			}
 			return refusal == nil
 		}
@@ -269,7 +269,7 @@ func (s *State) repeatRevocations(now time.Time) {
 		e := s.Exchanges[pending.Exchange]
 		e.testSettings()
 		if what := e.repeatChange(pending); what != "" {
-			s.log(&Act{Time: now, By: Principal{Name: "the restore"}, Exchange: e.Name}, what)
+			s.log(&AdminOp{Time: now, By: Principal{Name: "the restore"}, Exchange: e.Name}, what)
 		}
 	}
 	s.PendingAccess, s.PendingChanges = nil, nil

@@ -10,14 +10,14 @@ import (
 func TestAListFromAfterAnUpgradeFitsTheBackupAndHasAnErasureOfNothing(t *testing.T) {
 	backup, later := newHarness(t), newHarness(t)
 	for _, h := range []*harness{backup, later} {
-		h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
-		h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "site", TokenHash: wire.HashToken("site")}}}}))
+		h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
+		h.apply(h.adminOp("x", exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "site", TokenHash: wire.HashToken("site")}}}}))
 	}
 	o := office{later}
-	o.do(o.owner("admin"), exchange.Act{AdminTokenHash: new(wire.HashToken("rotated"))}, "")
+	o.do(o.owner("admin"), exchange.AdminOp{AdminTokenHash: new(wire.HashToken("rotated"))}, "")
 	o.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level1}})
 	erasure := wire.Amendment{Withdraw: new(true), Erase: true}
-	o.do(o.owner("rotated"), exchange.Act{Exchange: "x", Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site", Amendment: erasure}}, "")
+	o.do(o.owner("rotated"), exchange.AdminOp{Exchange: "x", Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site", Amendment: erasure}}, "")
 	o.restart()
 
 	var list wire.Revocations
@@ -49,10 +49,10 @@ func TestARestoreRepeatsTheBanTheArchivesAndTheQuota(t *testing.T) {
 func TestAListFromLevel0HasTheSettingsThatWereTakenBack(t *testing.T) {
 	backup, lost := newHarness(t), newHarness(t)
 	for _, h := range []*harness{backup, lost} {
-		h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
-		h.apply(h.act("x", changing(wire.ExchangeChange{ForbidFixedModels: new(true), Archives: new("https://example.org/x")})))
+		h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}}))
+		h.apply(h.adminOp("x", changing(wire.ExchangeChange{ForbidFixedModels: new(true), Archives: new("https://example.org/x")})))
 	}
-	lost.apply(lost.act("x", changing(wire.ExchangeChange{ForbidFixedModels: new(false), Archives: new("")})))
+	lost.apply(lost.adminOp("x", changing(wire.ExchangeChange{ForbidFixedModels: new(false), Archives: new("")})))
 	var list wire.Revocations
 	lost.state.BeginRevocations(&list)
 	lost.state.Exchanges[0].AddAccess(&list.Exchanges[0], exchange.AllSites)

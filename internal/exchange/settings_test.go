@@ -10,7 +10,7 @@ import (
 )
 
 func (n numberer) change(c wire.ExchangeChange) *wire.Refusal {
-	return n.apply(n.act("x", exchange.Act{Change: &c})).Refusal
+	return n.apply(n.adminOp("x", exchange.AdminOp{Change: &c})).Refusal
 }
 
 // upload gives the reason for which an upload of this revision is refused, if it is.
@@ -59,7 +59,7 @@ func TestAnOperatorSeesAndForbidsFixedModels(t *testing.T) {
 func TestThePlaceOfTheArchivesAndTheValidationItemsAreKept(t *testing.T) {
 	n := newNumberer(t)
 	replace := func(name string) {
-		n.apply(n.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: name, Labels: []byte{0, 1}}}))
+		n.apply(n.adminOp("x", exchange.AdminOp{Validation: &wire.ValidationSet{Name: name, Labels: []byte{0, 1}}}))
 	}
 	describe := func() wire.Exchange {
 		n.restart()
@@ -97,10 +97,10 @@ func TestThePlaceOfTheArchivesAndTheValidationItemsAreKept(t *testing.T) {
 func TestTheNameOfAValidationSetKeepsItsLabels(t *testing.T) {
 	h := newHarness(t)
 	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}}))
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}}))
 	replace := func(name string, labels ...byte) *wire.Refusal {
 		h.restart()
-		return h.apply(h.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: name, Labels: labels}})).Refusal
+		return h.apply(h.adminOp("x", exchange.AdminOp{Validation: &wire.ValidationSet{Name: name, Labels: labels}})).Refusal
 	}
 	if refusal := cmp.Or(replace("odd", 0, 1), replace("even", 1, 0)); refusal != nil {
 		t.Fatal(refusal)
@@ -120,11 +120,11 @@ func TestACreationCanBeRepeatedAfterTheValidationSetWasReplaced(t *testing.T) {
 		h := newHarness(t)
 		create := func(labels []byte) *wire.Refusal {
 			settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}
-			return h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: labels}})).Refusal
+			return h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings, ValidationLabels: labels}})).Refusal
 		}
 		create(first)
-		h.apply(h.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: wire.InitialValidationSet, Labels: []byte{0, 1}}}))
-		h.apply(h.act("x", exchange.Act{Validation: &wire.ValidationSet{Name: "next", Labels: []byte{1, 0}}}))
+		h.apply(h.adminOp("x", exchange.AdminOp{Validation: &wire.ValidationSet{Name: wire.InitialValidationSet, Labels: []byte{0, 1}}}))
+		h.apply(h.adminOp("x", exchange.AdminOp{Validation: &wire.ValidationSet{Name: "next", Labels: []byte{1, 0}}}))
 		if refusal := create(first); refusal != nil || h.state.Exchanges[0].Validation.Name != "next" {
 			t.Errorf("with the labels %v, the repeat got %v", first, refusal)
 		}
@@ -140,7 +140,7 @@ func TestNoExchangeHasAWindowBeyondItsHorizon(t *testing.T) {
 	for _, given := range []wire.Settings{{GenerationPeriod: 14 * day}, {Window: 14 * day}, {GenerationPeriod: 2 * day, Horizon: day}, {Window: 2 * day, Horizon: day}} {
 		h := newHarness(t)
 		given.Name, given.Classes, given.Shards, given.ItemsPerShard = "x", []string{"a"}, 1, 1
-		refusal := h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: given}})).Refusal
+		refusal := h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: given}})).Refusal
 		if contrary := given.Window != 0 && given.Horizon != 0; contrary != (refusal != nil) {
 			t.Errorf("%+v got %v", given, refusal)
 		} else if refusal == nil && h.state.Exchanges[0].Window > h.state.Exchanges[0].Horizon {
@@ -152,8 +152,8 @@ func TestNoExchangeHasAWindowBeyondItsHorizon(t *testing.T) {
 func TestTheReceiptOfARevisionPastTheHorizonIsNotDenied(t *testing.T) {
 	h := newHarness(t)
 	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1, Horizon: wire.Duration(time.Second)}
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: settings}}))
-	h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}}))
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings}}))
+	h.apply(h.adminOp("x", exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}}))
 	for revision := uint64(1); revision <= 2; revision++ {
 		h.submit(0, exchange.Upload{Revision: revision, Generation: 1, Digest: digestOf(revision), Positives: []byte{1}})
 	}

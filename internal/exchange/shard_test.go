@@ -18,11 +18,11 @@ func TestManySlotsAreKeptApart(t *testing.T) {
 		name := fmt.Sprint("s", site)
 		enrol.List = append(enrol.List, wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)})
 	}
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1}}}))
-	h.apply(h.act("x", exchange.Act{Enrol: enrol}))
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1}}}))
+	h.apply(h.adminOp("x", exchange.AdminOp{Enrol: enrol}))
 	for _, site := range enrol.List { // so that no cap makes two declared counts the same
 		uncap := &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: wire.Amendment{PositivesCap: new(uint32(1024))}}
-		h.apply(h.act("x", exchange.Act{Amend: uncap}))
+		h.apply(h.adminOp("x", exchange.AdminOp{Amend: uncap}))
 	}
 	e := h.state.Exchanges[0]
 	upload := func(site, shard uint32, revision uint64) exchange.Upload {

@@ -12,7 +12,7 @@ import (
 func newTwoRegions() *flipScript {
 	s := &flipScript{State: New()}
 	s.Apply(Command{Genesis: &Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.Level1}})
-	s.act(Act{Create: &wire.NewExchange{Settings: wire.Settings{
+	s.adminOp(AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{
 		Name: "x", Classes: []string{"a", "b"}, Shards: 2, ItemsPerShard: 1, GenerationPeriod: wire.Duration(5 * time.Second), StalenessBound: new(uint32(6)),
 	}}})
 	for _, region := range []string{"north", "south", "west"} {
@@ -40,11 +40,11 @@ func TestSilence(t *testing.T) {
 	want(false)
 	s.wait(1)
 	want(false, "south")
-	s.act(Act{Amend: &Amend{Role: wire.RoleSite, Name: "south", Amendment: wire.Amendment{Revoke: true}}})
+	s.adminOp(AdminOp{Amend: &Amend{Role: wire.RoleSite, Name: "south", Amendment: wire.Amendment{Revoke: true}}})
 	want(false)
 	s.wait(30)
 	want(true)
-	s.act(Act{Amend: &Amend{Role: wire.RoleSite, Name: "north", Amendment: wire.Amendment{Withdraw: new(true)}}})
+	s.adminOp(AdminOp{Amend: &Amend{Role: wire.RoleSite, Name: "north", Amendment: wire.Amendment{Withdraw: new(true)}}})
 	want(false)
 }
 
@@ -55,7 +55,7 @@ func TestTheAgeOfTheLastBackup(t *testing.T) {
 		t.Errorf("with no backup, the age is %s", age)
 	}
 	for _, age := range []time.Duration{time.Hour, 2 * time.Hour} {
-		s.act(Act{BackedUp: &wire.SavedBackup{Time: now.Add(-age)}})
+		s.adminOp(AdminOp{BackedUp: &wire.SavedBackup{Time: now.Add(-age)}})
 		if got := s.BackupAge(now); got != time.Hour {
 			t.Errorf("after the report of a backup of age %s, the age is %s", age, got)
 		}

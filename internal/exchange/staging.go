@@ -11,7 +11,7 @@ import (
 )
 
 // No receipt passes an entry of the ledger while that crosses the links. So a large action, such as an import, is first
-// staged in small entries that change nothing else. A small act then names it by its digest, and carries it out whole.
+// staged in small entries that change nothing else. A small operation then names it by its digest, and carries it out whole.
 
 const (
 	// stagingLastsMs is how long a staging outlives its last piece. A command that is repeated within it carries on from there.
@@ -20,7 +20,7 @@ const (
 	maxStagedBytes = 64 << 20
 )
 
-// Piece is a part of an action, which is an encoded Act with nothing else set.
+// Piece is a part of an action, which is an encoded AdminOp with nothing else set.
 type Piece struct {
 	// Of is the digest of the whole.
 	Of     wire.Digest
@@ -92,8 +92,8 @@ func (s *State) dropStaging(of wire.Digest) {
 	s.changes.Pieces = append(s.changes.Pieces, Piece{Of: of})
 }
 
-// withStagedAction gives the act that a names, as if it had come in one entry.
-func (s *State) withStagedAction(a *Act) (*Act, *wire.Refusal) {
+// withStagedAction gives the operation that a names, as if it had come in one entry.
+func (s *State) withStagedAction(a *AdminOp) (*AdminOp, *wire.Refusal) {
 	staged := s.stagedOf(*a.Staged)
 	encoded := staged.bytes
 	s.expect(staged.storedChecksum, checksum.Of(0, encoded))
@@ -101,7 +101,7 @@ func (s *State) withStagedAction(a *Act) (*Act, *wire.Refusal) {
 		s.dropStaging(*a.Staged)
 		return nil, wire.Refuse(wire.Unavailable, "the parts of the command did not all reach the ledger in time")
 	}
-	var action Act
+	var action AdminOp
 	err := strictjson.Unmarshal(encoded, &action)
 	if err == nil {
 		err = action.checkUnderstood()
@@ -109,7 +109,7 @@ func (s *State) withStagedAction(a *Act) (*Act, *wire.Refusal) {
 	if err != nil { // as for a command that Decode refuses
 		panic(fmt.Errorf("a staged command: %w", err))
 	}
-	action.ActID, action.Request, action.After = a.ActID, a.Request, a.After
+	action.AdminOpID, action.Request, action.After = a.AdminOpID, a.Request, a.After
 	action.By, action.Time, action.Exchange = a.By, a.Time, a.Exchange
 	return &action, nil
 }

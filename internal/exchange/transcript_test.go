@@ -36,9 +36,9 @@ type script struct {
 	*harness
 	d *datadriven.TestData
 	// current is the exchange created last; tokens is who each token was when first used.
-	current string
-	tokens  map[string]exchange.Principal
-	acts    []exchange.Command
+	current  string
+	tokens   map[string]exchange.Principal
+	adminOps []exchange.Command
 }
 
 func arg[T any](s *script, key string, otherwise T) T {
@@ -69,13 +69,13 @@ func (s *script) run() string {
 			n.ValidationLabels = []byte{0, 1, 1, 0}
 		}
 		defer s.step(1)
-		return s.administer(name, exchange.Act{Create: &n})
+		return s.administer(name, exchange.AdminOp{Create: &n})
 	case "enrol":
 		en := &exchange.Enrol{Role: wire.RoleSite}
 		for _, n := range arg(s, "sites", []string{}) {
 			en.List = append(en.List, wire.Enrolment{Name: n, Kind: arg(s, "kind", ""), Region: arg(s, "region", ""), TokenHash: wire.HashToken(name + arg(s, "token", n))})
 		}
-		return s.administer(name, exchange.Act{Enrol: en})
+		return s.administer(name, exchange.AdminOp{Enrol: en})
 	case "amend":
 		a := &exchange.Amend{Role: wire.RoleSite, Name: site, Amendment: wire.Amendment{Revoke: s.d.HasArg("revoke")}}
 		if s.d.HasArg("token") {
@@ -91,9 +91,9 @@ func (s *script) run() string {
 		if s.d.HasArg("withdraw") {
 			a.Withdraw = new(arg(s, "withdraw", true))
 		}
-		return s.administer(name, exchange.Act{Amend: a})
+		return s.administer(name, exchange.AdminOp{Amend: a})
 	case "change":
-		return s.administer(name, exchange.Act{Change: &wire.ExchangeChange{SiteQuotaBytes: arg(s, "quota", uint64(0))}})
+		return s.administer(name, exchange.AdminOp{Change: &wire.ExchangeChange{SiteQuotaBytes: arg(s, "quota", uint64(0))}})
 	case "use":
 		d := e.DescribeSite(s.principal(e).ID)
 		return fmt.Sprintf("%d of %d bytes, %d of them in the archive", d.UsedBytes, d.QuotaBytes, d.ArchiveBytes)
@@ -103,10 +103,10 @@ func (s *script) run() string {
 		record := exchange.RecordTurnedAway{By: s.principal(e), Generation: s.number("generation", int(e.Generation))}
 		return outcome(s.apply(exchange.Command{RecordTurnedAway: &record}).Refusal)
 	case "repeat-act":
-		return outcome(s.apply(s.acts[len(s.acts)-arg(s, "back", 1)]).Refusal)
+		return outcome(s.apply(s.adminOps[len(s.adminOps)-arg(s, "back", 1)]).Refusal)
 	case "audit-log":
 		s.saveAll()
-		return lines(s.saved.Acts, func(a wire.Act) string { return a.What })
+		return lines(s.saved.AuditEntries, func(a wire.AuditEntry) string { return a.What })
 	case "wait":
 		for left := arg(s, "for", time.Second); left > 0; left -= 250 * time.Millisecond {
 			s.step(250)
@@ -125,7 +125,7 @@ func (s *script) run() string {
 		return s.scoreLine(e)
 	case "replace-validation":
 		set := &wire.ValidationSet{Name: arg(s, "name", ""), Labels: labelsOf(arg(s, "labels", []int{1, 0, 0, 0, 1, 1}))}
-		return s.administer(name, exchange.Act{Validation: set})
+		return s.administer(name, exchange.AdminOp{Validation: set})
 	case "bar":
 		return fmt.Sprint(e.Bar(0), e.Bar(1))
 	case "calibrations":
@@ -157,9 +157,9 @@ func (s *script) principal(e *exchange.Exchange) exchange.Principal {
 	return s.tokens[token]
 }
 
-func (s *script) administer(ex string, a exchange.Act) string {
-	s.acts = append(s.acts, s.act(ex, a))
-	return outcome(s.apply(s.acts[len(s.acts)-1]).Refusal)
+func (s *script) administer(ex string, a exchange.AdminOp) string {
+	s.adminOps = append(s.adminOps, s.adminOp(ex, a))
+	return outcome(s.apply(s.adminOps[len(s.adminOps)-1]).Refusal)
 }
 
 func (s *script) submitLine(e *exchange.Exchange, shard uint32) string {

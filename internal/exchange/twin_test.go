@@ -100,13 +100,13 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 	const sites, shards, horizonMs = 4, 3, 6000
 	h, twins, withdrawn := newHarness(t), make([]twin, shards), make([]bool, sites)
 	c := twinClock{generation: 1, bound: rng.Uint32N(4)}
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{
 		Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1, StalenessBound: &c.bound, ParticipationPercent: new(uint32(0)),
 		GenerationPeriod: wire.Duration(time.Second), Horizon: wire.Duration(horizonMs * time.Millisecond),
 	}}}))
 	for site := range sites {
 		list := []wire.Enrolment{{Name: fmt.Sprint(site), TokenHash: digestOf(site)}}
-		h.apply(h.act("x", exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}}))
+		h.apply(h.adminOp("x", exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}}))
 	}
 	h.step(1)
 	var sent []exchange.Upload
@@ -148,7 +148,7 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 		case roll < 97:
 			withdrawn[site] = rng.IntN(4) == 0
 			amend := &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint(site), Amendment: wire.Amendment{Withdraw: &withdrawn[site], Erase: withdrawn[site]}}
-			h.apply(h.act("x", exchange.Act{Amend: amend}))
+			h.apply(h.adminOp("x", exchange.AdminOp{Amend: amend}))
 			for i := range twins {
 				leaves := func(r twinReceipt) bool { return r.Site == site && withdrawn[site] }
 				if _, dropped := twins[i].without(leaves); dropped {

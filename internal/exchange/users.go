@@ -211,7 +211,7 @@ func (s *State) expireUsers() {
 		}
 		u.Revoked, u.Expired = true, true
 		s.putUser(i, u)
-		s.log(&Act{Time: u.expires(), By: Principal{Name: "the cluster"}}, fmt.Sprintf("user %s: the token expired", u.Name))
+		s.log(&AdminOp{Time: u.expires(), By: Principal{Name: "the cluster"}}, fmt.Sprintf("user %s: the token expired", u.Name))
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 var noon = time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC)
 
-// An office is a cluster at level 1 in which acts are made with tokens.
+// An office is a cluster at level 1 in which admin operations are sent with tokens.
 type office struct{ *harness }
 
 func newOffice(t *testing.T) office {
@@ -25,11 +25,11 @@ func (o office) owner(token string) exchange.Principal {
 	return p
 }
 
-func (o office) do(by exchange.Principal, a exchange.Act, want wire.Reason) {
+func (o office) do(by exchange.Principal, a exchange.AdminOp, want wire.Reason) {
 	o.t.Helper()
 	o.nonce++
-	a.By, a.Time, a.ActID = by, noon, exchange.ActID{StampMs: o.state.ClockMs, Nonce: o.nonce}
-	refusal := o.apply(exchange.Command{Act: &a}).Refusal
+	a.By, a.Time, a.AdminOpID = by, noon, exchange.AdminOpID{StampMs: o.state.ClockMs, Nonce: o.nonce}
+	refusal := o.apply(exchange.Command{AdminOp: &a}).Refusal
 	if refusal == nil && want != "" || refusal != nil && refusal.Reason != want {
 		o.t.Fatalf("got %v, want %q", refusal, want)
 	}
@@ -37,12 +37,12 @@ func (o office) do(by exchange.Principal, a exchange.Act, want wire.Reason) {
 
 func (o office) add(name string, role wire.Role, token string, lifetime time.Duration, want wire.Reason) {
 	o.t.Helper()
-	o.do(o.owner("admin"), exchange.Act{AddUser: &wire.NewUser{Name: name, Role: role, TokenHash: wire.HashToken(token), Lifetime: wire.Duration(lifetime)}}, want)
+	o.do(o.owner("admin"), exchange.AdminOp{AddUser: &wire.NewUser{Name: name, Role: role, TokenHash: wire.HashToken(token), Lifetime: wire.Duration(lifetime)}}, want)
 }
 
 func (o office) change(name string, c wire.UserChange, want wire.Reason) {
 	o.t.Helper()
-	o.do(o.owner("admin"), exchange.Act{ChangeUser: &exchange.ChangeUser{Name: name, UserChange: c}}, want)
+	o.do(o.owner("admin"), exchange.AdminOp{ChangeUser: &exchange.ChangeUser{Name: name, UserChange: c}}, want)
 }
 
 // wantRoles checks what each token stands for, before and after a restart.
@@ -75,7 +75,7 @@ func TestUsersThatAreRefused(t *testing.T) {
 	o.change("lead", wire.UserChange{}, wire.Malformed)
 	o.change("lead", wire.UserChange{TokenHash: wire.HashToken("admin")}, wire.Malformed)
 	o.wantRoles(map[string]wire.Role{"admin": wire.RoleAdmin, "first": wire.RoleViewer, "other": ""})
-	if refusal := newHarness(t).state.CheckLevel(&exchange.Act{AddUser: new(wire.NewUser)}); refusal == nil {
+	if refusal := newHarness(t).state.CheckLevel(&exchange.AdminOp{AddUser: new(wire.NewUser)}); refusal == nil {
 		t.Error("level 0 would get a command that the last release cannot read")
 	}
 }
@@ -84,7 +84,7 @@ func TestATokenExpiresByEitherClock(t *testing.T) {
 	o := newOffice(t)
 	o.add("deputy", wire.RoleAdmin, "first", 2*time.Second, "")
 	o.step(1000)
-	o.do(o.owner("first"), exchange.Act{AdminTokenHash: new(wire.HashToken("second"))}, "")
+	o.do(o.owner("first"), exchange.AdminOp{AdminTokenHash: new(wire.HashToken("second"))}, "")
 	o.step(999)
 	o.wantRoles(map[string]wire.Role{"admin": wire.RoleAdmin, "first": "", "second": wire.RoleAdmin})
 	open := o.owner("second")
@@ -97,7 +97,7 @@ func TestATokenExpiresByEitherClock(t *testing.T) {
 	}
 	o.step(1)
 	o.wantRoles(map[string]wire.Role{"second": ""})
-	o.do(open, exchange.Act{Note: "late"}, wire.BadToken)
+	o.do(open, exchange.AdminOp{Note: "late"}, wire.BadToken)
 
 	o.change("deputy", wire.UserChange{TokenHash: wire.HashToken("third")}, "")
 	o.step(1000)
@@ -116,7 +116,7 @@ func TestARequestOfAFormerUserDoesNotPassForItsSuccessors(t *testing.T) {
 	o.change("user7", wire.UserChange{Revoke: true}, "")
 	o.add("user7", wire.RoleAdmin, "7", 0, "") // a repeat brings no token back
 	o.add("new", wire.RoleAdmin, "new", 0, "")
-	o.do(open, exchange.Act{Note: "late"}, wire.BadToken)
+	o.do(open, exchange.AdminOp{Note: "late"}, wire.BadToken)
 	o.change("user8", wire.UserChange{Revoke: true}, "")
 	o.add("user8", wire.RoleViewer, "demoted", 0, "")
 	o.wantRoles(map[string]wire.Role{"7": "", "8": "", "9": wire.RoleAdmin, "new": wire.RoleAdmin, "demoted": wire.RoleViewer})
@@ -171,8 +171,8 @@ func TestAListFollowsOnlyWhatItsHistoryTookOver(t *testing.T) {
 	o.restart()
 	o.state.BeginRevocations(&after)
 	for point, want := range map[wire.AuditPoint]bool{
-		before.AuditPoint: true, {Incarnation: 10, Acts: before.Acts + 1}: true, after.AuditPoint: true,
-		{Incarnation: before.Incarnation, Acts: before.Acts + 1}: false, {Incarnation: 15}: false,
+		before.AuditPoint: true, {Incarnation: 10, AuditEntries: before.AuditEntries + 1}: true, after.AuditPoint: true,
+		{Incarnation: before.Incarnation, AuditEntries: before.AuditEntries + 1}: false, {Incarnation: 15}: false,
 	} {
 		if after.Follows(point) != want {
 			t.Errorf("whether the list follows %v should be %t", point, want)

@@ -56,10 +56,10 @@ func (e *Exchange) Level() wire.Level {
 	return e.state.Level
 }
 
-// Acts counts what the administrator has done in the cluster, such as erasing a site.
-func (e *Exchange) Acts() uint64 {
+// AuditEntries counts what the administrator has done in the cluster, such as erasing a site.
+func (e *Exchange) AuditEntries() uint64 {
 	e.state.testMeta()
-	return e.state.Acts
+	return e.state.AuditEntries
 }
 
 // NewestRule is that of a shard's newest version.

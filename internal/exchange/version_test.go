@@ -17,11 +17,11 @@ func crowdedExchange(t *testing.T, sites int) *harness {
 	for site := range sites {
 		enrol.List = append(enrol.List, wire.Enrolment{Name: fmt.Sprint(site), TokenHash: digestOf(site)})
 	}
-	h.apply(h.act("", exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{
+	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{
 		Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1,
 		StalenessBound: new(uint32(2)), ParticipationPercent: new(uint32(0)), GenerationPeriod: wire.Duration(time.Second),
 	}}}))
-	h.apply(h.act("x", exchange.Act{Enrol: enrol}))
+	h.apply(h.adminOp("x", exchange.AdminOp{Enrol: enrol}))
 	h.step(1)
 	return h
 }
@@ -46,7 +46,7 @@ func TestTheChangesSinceAnyVersionLeadToTheNewest(t *testing.T) {
 			h.step(700)
 		case roll < 5:
 			amend := &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint(site), Amendment: wire.Amendment{Withdraw: new(true), Erase: true}}
-			h.apply(h.act("x", exchange.Act{Amend: amend}))
+			h.apply(h.adminOp("x", exchange.AdminOp{Amend: amend}))
 		case roll < 6:
 			h.restart()
 		default:

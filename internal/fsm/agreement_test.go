@@ -169,7 +169,7 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 	case s.Admin.Name == "" || rs.random.IntN(500) == 0:
 		return exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: s.Incarnation + 1, Level: rs.level}}
 	case len(s.Existing()) < scriptExchanges:
-		return rs.act(s, exchange.Act{Create: rs.newExchange(len(s.Exchanges))})
+		return rs.adminOp(s, exchange.AdminOp{Create: rs.newExchange(len(s.Exchanges))})
 	}
 	e := s.Existing()[rs.random.IntN(scriptExchanges)]
 	if len(e.Sites) < scriptSites {
@@ -179,7 +179,7 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 			enrolment.Kind = wire.Hospital
 		}
 		enrol := &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{enrolment}}
-		return rs.act(s, exchange.Act{Exchange: e.Name, Enrol: enrol})
+		return rs.adminOp(s, exchange.AdminOp{Exchange: e.Name, Enrol: enrol})
 	}
 	site, _ := s.Principal(e.Sites[rs.random.IntN(scriptSites)].TokenHash)
 	revision := rs.made/8 + rs.random.Uint64N(3)
@@ -195,7 +195,7 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 		return exchange.Command{DeclareLost: &exchange.DeclareLost{Epoch: 1, Inquiry: s.LastInquiry, Payloads: rs.digests()}}
 	case roll < 45:
 		amendment := wire.Amendment{Withdraw: new(roll == 41), Erase: roll == 41 && revision%2 == 0, QuotaBytes: new(rs.random.Uint64N(3) * 2000)}
-		return rs.act(s, exchange.Act{Exchange: e.Name, Amend: &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: amendment}})
+		return rs.adminOp(s, exchange.AdminOp{Exchange: e.Name, Amend: &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: amendment}})
 	case roll < 55:
 		request := exchange.ScoreRequest{By: site, ValidationSerial: e.Validation.Serial, Revision: revision, Generation: generation, Digest: rs.digest()}
 		return exchange.Command{RecordScore: &exchange.RecordScore{
@@ -211,10 +211,10 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 		return exchange.Command{RegisterModels: &exchange.RegisterModels{By: site, Models: models}}
 	case roll < 59:
 		set := &wire.ValidationSet{Name: fmt.Sprint("set", rs.random.IntN(3)), Labels: []byte{1, 0}}
-		return rs.act(s, exchange.Act{Exchange: e.Name, Validation: set})
+		return rs.adminOp(s, exchange.AdminOp{Exchange: e.Name, Validation: set})
 	case roll < 61:
 		amendment := wire.Amendment{PositivesCap: new([]uint32{0, 8, 64, 64}[rs.random.IntN(4)])}
-		return rs.act(s, exchange.Act{Exchange: e.Name, Amend: &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: amendment}})
+		return rs.adminOp(s, exchange.AdminOp{Exchange: e.Name, Amend: &exchange.Amend{Role: wire.RoleSite, Name: site.Name, Amendment: amendment}})
 	case roll < 68:
 		return exchange.Command{RecordQuality: rs.report(e, site.ID)}
 	}
@@ -257,10 +257,10 @@ func (rs *randomScript) newExchange(number int) *wire.NewExchange {
 	return &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}
 }
 
-func (rs *randomScript) act(s *exchange.State, a exchange.Act) exchange.Command {
+func (rs *randomScript) adminOp(s *exchange.State, a exchange.AdminOp) exchange.Command {
 	a.By, _ = s.Principal(wire.HashToken("admin"))
-	a.ActID = exchange.ActID{StampMs: s.ClockMs, Nonce: rs.made}
-	return exchange.Command{Act: &a}
+	a.AdminOpID = exchange.AdminOpID{StampMs: s.ClockMs, Nonce: rs.made}
+	return exchange.Command{AdminOp: &a}
 }
 
 // digest is one of so few that receipts of different sites, shards and exchanges often share a payload.

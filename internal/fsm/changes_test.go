@@ -51,7 +51,7 @@ func TestChangesOfAnExchangeChangeNoVersionAndSurviveSaving(t *testing.T) {
 				}
 			}
 			for _, e := range restless.state.Existing() {
-				restless.apply(script.nextAct(restless.state, exchange.Act{Exchange: e.Name, Delete: &struct{}{}}))
+				restless.apply(script.nextAdminOp(restless.state, exchange.AdminOp{Exchange: e.Name, Delete: &struct{}{}}))
 			}
 			if inUse, slots := restless.payloads.Stats().Missing, restless.state.Slots(); inUse != 0 || slots != 0 || len(restless.state.Hashes.Archive) > 0 {
 				t.Errorf("with every exchange deleted, %d payloads and %d slots are in use, and the archive has %v", inUse, slots, restless.state.Hashes.Archive)
@@ -68,9 +68,9 @@ func TestChangesOfAnExchangeChangeNoVersionAndSurviveSaving(t *testing.T) {
 	}
 }
 
-func (rs *randomScript) nextAct(s *exchange.State, a exchange.Act) exchange.Command {
+func (rs *randomScript) nextAdminOp(s *exchange.State, a exchange.AdminOp) exchange.Command {
 	rs.made++
-	return rs.act(s, a)
+	return rs.adminOp(s, a)
 }
 
 func (rs *randomScript) nextOrChange(s *exchange.State) exchange.Command {
@@ -97,9 +97,9 @@ func (rs *randomScript) nextOrChange(s *exchange.State) exchange.Command {
 		{Shards: e.Shards + 1},
 	}
 	if rs.random.IntN(25) == 0 {
-		return rs.nextAct(s, exchange.Act{Exchange: e.Name, Delete: &struct{}{}})
+		return rs.nextAdminOp(s, exchange.AdminOp{Exchange: e.Name, Delete: &struct{}{}})
 	}
-	return rs.nextAct(s, exchange.Act{Exchange: e.Name, Change: &changes[rs.random.IntN(len(changes))]})
+	return rs.nextAdminOp(s, exchange.AdminOp{Exchange: e.Name, Change: &changes[rs.random.IntN(len(changes))]})
 }
 
 // publications remembers versions as they were when they were the newest.

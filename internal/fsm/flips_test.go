@@ -48,7 +48,7 @@ func TestARowInWhichABitHasFlippedOnItsWayToTheDiskIsNeitherLoadedNorSent(t *tes
 			last[place.Path] = place
 		}
 	}
-	for _, path := range []string{".Receipt.Version", ".Windows.Payloads.Digest", ".Samples.Value.Values", ".Trends.Value.BestSites", ".Acts.What"} {
+	for _, path := range []string{".Receipt.Version", ".Windows.Payloads.Digest", ".Samples.Value.Values", ".Trends.Value.BestSites", ".AuditEntries.What"} {
 		if last[path].Flip == nil {
 			t.Fatalf("the commands have made no %s", path)
 		}

@@ -173,13 +173,13 @@ func (m *Machine) save() (index uint64, err error) {
 	return m.saved, nil
 }
 
-// Acts reads the audit log.
-func (m *Machine) Acts() (acts []wire.Act, err error) {
+// AuditEntries reads the audit log.
+func (m *Machine) AuditEntries() (auditEntries []wire.AuditEntry, err error) {
 	err = m.Saved(func(s *state.Store) (err error) {
-		acts, err = s.Acts()
+		auditEntries, err = s.AuditEntries()
 		return err
 	})
-	return acts, err
+	return auditEntries, err
 }
 
 // ErrReset means that the state has gone back to nothing since a request began.

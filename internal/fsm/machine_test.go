@@ -51,15 +51,15 @@ func alone() *ledger.Membership {
 func newRig(t *testing.T, members *ledger.Membership, x wire.Settings) *rig {
 	r := &rig{members: members}
 	r.Machine, r.payloads = newMachine(t)
-	act := func(a exchange.Act) {
+	adminOp := func(a exchange.AdminOp) {
 		r.View(func(s *exchange.State) { a.By, _ = s.Principal(wire.HashToken("admin")) })
 		a.Nonce = r.index
-		r.apply(exchange.Command{Act: &a})
+		r.apply(exchange.Command{AdminOp: &a})
 	}
 	x.Name, x.Classes, x.ItemsPerShard = "x", []string{"a"}, 1
 	r.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin")}})
-	act(exchange.Act{Create: &wire.NewExchange{Settings: x}})
-	act(exchange.Act{Exchange: "x", Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}})
+	adminOp(exchange.AdminOp{Create: &wire.NewExchange{Settings: x}})
+	adminOp(exchange.AdminOp{Exchange: "x", Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "ann", TokenHash: wire.HashToken("ann")}}}})
 	return r
 }
 

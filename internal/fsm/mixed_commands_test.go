@@ -71,18 +71,18 @@ func mixCommands(t *testing.T, seed uint64) {
 		}
 		points = append(points, steady.state.Point())
 		sent := c
-		if a := c.Act; a != nil && i > 20 {
+		if a := c.AdminOp; a != nil && i > 20 {
 			a.Request, a.After = uint64(i), &points[max(0, i-random.IntN(2)*random.IntN(40))]
 			if a.Amend != nil && a.Amend.Withdraw != nil && *a.Amend.Withdraw {
 				a.Amend.Erase = true
 				met["erase"]++
 			}
-			b := must(json.Marshal(exchange.Act{Create: a.Create, Enrol: a.Enrol, Amend: a.Amend, Validation: a.Validation}))
+			b := must(json.Marshal(exchange.AdminOp{Create: a.Create, Enrol: a.Enrol, Amend: a.Amend, Validation: a.Validation}))
 			d := wire.Digest(sha256.Sum256(b))
 			for at := 0; at < len(b); at += 60 {
 				both(exchange.Command{Piece: &exchange.Piece{Of: d, Offset: uint32(at), Bytes: b[at:min(at+60, len(b))]}})
 			}
-			sent = exchange.Command{Act: &exchange.Act{ActID: a.ActID, Request: a.Request, After: a.After, By: a.By, Exchange: a.Exchange, Staged: &d}}
+			sent = exchange.Command{AdminOp: &exchange.AdminOp{AdminOpID: a.AdminOpID, Request: a.Request, After: a.After, By: a.By, Exchange: a.Exchange, Staged: &d}}
 			met["staged"]++
 			if doubt > 0 {
 				met["staged in doubt"]++
@@ -93,7 +93,7 @@ func mixCommands(t *testing.T, seed uint64) {
 		if d := cmp.Diff(o, raw(plain, c)); d != "" {
 			t.Fatal(seed, "staged and plain differ", d)
 		}
-		if sent.Act != nil && sent.Act.After != nil && sent.Act.After.Incarnation != h {
+		if sent.AdminOp != nil && sent.AdminOp.After != nil && sent.AdminOp.After.Incarnation != h {
 			met["old point"]++
 			if o.Refusal == nil {
 				t.Fatal("an old history's point passed")

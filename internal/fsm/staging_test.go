@@ -13,18 +13,18 @@ import (
 func TestAStagedImportIsAllOrNothingThroughRestartsAndSnapshots(t *testing.T) {
 	const sites = 30
 	r, script := newRigInMemory(t), new(randomScript)
-	act := func(a exchange.Act) *wire.Refusal {
+	adminOp := func(a exchange.AdminOp) *wire.Refusal {
 		script.made++
-		return r.apply(script.act(r.state, a)).Refusal
+		return r.apply(script.adminOp(r.state, a)).Refusal
 	}
 	r.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1}})
-	act(exchange.Act{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}})
+	adminOp(exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}})
 	enrol := &exchange.Enrol{Role: wire.RoleSite}
 	for i := range sites {
 		name := fmt.Sprint("site", i)
 		enrol.List = append(enrol.List, wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)})
 	}
-	encoded := must(json.Marshal(exchange.Act{Enrol: enrol}))
+	encoded := must(json.Marshal(exchange.AdminOp{Enrol: enrol}))
 	digest := wire.Digest(sha256.Sum256(encoded))
 	stage := func(from, to int) {
 		r.apply(exchange.Command{Piece: &exchange.Piece{Of: digest, Offset: uint32(from), Bytes: encoded[from:to]}})
@@ -35,7 +35,7 @@ func TestAStagedImportIsAllOrNothingThroughRestartsAndSnapshots(t *testing.T) {
 	}
 	commit := func(want int) {
 		t.Helper()
-		refusal := act(exchange.Act{Exchange: "x", Staged: &digest})
+		refusal := adminOp(exchange.AdminOp{Exchange: "x", Staged: &digest})
 		if got := len(r.state.Exchanges[0].Sites); got != want || (refusal == nil) != (want > 0) || refusal != nil && refusal.Final {
 			t.Fatalf("%d sites are enrolled, and not %d; the refusal is %v", got, want, refusal)
 		}

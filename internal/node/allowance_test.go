@@ -14,10 +14,10 @@ func withRoomForOne(t *testing.T) *exchange.State {
 	s.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin")})
 	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1000, SiteQuotaBytes: 3000}
 	enrol := &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "site", TokenHash: wire.HashToken("site")}}}
-	for i, act := range []exchange.Act{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: enrol}} {
-		act.By, _ = s.Principal(wire.HashToken("admin"))
-		act.Nonce = uint64(i)
-		if refusal := s.Administer(&act); refusal != nil {
+	for i, adminOp := range []exchange.AdminOp{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: enrol}} {
+		adminOp.By, _ = s.Principal(wire.HashToken("admin"))
+		adminOp.Nonce = uint64(i)
+		if refusal := s.Administer(&adminOp); refusal != nil {
 			t.Fatal(refusal)
 		}
 	}

@@ -15,12 +15,12 @@ func TestALaterHistoryGetsABoardOfItsOwn(t *testing.T) {
 		s := exchange.New()
 		s.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: uint32(incarnation)})
 		admin, _ := s.Principal(wire.HashToken("admin"))
-		for i, act := range []exchange.Act{
+		for i, adminOp := range []exchange.AdminOp{
 			{Create: &wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1}}},
 			{Exchange: "x", Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "h", Kind: wire.Hospital, TokenHash: wire.HashToken("h")}}}},
 		} {
-			act.By, act.Nonce = admin, uint64(i)
-			if refusal := s.Administer(&act); refusal != nil {
+			adminOp.By, adminOp.Nonce = admin, uint64(i)
+			if refusal := s.Administer(&adminOp); refusal != nil {
 				t.Fatal(refusal)
 			}
 		}

@@ -38,5 +38,5 @@ func (n *Node) NoteBackup(c Caller, b wire.SavedBackup) error {
 		return wire.Refuse(wire.Malformed, "the backup's time is after %s, which the clock of %s says", now.UTC().Format(time.RFC3339), n.Self.Name)
 	}
 	b.Time = b.Time.UTC()
-	return n.Administer(c, exchange.Act{BackedUp: &b})
+	return n.Administer(c, exchange.AdminOp{BackedUp: &b})
 }

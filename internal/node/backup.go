@@ -42,7 +42,7 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	defer n.backingUp.Store(false)
 	// All of the data is about to leave, which the log must show. Applying that here is also the barrier.
 	resets := n.Machine.Resets()
-	if err := n.Administer(c, exchange.Act{Note: fmt.Sprintf("began a backup at %s", n.Self.Name)}); err != nil {
+	if err := n.Administer(c, exchange.AdminOp{Note: fmt.Sprintf("began a backup at %s", n.Self.Name)}); err != nil {
 		return err
 	}
 	head := wire.Backup{Node: n.Self.Name, Time: n.WallClock().UTC()}

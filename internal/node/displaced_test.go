@@ -28,9 +28,9 @@ func pushScoreOutDuringStall(t *testing.T, withdraw, stallsFirst bool) {
 		GenerationPeriod: wire.Duration(50 * time.Millisecond), ParticipationPercent: new(uint32(0)),
 		StalenessBound: new(uint32(100_000)), HalfLife: new(uint32(0)),
 	}
-	leader.administer("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}})
+	leader.administer("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}})
 	enrolment := wire.Enrolment{Name: name, TokenHash: wire.HashToken(name)}
-	leader.administer(name, exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{enrolment}}})
+	leader.administer(name, exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{enrolment}}})
 	site := node.Caller{Principal: stalled.principal(name), Of: name}
 	set, shape, _, err := leader.ValidationSet(site, "initial")
 	require(t, err)
@@ -67,7 +67,7 @@ func pushScoreOutDuringStall(t *testing.T, withdraw, stallsFirst bool) {
 		})
 	}
 	amend := exchange.Amend{Role: wire.RoleSite, Name: name, Amendment: wire.Amendment{Withdraw: &withdraw}}
-	leader.administer(name, exchange.Act{Amend: &amend})
+	leader.administer(name, exchange.AdminOp{Amend: &amend})
 	stall.open()
 
 	err = <-answered

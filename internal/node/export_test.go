@@ -83,7 +83,7 @@ func TestAReplacedTokenGetsNoFurtherUploadOfTheShardUnderWay(t *testing.T) {
 			c := newCrowd(startCluster(t, 1)[0], sites, 1, wire.Shape{Classes: 1, Items: uploadBytes})
 			c.upload(c.sites, 1, 7)
 			stream := &slowReader{afterBytes: 4 * uploadBytes, meanwhile: sync.OnceFunc(func() {
-				c.administer("", exchange.Act{AdminTokenHash: new(wire.HashToken("next"))})
+				c.administer("", exchange.AdminOp{AdminTokenHash: new(wire.HashToken("next"))})
 			})}
 			require(t, copyOut(c, node.Caller{Principal: c.principal(adminToken), Of: crowdExchange}, stream))
 			if stream.Len() > sites/2*uploadBytes || !bytes.Contains(stream.Bytes(), []byte(wire.BadToken)) {
@@ -101,7 +101,7 @@ func TestAnExportAtANodeThatHasMissedTheReplacementOfItsTokenEnds(t *testing.T) 
 	c.upload(c.sites, 1, 7)
 	stream := &slowReader{afterBytes: 4 * uploadBytes, meanwhile: sync.OnceFunc(func() {
 		c.applying.shut()
-		nodes[1].administer("", exchange.Act{AdminTokenHash: new(wire.HashToken("next"))})
+		nodes[1].administer("", exchange.AdminOp{AdminTokenHash: new(wire.HashToken("next"))})
 		time.Sleep(300 * time.Millisecond)
 		time.AfterFunc(time.Second, c.applying.open)
 	})}
@@ -130,7 +130,7 @@ func TestANodeThatHasMissedTheReplacementOfATokenBeginsNoFurtherWriteToIt(t *tes
 				stream.meanwhile = sync.OnceFunc(func() {
 					before = stream.Len()
 					c.applying.shut()
-					nodes[1].administer("", exchange.Act{AdminTokenHash: new(wire.HashToken("next"))})
+					nodes[1].administer("", exchange.AdminOp{AdminTokenHash: new(wire.HashToken("next"))})
 					time.AfterFunc(300*time.Millisecond, c.applying.open)
 				})
 				require(t, copyOut(c, node.Caller{Principal: c.principal(adminToken), Of: crowdExchange}, stream))

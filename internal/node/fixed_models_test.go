@@ -68,7 +68,7 @@ func (r *resender) sendAndLose() {
 }
 
 func (r *resender) forbidFixedModels(forbid bool) {
-	r.administer(exchangeName, exchange.Act{Change: &wire.ExchangeChange{ForbidFixedModels: &forbid}})
+	r.administer(exchangeName, exchange.AdminOp{Change: &wire.ExchangeChange{ForbidFixedModels: &forbid}})
 }
 
 func TestAFixedModelsUploadThatWasLostTwiceDoesNotComeBackOnceThoseAreForbidden(t *testing.T) {

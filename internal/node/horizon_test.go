@@ -13,12 +13,12 @@ import (
 func TestNoListCanBeReadWhoseCalibrationHasBeenDropped(t *testing.T) {
 	c := &crowd{testNode: startCluster(t, 1)[0], shape: oneValue, shards: 1}
 	settings := wire.Settings{Name: crowdExchange, Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1, Horizon: wire.Duration(time.Second)}
-	c.administer("", exchange.Act{Create: &wire.NewExchange{Settings: settings}})
-	c.administer(crowdExchange, exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "a", TokenHash: wire.HashToken("a")}}}})
+	c.administer("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings}})
+	c.administer(crowdExchange, exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "a", TokenHash: wire.HashToken("a")}}}})
 	c.sites = []exchange.Principal{c.principal("a")}
 	// The second score takes the place of the first, which was on another set.
 	for i, set := range []string{"first", "second"} {
-		c.administer(crowdExchange, exchange.Act{Validation: &wire.ValidationSet{Name: set, Labels: []byte{0, 1}}})
+		c.administer(crowdExchange, exchange.AdminOp{Validation: &wire.ValidationSet{Name: set, Labels: []byte{0, 1}}})
 		request := exchange.ScoreRequest{By: c.sites[0], ValidationSerial: uint32(1 + i), Revision: 1, Generation: 1}
 		c.commit(exchange.Command{RecordScore: &exchange.RecordScore{ScoreRequest: request, Scale: []uint8{12}, Offset: []int8{int8(i)}, Losses: []uint32{500}}})
 		c.upload(c.sites, uint64(1+i), 7)

@@ -41,13 +41,13 @@ func newCrowd(n *testNode, sites int, shards uint32, shape wire.Shape) *crowd {
 		settings.Classes = append(settings.Classes, fmt.Sprint("c", class))
 	}
 	labels := slices.Repeat([]byte{0, 1}, shape.Classes*validationItems/2)
-	n.administer("", exchange.Act{Create: &wire.NewExchange{Settings: settings, ValidationLabels: labels}})
+	n.administer("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings, ValidationLabels: labels}})
 	list := make([]wire.Enrolment, sites)
 	for i := range list {
 		name := fmt.Sprint("site", i)
 		list[i] = wire.Enrolment{Name: name, TokenHash: wire.HashToken(name), Region: fmt.Sprint("region", i%regions)}
 	}
-	n.administer(crowdExchange, exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}})
+	n.administer(crowdExchange, exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}})
 	for _, site := range list {
 		p, _ := n.Known(site.TokenHash)
 		c.sites = append(c.sites, p)

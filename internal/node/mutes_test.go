@@ -42,13 +42,13 @@ func TestMutesAndANewRuleReachThoseWhoFollowALongList(t *testing.T) {
 	}
 
 	follow(wire.RuleUnaudited, 1, 1)
-	c.administer(crowdExchange, exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site0", Amendment: wire.Amendment{Mute: &wire.MuteChange{Class: "c1"}}}})
+	c.administer(crowdExchange, exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site0", Amendment: wire.Amendment{Mute: &wire.MuteChange{Class: "c1"}}}})
 	follow(wire.RuleUnaudited, 1, 0)
 	audit := &wire.AuditChange{Labels: bytes.Repeat([]byte{0, 1}, 300)}
 	for item := range uint64(300) {
 		audit.Items = append(audit.Items, item)
 	}
-	c.administer(crowdExchange, exchange.Act{Audit: audit})
+	c.administer(crowdExchange, exchange.AdminOp{Audit: audit})
 	c.upload(loud, 2, 99)
 	if v := read(node.Query{}); v.Rule != wire.RuleAudited {
 		t.Errorf("with audit labels, an upload makes a version of rule %d", v.Rule)

@@ -18,7 +18,7 @@ func TestAChangeOfNodesWaitsForAContraryOneThatMayStillBeMade(t *testing.T) {
 	n, other := nodes[0], nodes[2].Self
 	removal, err := json.Marshal(ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: other.Name}, EvenIfUnknown: true})
 	require(t, err)
-	n.administer("", exchange.Act{Node: other.Name, NodeChange: string(removal), Note: "asked to remove it"})
+	n.administer("", exchange.AdminOp{Node: other.Name, NodeChange: string(removal), Note: "asked to remove it"})
 
 	admin := node.Caller{Principal: n.principal(adminToken)}
 	keep := ledger.Change{Verb: ledger.Add, Node: other}
@@ -34,10 +34,10 @@ func TestALateCopyOfAChangeOfNodesIsOvertakenByAChangeOfAnother(t *testing.T) {
 	before, err := n.Point()
 	require(t, err)
 	first := node.Caller{Principal: n.principal(adminToken), Request: 7, After: &before}
-	removal := exchange.Act{Node: "a", Note: "asked to remove a"}
+	removal := exchange.AdminOp{Node: "a", Note: "asked to remove a"}
 	require(t, n.Administer(first, removal))
 	require(t, n.Administer(first, removal))
-	n.administer("", exchange.Act{Node: "b", Note: "asked to remove b"})
+	n.administer("", exchange.AdminOp{Node: "b", Note: "asked to remove b"})
 	if err := n.Administer(first, removal); !wire.IsRefusal(err, wire.Overtaken) {
 		t.Error("the late copy gave", err)
 	}

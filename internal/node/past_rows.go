@@ -32,12 +32,12 @@ type pastRows struct {
 	count  int // of rows and of slots
 }
 
-// copiedSlots are a shard's slots as they were at one version, after so many acts of the administrator.
+// copiedSlots are a shard's slots as they were at one version, after so many operations of the administrator.
 type copiedSlots struct {
-	past          *exchange.Past
-	count         int
-	version, acts uint64
-	at            time.Time
+	past                  *exchange.Past
+	count                 int
+	version, auditEntries uint64
+	at                    time.Time
 }
 
 // pastOf is Exchange.Past for a reader of one version. It is called under the terms of Machine.View.
@@ -45,14 +45,14 @@ func (c *pastRows) pastOf(e *exchange.Exchange, key cacheKey, number uint64) (*e
 	c.mu.Lock()
 	known := c.slots[key]
 	c.mu.Unlock()
-	if number <= known.version && known.acts == e.Acts() && time.Since(known.at) < slotsSharedFor {
+	if number <= known.version && known.auditEntries == e.AuditEntries() && time.Since(known.at) < slotsSharedFor {
 		return known.past, nil
 	}
 	past, refusal := e.Past(key.shard)
 	if refusal != nil {
 		return nil, refusal
 	}
-	fresh := copiedSlots{past: past, count: e.MostReceipts(key.shard, true), version: e.NewestNumber(key.shard), acts: e.Acts(), at: time.Now()}
+	fresh := copiedSlots{past: past, count: e.MostReceipts(key.shard, true), version: e.NewestNumber(key.shard), auditEntries: e.AuditEntries(), at: time.Now()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.makeRoom()

@@ -25,5 +25,5 @@ func (n *Node) RecoverAdmin(hash wire.Digest, after, signature string) error {
 	if err != nil {
 		return err
 	}
-	return n.Administer(c, exchange.Act{AdminTokenHash: &hash})
+	return n.Administer(c, exchange.AdminOp{AdminTokenHash: &hash})
 }

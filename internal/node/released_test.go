@@ -54,7 +54,7 @@ func TestAVersionThatWasJustReadCanBeRecomputedAfterAWithdrawal(t *testing.T) {
 	c.upload(c.sites[1:], 1, 90)
 	read := c.mustRead(node.Query{Labels: wire.ExactLabels})
 	amend := exchange.Amend{Role: wire.RoleSite, Name: c.sites[1].Name, Amendment: wire.Amendment{Withdraw: new(true)}}
-	c.administer(crowdExchange, exchange.Act{Amend: &amend})
+	c.administer(crowdExchange, exchange.AdminOp{Amend: &amend})
 
 	admin := node.Caller{Principal: c.principal(adminToken), Of: crowdExchange}
 	id := wire.ReceiptID{Exchange: crowdExchange, Version: read.Number, Site: c.sites[1].Name}
@@ -67,7 +67,7 @@ func TestAVersionThatWasJustReadCanBeRecomputedAfterAWithdrawal(t *testing.T) {
 
 	// The operator can still ask for more.
 	amend.Erase = true
-	c.administer(crowdExchange, exchange.Act{Amend: &amend})
+	c.administer(crowdExchange, exchange.AdminOp{Amend: &amend})
 	if _, err := c.Content(admin, id); !wire.IsRefusal(err, wire.TooOld) {
 		t.Errorf("after an erasure, asking for the content gave %v", err)
 	}

@@ -68,7 +68,7 @@ func TestANodeDescribesItselfAsItIsAfterWaitingForASlowPeer(t *testing.T) {
 			select {
 			case answer := <-asked:
 				defer close(answer)
-				asker.administer(exchangeName, exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: siteName, Amendment: wire.Amendment{Withdraw: new(true)}}})
+				asker.administer(exchangeName, exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: siteName, Amendment: wire.Amendment{Withdraw: new(true)}}})
 				answer <- wire.NodeStatus{Name: "slow", Applied: asker.OwnStatus().Applied}
 			case status := <-done:
 				for _, n := range status.Nodes {

@@ -25,9 +25,9 @@ func TestARevokedUsersStreamEnds(t *testing.T) {
 			c := newCrowd(startCluster(t, 1)[0], sites, 1, wire.Shape{Classes: 1, Items: uploadBytes})
 			c.upload(c.sites, 1, 7)
 			require(t, c.Finalize(node.Caller{Principal: c.principal(adminToken)}, wire.Level1))
-			c.administer("", exchange.Act{AddUser: &wire.NewUser{Name: "user", Role: role, TokenHash: wire.HashToken("user")}})
+			c.administer("", exchange.AdminOp{AddUser: &wire.NewUser{Name: "user", Role: role, TokenHash: wire.HashToken("user")}})
 			stream := &slowReader{afterBytes: 4 * uploadBytes, meanwhile: sync.OnceFunc(func() {
-				c.administer("", exchange.Act{ChangeUser: &exchange.ChangeUser{Name: "user", UserChange: wire.UserChange{Revoke: true}}})
+				c.administer("", exchange.AdminOp{ChangeUser: &exchange.ChangeUser{Name: "user", UserChange: wire.UserChange{Revoke: true}}})
 			})}
 			require(t, copyOut(c, node.Caller{Principal: c.principal("user"), Of: crowdExchange}, stream))
 			if stream.Len() > sites/2*uploadBytes || !bytes.Contains(stream.Bytes(), []byte(wire.BadToken)) {
@@ -37,14 +37,14 @@ func TestARevokedUsersStreamEnds(t *testing.T) {
 	}
 }
 
-// The act is dated two hours back, so the ledger's clock has missed that time, as it does in an outage.
+// The operation is dated two hours back, so the ledger's clock has missed that time, as it does in an outage.
 func TestATokenExpiresWhileTheLedgersClockStands(t *testing.T) {
 	n := startCluster(t, 1)[0]
 	admin := n.principal(adminToken)
 	require(t, n.Finalize(node.Caller{Principal: admin}, wire.Level1))
 	hash := wire.HashToken("user")
-	_, err := n.Ledger.Propose(exchange.Command{Act: &exchange.Act{
-		ActID: exchange.ActID{StampMs: n.Machine.Clock().Ms}, By: admin, Time: time.Now().Add(-2 * time.Hour),
+	_, err := n.Ledger.Propose(exchange.Command{AdminOp: &exchange.AdminOp{
+		AdminOpID: exchange.AdminOpID{StampMs: n.Machine.Clock().Ms}, By: admin, Time: time.Now().Add(-2 * time.Hour),
 		AddUser: &wire.NewUser{Name: "user", Role: wire.RoleViewer, TokenHash: hash, Lifetime: wire.Duration(time.Hour)},
 	}}.Encode()).Wait(t.Context())
 	require(t, err)

@@ -65,7 +65,7 @@ func (n *Node) logVouches(ctx context.Context) {
 			n.Machine.View(func(s *exchange.State) {
 				c.Principal = exchange.Principal{Role: wire.RoleAdmin, Name: s.Admin.Name, Serial: s.Admin.Serial}
 			})
-			if n.Administer(c, exchange.Act{Note: record}) == nil {
+			if n.Administer(c, exchange.AdminOp{Note: record}) == nil {
 				n.Ledger.ForgetVouch(record)
 			}
 		}

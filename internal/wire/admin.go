@@ -228,19 +228,19 @@ type Readers struct {
 	Readers []Reader `json:"readers"`
 }
 
-// Act is one line of the audit log.
-type Act struct {
+// AuditEntry is one line of the audit log.
+type AuditEntry struct {
 	Number uint64 `json:"number"`
-	// Time is the wall clock of the node that took the request. The first act of a cluster has none.
+	// Time is the wall clock of the node that took the request. The first entry of a cluster has none.
 	Time     time.Time `json:"time,omitzero"`
 	By       string    `json:"by"`
 	Exchange string    `json:"exchange,omitempty"`
 	What     string    `json:"what"`
 }
 
-// AuditLog lists administrative acts, oldest first.
+// AuditLog lists administrative operations, oldest first.
 type AuditLog struct {
-	Acts []Act `json:"acts"`
+	AuditEntries []AuditEntry `json:"acts"`
 }
 
 // Credentials is the file that a site, reader or administrator is given.

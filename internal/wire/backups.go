@@ -34,13 +34,13 @@ type Revocations struct {
 
 // AuditPoint is a length of the audit log in an incarnation.
 type AuditPoint struct {
-	Incarnation uint32 `json:"history" hash:"History"`
-	Acts        uint64 `json:"acts" hash:"Acts"`
+	Incarnation  uint32 `json:"history" hash:"History"`
+	AuditEntries uint64 `json:"acts" hash:"Acts"`
 }
 
-// Follows says whether the list's cluster had every act up to p. Any other list could bring ended tokens back.
+// Follows says whether the list's cluster had every audit entry up to p. Any other list could bring ended tokens back.
 func (r *Revocations) Follows(p AuditPoint) bool {
-	covers := func(q AuditPoint) bool { return q.Incarnation == p.Incarnation && q.Acts >= p.Acts }
+	covers := func(q AuditPoint) bool { return q.Incarnation == p.Incarnation && q.AuditEntries >= p.AuditEntries }
 	return covers(r.AuditPoint) || slices.ContainsFunc(r.Ancestors, covers)
 }
 

@@ -20,7 +20,7 @@ func TestABackupFromBeforeLevelsIsRestoredWhole(t *testing.T) {
 	dir := unpack(t, beforeLevels)
 	n, old := serveBackup(t, filepath.Join(dir, "backup")), readJSON[recorded](t, dir, "disk/answers.json")
 	n.expect(t, old, inABackup, "history", "used_bytes")
-	n.expectActs(t, old)
+	n.expectAuditEntries(t, old)
 	n.expectLevel(t, wire.Level1)
 	n.expectVerified(t)
 

@@ -89,7 +89,7 @@ func openMachine(t *testing.T, fs vfs.FS, data string) *fsm.Machine {
 	return m
 }
 
-// watched stops at an entry, and notes which fields of commands and acts it has met.
+// watched stops at an entry, and notes which fields of commands and admin operations it has met.
 type watched struct {
 	*fsm.Machine
 	until uint64
@@ -108,8 +108,8 @@ func (m *watched) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	for _, e := range entries {
 		c := must(exchange.Decode(e.Command))
 		note(c)
-		if c.Act != nil {
-			note(*c.Act)
+		if c.AdminOp != nil {
+			note(*c.AdminOp)
 		}
 	}
 	m.Machine.Apply(entries, mark)

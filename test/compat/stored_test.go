@@ -24,7 +24,7 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 			n, old := serveDisk(t, filepath.Join(unpack(t, archive), disk))
 			// The backup was taken after the answers, and is in the audit log.
 			n.expect(t, old, everything, "acts")
-			n.expectActs(t, old)
+			n.expectAuditEntries(t, old)
 			n.expectVerified(t)
 
 			n.finalize(t)
@@ -78,7 +78,7 @@ func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
 	n, old := serveBackupAt(t, filepath.Join(dir, "backup"), wire.NewestLevel), readJSON[recorded](t, dir, "disk/answers.json")
 	n.expectLevel(t, wire.NewestLevel)
 	n.expect(t, old, inABackup, "history", "used_bytes")
-	n.expectActs(t, old)
+	n.expectAuditEntries(t, old)
 	n.expectVerified(t)
 }
 
@@ -87,7 +87,7 @@ func TestAnOldBackupIsRestoredWhole(t *testing.T) {
 	dir := unpack(t, level0)
 	n, old := serveBackup(t, filepath.Join(dir, "backup")), readJSON[recorded](t, dir, "disk/answers.json")
 	n.expect(t, old, inABackup, "history", "used_bytes")
-	n.expectActs(t, old)
+	n.expectAuditEntries(t, old)
 	n.expectVerified(t)
 
 	n.finalize(t)
@@ -129,8 +129,8 @@ func (n *node) finalize(t *testing.T) {
 	n.expectLevel(t, wire.NewestLevel)
 }
 
-// expectActs wants the audit log to begin with the recorded one.
-func (n *node) expectActs(t *testing.T, old recorded) {
+// expectAuditEntries wants the audit log to begin with the recorded one.
+func (n *node) expectAuditEntries(t *testing.T, old recorded) {
 	t.Helper()
 	want := decode(old.Answers["/v1/audit-log"].JSON).(map[string]any)["acts"].([]any)
 	got := decode(n.get(bounded(t), "/v1/audit-log").JSON).(map[string]any)["acts"].([]any)

@@ -39,9 +39,9 @@ func newState() *exchange.State {
 	admin, _ := st.Principal(wire.Digest{})
 	settings := wire.Settings{Name: "x", Classes: []string{"a"}, Shards: roster.PartitionCount, ItemsPerShard: 1}
 	site := &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "site", TokenHash: wire.Digest{1}}}}
-	for i, act := range []exchange.Act{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: site}} {
-		act.By, act.Nonce = admin, uint64(i)
-		if refusal := st.Apply(exchange.Command{Act: &act}).Refusal; refusal != nil {
+	for i, adminOp := range []exchange.AdminOp{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: site}} {
+		adminOp.By, adminOp.Nonce = admin, uint64(i)
+		if refusal := st.Apply(exchange.Command{AdminOp: &adminOp}).Refusal; refusal != nil {
 			panic(refusal)
 		}
 	}

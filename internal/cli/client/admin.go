@@ -100,10 +100,10 @@ func (c *Client) RotateAdmin(ctx context.Context, hash wire.Digest) error {
 	return c.Call(ctx, http.MethodPut, "/v1/admin/token", map[string]wire.Digest{"token_hash": hash}, nil)
 }
 
-// AuditLog lists every administrative act, oldest first.
-func (c *Client) AuditLog(ctx context.Context) ([]wire.Act, error) {
+// AuditLog lists every administrative operation, oldest first.
+func (c *Client) AuditLog(ctx context.Context) ([]wire.AuditEntry, error) {
 	log, err := call[wire.AuditLog](ctx, c, http.MethodGet, "/v1/audit-log", nil)
-	return log.Acts, err
+	return log.AuditEntries, err
 }
 
 // StatusAt is the cluster as one node sees it.

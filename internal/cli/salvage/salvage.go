@@ -1,5 +1,5 @@
 // Package salvage finds what a node's disk holds and the running cluster does not: receipts that were given to sites,
-// and acts that were confirmed to an administrator, by a part of the cluster that has since been outvoted.
+// and operations that were confirmed to an administrator, by a part of the cluster that has since been outvoted.
 package salvage
 
 import (
@@ -18,8 +18,8 @@ import (
 
 // Findings is what only the disk has.
 type Findings struct {
-	Receipts []Receipt  `json:"receipts"`
-	Acts     []wire.Act `json:"acts"`
+	Receipts     []Receipt         `json:"receipts"`
+	AuditEntries []wire.AuditEntry `json:"acts"`
 }
 
 // Receipt is one that the cluster does not know, or has given to another upload.
@@ -51,19 +51,19 @@ func Compare(ctx context.Context, m *fsm.Machine, cluster *client.Client) (Findi
 		}
 	}
 	var err error
-	findings.Acts, err = missingActs(ctx, m, cluster)
+	findings.AuditEntries, err = missingAuditEntries(ctx, m, cluster)
 	return findings, err
 }
 
-func missingActs(ctx context.Context, m *fsm.Machine, cluster *client.Client) (acts []wire.Act, err error) {
+func missingAuditEntries(ctx context.Context, m *fsm.Machine, cluster *client.Client) (auditEntries []wire.AuditEntry, err error) {
 	theirs, err := cluster.AuditLog(ctx)
 	if err != nil {
 		return nil, err
 	}
-	acts, err = m.Acts()
-	return slices.DeleteFunc(acts, func(ours wire.Act) bool {
+	auditEntries, err = m.AuditEntries()
+	return slices.DeleteFunc(auditEntries, func(ours wire.AuditEntry) bool {
 		// An incarnation that the disk began is nothing for an operator to repeat.
-		return strings.HasPrefix(ours.What, "began history ") || slices.ContainsFunc(theirs, func(a wire.Act) bool {
+		return strings.HasPrefix(ours.What, "began history ") || slices.ContainsFunc(theirs, func(a wire.AuditEntry) bool {
 			return a.Time.Equal(ours.Time) && a.Exchange == ours.Exchange && a.What == ours.What
 		})
 	}), err

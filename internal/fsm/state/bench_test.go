@@ -42,7 +42,7 @@ func newNetwork() *network {
 			n.positives[site][class] = byte(n.random.IntN(12))
 		}
 	}
-	for i, a := range []exchange.Act{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: enrol}} {
+	for i, a := range []exchange.AdminOp{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: enrol}} {
 		a.By, _ = n.Principal(wire.HashToken("admin"))
 		a.Nonce = uint64(i)
 		if refusal := n.Administer(&a); refusal != nil {
@@ -139,11 +139,11 @@ func (n *network) scoreEverySite() {
 	e := n.Exchanges[0]
 	if e.Validation.Name == "" {
 		labels := slices.Repeat([]byte{0, 1}, classes)
-		act := exchange.Act{Exchange: e.Name, Validation: &wire.ValidationSet{Name: "set", Labels: labels}}
-		act.By, _ = n.Principal(wire.HashToken("admin"))
-		act.StampMs = n.ClockMs
-		act.Nonce = n.random.Uint64()
-		n.Administer(&act)
+		adminOp := exchange.AdminOp{Exchange: e.Name, Validation: &wire.ValidationSet{Name: "set", Labels: labels}}
+		adminOp.By, _ = n.Principal(wire.HashToken("admin"))
+		adminOp.StampMs = n.ClockMs
+		adminOp.Nonce = n.random.Uint64()
+		n.Administer(&adminOp)
 	}
 	for id, site := range e.Sites {
 		record := &exchange.RecordScore{ScoreRequest: exchange.ScoreRequest{ValidationSerial: e.Validation.Serial, Revision: n.revisions[id] + 1, Generation: e.Generation}}

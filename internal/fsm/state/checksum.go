@@ -95,21 +95,21 @@ func readSmallRows(db pebble.Reader) (head, *exchange.Changes, error) {
 		scanJSON(db, kindSite, &c.Sites), scanJSON(db, kindReader, &c.Readers), scanJSON(db, kindFreed, &c.Freed),
 		scanJSON(db, kindValidation, &c.Validations), scanJSON(db, kindAudit, &c.Audits), scanJSON(db, kindCalibration, &c.Calibrations),
 		scanJSON(db, kindTrend, &c.Trends), scanPredictions(db, &c.Predictions), scanPieces(db, &c.Pieces))
-	_, acts, actsErr := readActs(db)
-	if err = errors.Join(err, actsErr); err != nil {
+	_, auditEntries, auditErr := readAuditEntries(db)
+	if err = errors.Join(err, auditErr); err != nil {
 		return h, nil, fmt.Errorf("a row of the saved state: %w", err)
 	}
-	c.Checksum.Acts = acts
+	c.Checksum.AuditEntries = auditEntries
 	return h, c, nil
 }
 
-func readActs(db pebble.Reader) (acts []wire.Act, sum uint64, err error) {
-	acts = []wire.Act{}
-	err = scanJSON(db, kindAct, &acts)
-	for i := range acts {
-		sum += exchange.ActHash(&acts[i])
+func readAuditEntries(db pebble.Reader) (auditEntries []wire.AuditEntry, sum uint64, err error) {
+	auditEntries = []wire.AuditEntry{}
+	err = scanJSON(db, kindAuditEntry, &auditEntries)
+	for i := range auditEntries {
+		sum += exchange.AuditEntryHash(&auditEntries[i])
 	}
-	return acts, sum, err
+	return auditEntries, sum, err
 }
 
 // condemnIfChanged is for an error from reading a database that has been loaded. This release has understood all that

@@ -34,7 +34,7 @@ func TestRowsWithoutAChecksumAreNeitherLoadedNorSent(t *testing.T) {
 		if _, err := io.ReadAll(rows); err == nil {
 			t.Errorf("%s, and a snapshot is sent", name)
 		}
-		if _, err := s.Acts(); err == nil {
+		if _, err := s.AuditEntries(); err == nil {
 			t.Errorf("%s, and the audit log is served", name)
 		}
 	}

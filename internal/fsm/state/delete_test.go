@@ -18,8 +18,8 @@ func TestAnExchangeIsWidenedAndThenDeletedDuringSaves(t *testing.T) {
 		check(scan(batches.db, kind, func(_, _ []byte) error { rows++; return nil }))
 		return rows
 	}
-	widen := exchange.Act{Change: &wire.ExchangeChange{AddClasses: []string{"b"}}}
-	for i, a := range []exchange.Act{widen, {Delete: &struct{}{}}, {Note: "nothing"}} {
+	widen := exchange.AdminOp{Change: &wire.ExchangeChange{AddClasses: []string{"b"}}}
+	for i, a := range []exchange.AdminOp{widen, {Delete: &struct{}{}}, {Note: "nothing"}} {
 		exists := len(st.Existing()) > 0
 		if exists {
 			st.play(20)
@@ -30,7 +30,7 @@ func TestAnExchangeIsWidenedAndThenDeletedDuringSaves(t *testing.T) {
 		}
 		a.By, _ = st.Principal(wire.HashToken("admin"))
 		a.Exchange, a.StampMs = "x", st.ClockMs
-		if refusal := st.Apply(exchange.Command{Act: &a}).Refusal; refusal != nil {
+		if refusal := st.Apply(exchange.Command{AdminOp: &a}).Refusal; refusal != nil {
 			t.Fatal(refusal)
 		}
 		check(batches.Save(c, Position{Index: uint64(i + 1)}))

@@ -40,10 +40,10 @@ func newBusyState() *busyState {
 		Name: "x", Classes: []string{"a"}, Shards: busyShards, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
 		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), Horizon: wire.Duration(8 * time.Second),
 	}}
-	for i, a := range []exchange.Act{{Create: create}, {Enrol: enrol}} {
+	for i, a := range []exchange.AdminOp{{Create: create}, {Enrol: enrol}} {
 		a.By, _ = s.Principal(wire.HashToken("admin"))
 		a.Exchange, a.Nonce = "x", uint64(i)
-		s.Apply(exchange.Command{Act: &a})
+		s.Apply(exchange.Command{AdminOp: &a})
 	}
 	return s
 }

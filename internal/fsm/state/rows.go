@@ -21,7 +21,7 @@ const format = 8
 
 // A key is a kind and then big-endian numbers.
 const (
-	kindAct         = 'a' // number
+	kindAuditEntry  = 'a' // number
 	kindAudit       = 'b' // exchange
 	kindCharter     = 'c' // exchange
 	kindWindow      = 'e' // exchange, until, first
@@ -43,7 +43,7 @@ const (
 // knownKinds has every kind above. Load refuses a store that has rows of any other.
 var knownKinds = []byte{
 	kindCalibration, kindValidation, kindAudit, kindTrend, kindPredictions, kindPiece,
-	kindFreed, kindAct, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
+	kindFreed, kindAuditEntry, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
 }
 
 const slotKeyBytes = 1 + 3*4
@@ -93,8 +93,8 @@ func keyOf(dst []byte, row any) []byte {
 	switch r := row.(type) {
 	case head:
 		return key(dst, kindHead)
-	case wire.Act:
-		return be.AppendUint64(key(dst, kindAct), r.Number)
+	case wire.AuditEntry:
+		return be.AppendUint64(key(dst, kindAuditEntry), r.Number)
 	case exchange.Charter:
 		return key(dst, kindCharter, r.ID)
 	case exchange.Keyed[exchange.Progress]:
@@ -132,7 +132,7 @@ func editSmallRows(b *edits, c *exchange.Changes, h head) error {
 		note(errors.Join(err, b.Set(k, v, nil)))
 	}
 	setJSON(h)
-	for _, r := range c.Acts {
+	for _, r := range c.AuditEntries {
 		setJSON(r)
 	}
 	for _, r := range c.Charters {
@@ -338,18 +338,18 @@ func (d *database) load() (st *exchange.State, at Position, err error) {
 	return loaded, h.Position, nil
 }
 
-// Acts reads the audit log.
-func (s *Store) Acts() ([]wire.Act, error) {
+// AuditEntries reads the audit log.
+func (s *Store) AuditEntries() ([]wire.AuditEntry, error) {
 	snap := s.db.NewSnapshot()
 	defer snap.Close()
 	h, headErr := readHead(snap)
-	acts, sum, err := readActs(snap)
-	if err = errors.Join(headErr, err); err == nil && h.Checksum.Acts != sum {
+	auditEntries, sum, err := readAuditEntries(snap)
+	if err = errors.Join(headErr, err); err == nil && h.Checksum.AuditEntries != sum {
 		err = errRowsChanged
 	}
 	if err != nil {
 		s.condemnIfChanged(s.db, err)
 		return nil, err
 	}
-	return acts, nil
+	return auditEntries, nil
 }

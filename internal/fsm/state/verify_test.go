@@ -152,7 +152,7 @@ func TestASavedRowThatHasChangedOrGoneIsNeitherLoadedNorSent(t *testing.T) {
 			check(db.Set(k, v, pebble.NoSync))
 		},
 	} {
-		for _, kind := range []byte{kindAct, kindCharter, kindProgress, kindSite, kindSlot} {
+		for _, kind := range []byte{kindAuditEntry, kindCharter, kindProgress, kindSite, kindSlot} {
 			s := open(t, newFS())
 			check(s.Save(changes, Position{Index: 1}))
 			it := must(s.db.NewIter(nil))
@@ -163,7 +163,7 @@ func TestASavedRowThatHasChangedOrGoneIsNeitherLoadedNorSent(t *testing.T) {
 			if _, _, err := s.Load(); err == nil {
 				t.Errorf("a row of the kind %c %s, and the state is loaded", k[0], name)
 			}
-			if _, err := s.Acts(); err == nil && kind == kindAct {
+			if _, err := s.AuditEntries(); err == nil && kind == kindAuditEntry {
 				t.Errorf("an act %s, and the audit log is served", name)
 			}
 			_, rows, err := s.Snapshot()

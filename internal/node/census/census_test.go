@@ -30,7 +30,7 @@ func newNetwork(t testing.TB, shards uint32, classes, hospitals, clinics, region
 	for class := range classes {
 		settings.Classes = append(settings.Classes, fmt.Sprint("c", class))
 	}
-	n.act(1, exchange.Act{Create: &wire.NewExchange{Settings: settings}})
+	n.adminOp(1, exchange.AdminOp{Create: &wire.NewExchange{Settings: settings}})
 	var sites []wire.Enrolment
 	for id := range hospitals + clinics {
 		name := fmt.Sprint("site", id)
@@ -40,15 +40,15 @@ func newNetwork(t testing.TB, shards uint32, classes, hospitals, clinics, region
 		}
 		sites = append(sites, site)
 	}
-	n.act(2, exchange.Act{Exchange: "x", Enrol: &exchange.Enrol{Role: wire.RoleSite, List: sites}})
+	n.adminOp(2, exchange.AdminOp{Exchange: "x", Enrol: &exchange.Enrol{Role: wire.RoleSite, List: sites}})
 	n.e = n.state.Exchanges[0]
 	return n
 }
 
-func (n *network) act(nonce uint64, a exchange.Act) {
+func (n *network) adminOp(nonce uint64, a exchange.AdminOp) {
 	a.By, _ = n.state.Principal(wire.HashToken("admin"))
-	a.ActID = exchange.ActID{Nonce: nonce}
-	if refusal := n.state.Apply(exchange.Command{Act: &a}).Refusal; refusal != nil {
+	a.AdminOpID = exchange.AdminOpID{Nonce: nonce}
+	if refusal := n.state.Apply(exchange.Command{AdminOp: &a}).Refusal; refusal != nil {
 		n.t.Fatal(refusal)
 	}
 }

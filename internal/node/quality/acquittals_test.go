@@ -63,7 +63,7 @@ func TestAnHonestHospitalIsClearedWhenThePeersAtFaultAreWithdrawn(t *testing.T) 
 				t.Fatal("the set-up is wrong: ", n.warnings())
 			}
 			for i := range 2 {
-				n.administer(exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint("h-shifted", i), Amendment: wire.Amendment{Withdraw: new(true)}}})
+				n.administer(exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: fmt.Sprint("h-shifted", i), Amendment: wire.Amendment{Withdraw: new(true)}}})
 			}
 			n.wait(2 * idleInterval)
 			n.want(warnings{})

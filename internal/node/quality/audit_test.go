@@ -16,7 +16,7 @@ import (
 func auditedNetwork(t *testing.T) *network {
 	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 100, Items: 20, ValidationItems: 2000, Spread: 2})
 	n.publishHonest(3, 0)
-	n.administer(exchange.Act{Audit: n.Audit(4)})
+	n.administer(exchange.AdminOp{Audit: n.Audit(4)})
 	return n
 }
 
@@ -96,7 +96,7 @@ func TestANewLeaderFindsTheLiarOnceItsUploadsCanBeRead(t *testing.T) {
 	n.wantMuted()
 	n.unreachable = false
 	n.wantMuted("c0/class0")
-	n.administer(exchange.Act{Audit: &wire.AuditChange{Clear: true}})
+	n.administer(exchange.AdminOp{Audit: &wire.AuditChange{Clear: true}})
 	n.wantMuted()
 }
 
@@ -113,7 +113,7 @@ func TestTheAuditReadsEachUploadOnceAndKeepsToItsBudget(t *testing.T) {
 	if n.reads.Load() != 300 || a.sites[0].counted != 100 || a.sites[0].balances[0] <= 0 {
 		t.Errorf("%d of 300 uploads were read, and the first site has %+v", n.reads.Load(), a.sites[0])
 	}
-	n.administer(exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "h0", Amendment: wire.Amendment{Withdraw: new(true)}}})
+	n.administer(exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "h0", Amendment: wire.Amendment{Withdraw: new(true)}}})
 	a.round(t.Context(), n, n.exchange(), new(roundBudget), sched.Unlimited)
 	if site := a.sites[0]; site.counted != 0 || site.balances[0] != 0 {
 		t.Errorf("a site with no live upload has %+v", site)
@@ -122,7 +122,7 @@ func TestTheAuditReadsEachUploadOnceAndKeepsToItsBudget(t *testing.T) {
 
 func TestManyMutesAreSpreadOverReports(t *testing.T) {
 	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: mutedShardsPerReport / 2, Items: 4, ValidationItems: 2000, Spread: 2})
-	n.administer(exchange.Act{Audit: &wire.AuditChange{Items: []uint64{0}, Labels: []byte{0, 0, 0}}})
+	n.administer(exchange.AdminOp{Audit: &wire.AuditChange{Items: []uint64{0}, Labels: []byte{0, 0, 0}}})
 	n.revisions["c0"]++
 	n.upload("c0", func(int) []byte { return slices.Concat([]byte{100, 0, 0, 0}, slices.Repeat([]byte{120}, 8)) }, 0, 1)
 	n.wait(RoundEvery)
@@ -141,7 +141,7 @@ func TestWhatAllSitesLoseAlikeMutesNoneOfThem(t *testing.T) {
 		n.publishHonest(5, 3)
 		labels := n.Audit(4)
 		labels.Labels = append(labels.Labels[1:], labels.Labels[0])
-		n.administer(exchange.Act{Audit: labels})
+		n.administer(exchange.AdminOp{Audit: labels})
 		n.wantMuted()
 		n.publish("c9", n.crude(n.Honest(9, 0.5)))
 		n.wantMuted("c9/class0")
@@ -151,7 +151,7 @@ func TestWhatAllSitesLoseAlikeMutesNoneOfThem(t *testing.T) {
 		for i := range uint64(5) {
 			n.inherit(fmt.Sprint("h", i), qualitytest.Shifted(n.Honest(i, 0.6), 3))
 		}
-		n.administer(exchange.Act{Audit: n.Audit(4)})
+		n.administer(exchange.AdminOp{Audit: n.Audit(4)})
 		n.wantMuted()
 	})
 }

@@ -23,7 +23,7 @@ func inheritHonest(n *network, hospitals int) {
 }
 
 func replaceValidation(n *network) {
-	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
+	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
 }
 
 // docs/guides/quality.md: "The warning goes once the site's faulty uploads have been replaced or have expired, and not before".
@@ -202,14 +202,14 @@ func TestAnUncalibratedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *te
 	n.fitLevel = wire.Level0 // which gives a class with no case no offset
 	labels := n.Labels()
 	clear(labels[:n.ValidationItems])
-	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "first", Labels: labels}})
+	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "first", Labels: labels}})
 	halfShifted := func(i uint64) qualitytest.Model {
 		return n.InFirstClass(qualitytest.Shifted(n.Honest(i, 0.6), 5*float64(i%2)), n.Honest(i, 0.6))
 	}
 	n.publishEach("h", 6, halfShifted)
 	n.want(warnings{theExchange: {wire.WarnClassUncalibrated}})
 
-	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "second", Labels: labels}})
+	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "second", Labels: labels}})
 	n.wait(idleInterval)
 	n.want(warnings{theExchange: {wire.WarnClassUncalibrated}})
 	replaceValidation(n) // this set has cases of the class, but no hospital has been calibrated by it yet

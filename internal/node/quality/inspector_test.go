@@ -254,7 +254,7 @@ func TestWhatASiteIsToldDoesNotDependOnTheLabels(t *testing.T) {
 		n := newNetwork(t, task)
 		labels := n.Labels()
 		relabel(labels)
-		n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "other", Labels: labels}})
+		n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "other", Labels: labels}})
 		n.publishHonest(4, 0)
 		n.publish("c-knows", n.KnowsLabels(n.Honest(50, 1)))
 		for i := range 12 { // from harmless to plain, across the threshold
@@ -305,7 +305,7 @@ func TestAWithdrawnSiteLosesItsWarningsAndItsPlaceInTheFigures(t *testing.T) {
 	if best := n.exchange().DescribeQuality().BestSite; best != before.BestSite {
 		t.Errorf("the best site is %s", best)
 	}
-	n.administer(exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "clinic", Amendment: wire.Amendment{Withdraw: new(true)}}})
+	n.administer(exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "clinic", Amendment: wire.Amendment{Withdraw: new(true)}}})
 	n.want(warnings{})
 	if diff := cmp.Diff(before.Classes, n.exchange().DescribeQuality().Classes); diff != "" {
 		t.Errorf("the figures are -before it came +after it was withdrawn:\n%s", diff)
@@ -362,7 +362,7 @@ func TestTheFiguresFollowTheSitesOverTheGenerations(t *testing.T) {
 		t.Errorf("the trend is %v", trend)
 	}
 
-	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
+	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
 	n.wait(promised)
 	if q := n.exchange().DescribeQuality(); q.ValidationAUROC != nil || len(q.Trend) > 0 {
 		t.Errorf("figures have outlasted their validation set: %+v", q.Trend)
@@ -373,7 +373,7 @@ func TestALateClinicIsJudgedByThinnedPredictions(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	n.publishHonest(3, 0)
 	for i := 0; n.exchange().KeptItems(n.site(fmt.Sprint("early", i)).ID) == n.ValidationItems; i++ {
-		n.state.RecentActs = nil // or else enrolling thousands one by one is slow
+		n.state.RecentAdminOps = nil // or else enrolling thousands one by one is slow
 	}
 	model := n.Honest(50, 1)
 	n.publish("late", model)

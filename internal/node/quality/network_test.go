@@ -47,7 +47,7 @@ func newNetwork(t testing.TB, task *qualitytest.Task) *network {
 	created := task.Exchange("x")
 	created.GenerationPeriod = wire.Duration(time.Second)
 	created.ParticipationPercent = new(uint32(0))
-	n.administer(exchange.Act{Create: &created})
+	n.administer(exchange.AdminOp{Create: &created})
 	return n
 }
 
@@ -84,12 +84,12 @@ func (n *network) apply(c exchange.Command) exchange.Outcome {
 	return outcome
 }
 
-func (n *network) administer(a exchange.Act) {
+func (n *network) administer(a exchange.AdminOp) {
 	n.Helper()
 	a.By, _ = n.state.Principal(wire.HashToken("admin"))
 	a.Exchange = "x"
-	a.ActID = exchange.ActID{StampMs: n.state.ClockMs, Nonce: n.state.Acts}
-	n.apply(exchange.Command{Act: &a})
+	a.AdminOpID = exchange.AdminOpID{StampMs: n.state.ClockMs, Nonce: n.state.AuditEntries}
+	n.apply(exchange.Command{AdminOp: &a})
 }
 
 func (n *network) exchange() *exchange.Exchange { return n.state.Exchanges[0] }
@@ -102,7 +102,7 @@ func (n *network) site(name string) exchange.Principal {
 			kind = wire.Hospital
 		}
 		list := []wire.Enrolment{{Name: name, Kind: kind, TokenHash: wire.HashToken(name)}}
-		n.administer(exchange.Act{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}})
+		n.administer(exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: list}})
 	}
 	p, _ := n.state.Principal(wire.HashToken(name))
 	return p

@@ -62,9 +62,9 @@ func TestANodeThatIsSentASnapshotHasTheSameQualityAndHash(t *testing.T) {
 	n.publish("clinic", n.KnowsLabels(qualitytest.Inverted(n.Honest(50, 1))))
 	n.want(warnings{"clinic": {wire.WarnDisagrees, wire.WarnTooGood}})
 	wantTheSame("with a liar")
-	n.administer(exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "c0", Amendment: wire.Amendment{Withdraw: new(true)}}})
+	n.administer(exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "c0", Amendment: wire.Amendment{Withdraw: new(true)}}})
 	wantTheSame("after a withdrawal")
-	n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
+	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
 	wantTheSame("with another validation set")
 }
 
@@ -81,7 +81,7 @@ func TestAScoreSavesOnlyOneSampleOfEarlierPredictions(t *testing.T) {
 		n.nextGeneration()
 		n.publish("c0", n.Honest(uint64(50+round), 1))
 		if round == exchange.KeptEarlier+2 {
-			n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
+			n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
 		}
 		changes := n.state.TakeChanges()
 		if round > 0 && len(changes.Samples) > 1 {
@@ -115,7 +115,7 @@ func TestPredictionsAreSavedOnlyWhenTheyChange(t *testing.T) {
 		t.Errorf("three scores saved %d rows of predictions", saved)
 	}
 	n.wait(promised)
-	n.administer(exchange.Act{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "h0", Amendment: wire.Amendment{PositivesCap: new(uint32(2))}}})
+	n.administer(exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "h0", Amendment: wire.Amendment{PositivesCap: new(uint32(2))}}})
 	if changes := n.state.TakeChanges(); len(changes.Sites) == 0 || len(changes.Predictions) > 0 {
 		t.Errorf("%d changed profiles saved %d rows of predictions", len(changes.Sites), len(changes.Predictions))
 	}

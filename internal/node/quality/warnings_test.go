@@ -77,7 +77,7 @@ func TestEachWarningHasACaseThatOnlyItCatches(t *testing.T) {
 			n.fitLevel = wire.Level0 // which gives a class with no case no offset
 			labels := n.Labels()
 			clear(labels[:n.ValidationItems])
-			n.administer(exchange.Act{Validation: &wire.ValidationSet{Name: "without-the-first-class", Labels: labels}})
+			n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "without-the-first-class", Labels: labels}})
 			n.publishEach("h", 6, func(i uint64) qualitytest.Model {
 				return n.InFirstClass(qualitytest.Shifted(n.Honest(i, 0.6), 5*float64(i%2)), n.Honest(i, 0.6))
 			})

@@ -148,8 +148,8 @@ func TestAnUploadThatNoNodeHasIsDeclaredLostAndItsShardGoesOn(t *testing.T) {
 		}
 		return nil
 	})
-	acts, err := l.admin.AuditLog(l.ctx)
-	if err != nil || !slices.ContainsFunc(acts, func(a wire.Act) bool { return strings.Contains(a.What, id.String()) }) {
+	auditEntries, err := l.admin.AuditLog(l.ctx)
+	if err != nil || !slices.ContainsFunc(auditEntries, func(a wire.AuditEntry) bool { return strings.Contains(a.What, id.String()) }) {
 		t.Errorf("the audit log does not name the receipt: %v", err)
 	}
 

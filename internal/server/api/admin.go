@@ -96,7 +96,7 @@ func (a *API) rotateAdmin(w http.ResponseWriter, r *http.Request, c node.Caller)
 	if body.TokenHash == (wire.Digest{}) {
 		return wire.Refuse(wire.Malformed, "the body needs the new token's hash")
 	}
-	return noContent(w, a.node.Administer(c, exchange.Act{AdminTokenHash: &body.TokenHash}))
+	return noContent(w, a.node.Administer(c, exchange.AdminOp{AdminTokenHash: &body.TokenHash}))
 }
 
 func (a *API) exchanges(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
@@ -116,7 +116,7 @@ func (a *API) createExchange(w http.ResponseWriter, r *http.Request, c node.Call
 	}
 	// The ledger records the defaults, so a release that changes one cannot make nodes disagree.
 	n.Settings, c.Of = exchange.WithDefaults(n.Settings), n.Name
-	if err := a.node.Administer(c, exchange.Act{Create: &n}); err != nil {
+	if err := a.node.Administer(c, exchange.AdminOp{Create: &n}); err != nil {
 		return err
 	}
 	return a.exchange(w, r, c)
@@ -127,14 +127,14 @@ func (a *API) changeExchange(w http.ResponseWriter, r *http.Request, c node.Call
 	if err := readJSON(w, r, maxAdminBody, &change); err != nil {
 		return err
 	}
-	if err := a.node.Administer(c, exchange.Act{Change: &change}); err != nil {
+	if err := a.node.Administer(c, exchange.AdminOp{Change: &change}); err != nil {
 		return err
 	}
 	return a.exchange(w, r, c)
 }
 
 func (a *API) deleteExchange(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	return noContent(w, a.node.Administer(c, exchange.Act{Delete: &struct{}{}}))
+	return noContent(w, a.node.Administer(c, exchange.AdminOp{Delete: &struct{}{}}))
 }
 
 func (a *API) sites(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
@@ -170,7 +170,7 @@ func (a *API) enrol(role wire.Role) handler {
 		if len(e.Enrol) > exchange.MaxSites {
 			return wire.Refuse(wire.TooLarge, "%d enrolments; the limit is %d", len(e.Enrol), exchange.MaxSites).With("limit", exchange.MaxSites)
 		}
-		if err := a.node.Administer(c, exchange.Act{Enrol: &exchange.Enrol{Role: role, List: e.Enrol}}); err != nil {
+		if err := a.node.Administer(c, exchange.AdminOp{Enrol: &exchange.Enrol{Role: role, List: e.Enrol}}); err != nil {
 			return err
 		}
 		return a.exchange(w, r, c)
@@ -183,6 +183,6 @@ func (a *API) amend(role wire.Role) handler {
 		if err := readJSON(w, r, maxAdminBody, &amend.Amendment); err != nil {
 			return err
 		}
-		return noContent(w, a.node.Administer(c, exchange.Act{Amend: &amend}))
+		return noContent(w, a.node.Administer(c, exchange.AdminOp{Amend: &amend}))
 	}
 }

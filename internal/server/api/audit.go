@@ -14,5 +14,5 @@ func (a *API) changeAudit(w http.ResponseWriter, r *http.Request, c node.Caller)
 	if err := readJSON(w, r, maxAdminBody, &change); err != nil {
 		return err
 	}
-	return noContent(w, a.node.Administer(c, exchange.Act{Audit: &change}))
+	return noContent(w, a.node.Administer(c, exchange.AdminOp{Audit: &change}))
 }

@@ -27,5 +27,5 @@ func (a *API) pin(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	if pin == (wire.Pin{}) {
 		return wire.Refuse(wire.Malformed, "the body needs the manifest's digest")
 	}
-	return noContent(w, a.node.Administer(c, exchange.Act{Manifest: &pin.Digest}))
+	return noContent(w, a.node.Administer(c, exchange.AdminOp{Manifest: &pin.Digest}))
 }

@@ -72,7 +72,7 @@ func (a *API) replaceValidationSet(w http.ResponseWriter, r *http.Request, c nod
 	if err := readJSON(w, r, maxAdminBody, &set); err != nil {
 		return err
 	}
-	if err := a.node.Administer(c, exchange.Act{Validation: &set}); err != nil {
+	if err := a.node.Administer(c, exchange.AdminOp{Validation: &set}); err != nil {
 		return err
 	}
 	return a.exchange(w, r, c)

@@ -19,7 +19,7 @@ func (a *API) addUser(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if err := readJSON(w, r, maxSiteBody, &user); err != nil {
 		return err
 	}
-	return noContent(w, a.node.Administer(c, exchange.Act{AddUser: &user}))
+	return noContent(w, a.node.Administer(c, exchange.AdminOp{AddUser: &user}))
 }
 
 func (a *API) changeUser(w http.ResponseWriter, r *http.Request, c node.Caller) error {
@@ -27,7 +27,7 @@ func (a *API) changeUser(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if err := readJSON(w, r, maxSiteBody, &change.UserChange); err != nil {
 		return err
 	}
-	return noContent(w, a.node.Administer(c, exchange.Act{ChangeUser: &change}))
+	return noContent(w, a.node.Administer(c, exchange.AdminOp{ChangeUser: &change}))
 }
 
 func (a *API) recoverAdmin(w http.ResponseWriter, r *http.Request, _ node.Caller) error {

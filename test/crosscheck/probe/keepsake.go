@@ -13,12 +13,12 @@ import (
 // A Keepsake is an exchange with scored models, assignments and a manifest.
 // It is made before the faults and left alone, so that afterwards only disks, snapshots and backups can have carried it.
 type Keepsake struct {
-	t           *trial
-	answers     map[string]any
-	acts        []any // the audit log
-	weights     []byte
-	calibration rule.Calibration
-	shard       int
+	t            *trial
+	answers      map[string]any
+	auditEntries []any // the audit log
+	weights      []byte
+	calibration  rule.Calibration
+	shard        int
 }
 
 // NewKeepsake makes one. What goes wrong in that is reported by Check.
@@ -33,7 +33,7 @@ func NewKeepsake(ctx context.Context, admin *api.Client) *Keepsake {
 		t.send(t.a, frame(0, 7, 1))
 		t.send(t.b, frame(0, 7, 1))
 		t.want("assignments", t.ask(t.a, "POST", "/assignments", api.Object{"shards": 5, "held": []int{3, 14, 15, 26, 53, 58, 97}}, nil), "yes")
-		k.answers, k.acts, k.weights = k.look(), k.auditLog(), t.newest(0).List[1].Quality
+		k.answers, k.auditEntries, k.weights = k.look(), k.auditLog(), t.newest(0).List[1].Quality
 		k.calibration = t.calibration(t.newest(0).List[1].Calibration)
 		// Otherwise a score that was lost could pass for one that was kept.
 		t.want("the weaker model has no weight or the full one", slices.Contains(k.weights, 0) || slices.Contains(k.weights, 128), false)
@@ -50,8 +50,8 @@ func (k *Keepsake) Check(ctx context.Context, admin *api.Client, r *record.Recor
 			for what, answer := range k.look() {
 				t.want(fmt.Sprint(what, " in turn ", node), answer, k.answers[what])
 			}
-			acts := k.auditLog()
-			t.want("the start of the audit log", acts[:min(len(acts), len(k.acts))], k.acts)
+			auditEntries := k.auditLog()
+			t.want("the start of the audit log", auditEntries[:min(len(auditEntries), len(k.auditEntries))], k.auditEntries)
 		}
 		k.shard++
 		t.send(t.b, frame(k.shard, 7, 1))
@@ -109,9 +109,9 @@ func (k *Keepsake) liveUploads(turn int) int {
 
 func (k *Keepsake) auditLog() []any {
 	var out struct {
-		Acts []any `json:"Acts"`
+		AuditEntries []any `json:"Acts"`
 	}
 	k.t.turn--
 	k.t.want("the audit log", k.t.ask(k.t.admin, "GET", "/v1/audit-log", nil, &out), "yes")
-	return out.Acts
+	return out.AuditEntries
 }

@@ -29,7 +29,7 @@ func (c *Cluster) Diverge(number int) error {
 	recorder := disk.NewRecorder(n.dataDir(), n.undoDir(), c.hooks.MaxAge)
 	defer recorder.Close()
 	n.note("makes the state wrong")
-	return CorruptState(recorder, cfg, func(_ *exchange.State, changes *exchange.Changes) { changes.Meta.Acts++ })
+	return CorruptState(recorder, cfg, func(_ *exchange.State, changes *exchange.Changes) { changes.Meta.AuditEntries++ })
 }
 
 // CorruptState changes a stopped node's saved rows as a bug might: with no checksum that shows it, and the log as it was.

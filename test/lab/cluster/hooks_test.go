@@ -43,8 +43,8 @@ func TestEachHookReachesTheNode(t *testing.T) {
 	})
 	during(Fault{Do: Skew, By: -48 * time.Hour}, func() {
 		write(t, c, "skewed")
-		acts := must(admin.AuditLog(patient(t)))
-		if age := time.Since(acts[len(acts)-1].Time); age < 48*time.Hour {
+		auditEntries := must(admin.AuditLog(patient(t)))
+		if age := time.Since(auditEntries[len(auditEntries)-1].Time); age < 48*time.Hour {
 			t.Errorf("a node two days behind dated an act %v ago", age)
 		}
 	})

@@ -55,12 +55,12 @@ func newWorld() *world {
 			Name: fmt.Sprint("x", ex), Classes: classNames(), Shards: uint32(*shards), ItemsPerShard: 1,
 			StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), SiteQuotaBytes: exchange.MaxQuotaBytes,
 		}
-		w.act(exchange.Act{Create: &wire.NewExchange{Settings: settings}})
+		w.adminOp(exchange.AdminOp{Create: &wire.NewExchange{Settings: settings}})
 		enrol := &exchange.Enrol{Role: wire.RoleSite}
 		for site := range *sites {
 			enrol.List = append(enrol.List, wire.Enrolment{Name: siteName(site), TokenHash: wire.HashToken(fmt.Sprint(ex, " ", site))})
 		}
-		w.act(exchange.Act{Exchange: settings.Name, Enrol: enrol})
+		w.adminOp(exchange.AdminOp{Exchange: settings.Name, Enrol: enrol})
 	}
 	for w.Exchanges[0].Generation < 2 {
 		w.step()
@@ -76,7 +76,7 @@ func (w *world) scoreSites(e *exchange.Exchange) {
 	if *scores == 0 {
 		return
 	}
-	w.act(exchange.Act{Exchange: e.Name, Validation: &wire.ValidationSet{Name: "set", Labels: bytes.Repeat([]byte{0, 1}, classes)}})
+	w.adminOp(exchange.AdminOp{Exchange: e.Name, Validation: &wire.ValidationSet{Name: "set", Labels: bytes.Repeat([]byte{0, 1}, classes)}})
 	for id, site := range e.Sites {
 		by, _ := w.Principal(site.TokenHash)
 		commands := []exchange.Command{{SetPlan: &exchange.SetPlan{By: by, Plan: make([]byte, 2**shards/8)}}}
@@ -102,10 +102,10 @@ func openStore(name string) *state.Store {
 	return must(state.Open(vfs.Default, filepath.Join(*dir, name), slog.New(slog.DiscardHandler)))
 }
 
-func (w *world) act(a exchange.Act) {
+func (w *world) adminOp(a exchange.AdminOp) {
 	a.By, _ = w.Principal(wire.HashToken("admin"))
-	a.ActID = exchange.ActID{StampMs: w.ClockMs, Nonce: w.random.Uint64()}
-	if refusal := w.Apply(exchange.Command{Act: &a}).Refusal; refusal != nil {
+	a.AdminOpID = exchange.AdminOpID{StampMs: w.ClockMs, Nonce: w.random.Uint64()}
+	if refusal := w.Apply(exchange.Command{AdminOp: &a}).Refusal; refusal != nil {
 		panic(refusal)
 	}
 }
@@ -223,7 +223,7 @@ func rules() {
 		w.copyStore()
 	}
 	amend := &exchange.Amend{Role: wire.RoleSite, Name: siteName(99), Amendment: wire.Amendment{Withdraw: new(true), Erase: true}}
-	fmt.Println("withdrawing and erasing a site:", timed(func() { w.act(exchange.Act{Exchange: "x0", Amend: amend}) }))
+	fmt.Println("withdrawing and erasing a site:", timed(func() { w.adminOp(exchange.AdminOp{Exchange: "x0", Amend: amend}) }))
 	w.expire()
 }
 

@@ -10,22 +10,22 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// ActID tells a repeat of an administrative command from a new one like it.
-type ActID struct {
+// AdminOpID tells a repeat of an administrative command from a new one like it.
+type AdminOpID struct {
 	StampMs uint64
 	Nonce   uint64
 }
 
-// Act is an administrator's command, or an invited site's Join. One of its actions is set.
-type Act struct {
-	ActID
+// AdminOp is an administrator's command, or an invited site's Join. One of its actions is set.
+type AdminOp struct {
+	AdminOpID
 	// Request, unless it is 0, is the same in every copy of a request that the caller has sent to several nodes.
 	Request uint64 `json:",omitempty"`
 	// After, if set, is the point that the caller had seen.
 	After *wire.CommandPoint `json:",omitempty"`
-	// Node names the node whose change the caller is about to make. Such an act has a Note, or else no action.
+	// Node names the node whose change the caller is about to make. Such an operation has a Note, or else no action.
 	Node string `json:",omitempty"`
-	// NodeChange is that change, in a form that only nodes read. It is empty in the act which says that it was refused.
+	// NodeChange is that change, in a form that only nodes read. It is empty in the operation which says that it was refused.
 	NodeChange string `json:",omitempty"`
 	By         Principal
 	Time       time.Time
@@ -48,7 +48,7 @@ type Act struct {
 	BackedUp       *wire.SavedBackup `json:",omitempty"`
 	// Staged is the digest of an action that has been sent ahead in pieces.
 	Staged *wire.Digest `json:",omitempty"`
-	// Note logs an act that takes effect elsewhere, such as a change of nodes.
+	// Note logs an operation that takes effect elsewhere, such as a change of nodes.
 	Note string `json:",omitempty"`
 }
 
@@ -86,7 +86,7 @@ func (s *State) Found(g Genesis) {
 	if g.From != "" {
 		what += ", restored from " + g.From
 	}
-	s.log(&Act{Time: g.Time, By: Principal{Name: s.Admin.Name}}, what)
+	s.log(&AdminOp{Time: g.Time, By: Principal{Name: s.Admin.Name}}, what)
 	if !g.Provisional { // an override may end a provisional incarnation
 		s.endInvitations(g.Time)
 		s.repeatRevocations(g.Time)
@@ -101,17 +101,17 @@ func (s *State) beginIncarnation(c *BeginIncarnation) {
 	s.noteAncestor()
 	s.Incarnation = c.Incarnation
 	s.IncarnationIsProvisional = false
-	s.log(&Act{Time: c.Time, By: Principal{Name: "the cluster"}}, fmt.Sprintf("began history %d, %s", c.Incarnation, c.Why))
+	s.log(&AdminOp{Time: c.Time, By: Principal{Name: "the cluster"}}, fmt.Sprintf("began history %d, %s", c.Incarnation, c.Why))
 	s.endInvitations(c.Time)
 	s.repeatRevocations(c.Time)
 }
 
-// Administer carries out an act, and logs it if it changed anything.
-func (s *State) Administer(a *Act) *wire.Refusal {
+// Administer carries out an operation, and logs it if it changed anything.
+func (s *State) Administer(a *AdminOp) *wire.Refusal {
 	s.testRequests()
 	defer s.updateRequestsChecksum()
-	// Without these two checks a late repeat could undo a later act, such as a revocation.
-	if slices.Contains(s.RecentActs, a.ActID) {
+	// Without these two checks a late repeat could undo a later operation, such as a revocation.
+	if slices.Contains(s.RecentAdminOps, a.AdminOpID) {
 		return nil
 	}
 	if a.StampMs < s.CutoffMs() {
@@ -137,22 +137,22 @@ func (s *State) Administer(a *Act) *wire.Refusal {
 	if refusal != nil {
 		return refusal
 	}
-	s.RecentActs = append(slices.Clip(s.RecentActs), a.ActID)
+	s.RecentAdminOps = append(slices.Clip(s.RecentAdminOps), a.AdminOpID)
 	if what != "" {
 		s.log(a, what)
 	}
 	return nil
 }
 
-func (s *State) log(a *Act, what string) {
-	s.Acts++
+func (s *State) log(a *AdminOp, what string) {
+	s.AuditEntries++
 	// Bytes that are not UTF-8 would be saved as others, and no longer match the hash.
-	act := wire.Act{Number: s.Acts, Time: a.Time, By: a.By.Name, Exchange: a.Exchange, What: strings.ToValidUTF8(what, "\uFFFD")}
-	s.actsSum.add(ActHash(&act))
-	s.changes.Acts = append(s.changes.Acts, act)
+	entry := wire.AuditEntry{Number: s.AuditEntries, Time: a.Time, By: a.By.Name, Exchange: a.Exchange, What: strings.ToValidUTF8(what, "\uFFFD")}
+	s.auditSum.add(AuditEntryHash(&entry))
+	s.changes.AuditEntries = append(s.changes.AuditEntries, entry)
 }
 
-func (s *State) carryOut(a *Act) (what string, refusal *wire.Refusal) {
+func (s *State) carryOut(a *AdminOp) (what string, refusal *wire.Refusal) {
 	switch {
 	case a.Note != "" || a.Node != "":
 		return a.Note, nil
@@ -231,7 +231,7 @@ func (e *Exchange) pin(manifest wire.Digest) (string, *wire.Refusal) {
 	return "", wire.Refuse(wire.Exists, "exchange %s is pinned to manifest %s", e.Name, e.Manifest)
 }
 
-func joinActs(name string, parts []string) string {
+func joinActions(name string, parts []string) string {
 	if parts = slices.DeleteFunc(parts, func(p string) bool { return p == "" }); len(parts) == 0 {
 		return ""
 	}
