@@ -193,7 +193,7 @@ func (s *State) carryOut(a *AdminOp) (what string, refusal *wire.Refusal) {
 
 func (s *State) create(n wire.NewExchange) (string, *wire.Refusal) {
 	n.Settings = WithDefaults(n.Settings)
-	if refusal := checkCharter(n.Settings); refusal != nil {
+	if refusal := checkConfig(n.Settings); refusal != nil {
 		return "", refusal
 	}
 	if len(n.ValidationLabels) > 0 {
@@ -208,12 +208,12 @@ func (s *State) create(n wire.NewExchange) (string, *wire.Refusal) {
 		return "", wire.Refuse(wire.Exists, "exchange %s exists, with other settings", n.Name)
 	}
 	lastVersion, lastCalibration := s.numbersUsedBy(n.Name)
-	e := s.addExchange(Charter{ID: uint32(len(s.Exchanges)), Settings: n.Settings, VersionFloor: lastVersion})
+	e := s.addExchange(Config{ID: uint32(len(s.Exchanges)), Settings: n.Settings, VersionFloor: lastVersion})
 	e.LastCalibration = lastCalibration // giveIdentity saves it
 	if len(n.ValidationLabels) > 0 {
 		e.setValidation(wire.InitialValidationSet, n.ValidationLabels, false)
 	}
-	s.changes.Charters = append(s.changes.Charters, e.Charter)
+	s.changes.Configs = append(s.changes.Configs, e.Config)
 	e.giveIdentity()
 	return fmt.Sprintf("created exchange %s: %d classes, %d shards of %d items", n.Name, len(n.Classes), n.Shards, n.ItemsPerShard), nil
 }

@@ -10,7 +10,7 @@ type Changes struct {
 	Meta Meta
 	// Checksum is that of all rows, once these have been saved. Rows that are made by hand have none.
 	Checksum    Checksum
-	Charters    []Charter
+	Configs     []Config
 	Progress    []Keyed[Progress]
 	Sites       []Keyed[Profile]
 	Readers     []Keyed[Account]

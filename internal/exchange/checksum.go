@@ -63,7 +63,7 @@ func hashOf(kind string, row any) uint64 {
 // encodings has buffers for hashOf. A site's predictions would otherwise grow a new one to 80 kB at every score.
 var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
-func (c *Charter) hash() uint64 { return hashOf("charter", c) }
+func (c *Config) hash() uint64 { return hashOf("charter", c) }
 
 func (r *CalibrationRow) hash() uint64 { return hashOf("calibration", r) }
 
@@ -103,8 +103,8 @@ func NewSummer(saved *Changes) *Summer {
 	s := &Summer{erasedBeforeMs: map[[2]uint32]uint64{}}
 	s.Sum = hashOf("meta", &saved.Meta) + sumOf(saved.Progress) + sumOf(saved.Sites) + sumOf(saved.Readers) +
 		sumOf(saved.Validations) + sumOf(saved.Audits) + sumOf(saved.Predictions) + sumOf(saved.Trends) + sumOf(saved.Freed)
-	for i := range saved.Charters {
-		s.Sum += saved.Charters[i].hash()
+	for i := range saved.Configs {
+		s.Sum += saved.Configs[i].hash()
 	}
 	for i := range saved.Calibrations {
 		s.Sum += saved.Calibrations[i].hash()

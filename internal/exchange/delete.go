@@ -29,7 +29,7 @@ func (e *Exchange) refuseDeleted() *wire.Refusal {
 // delete returns words for the audit log. e must not be used again.
 func (e *Exchange) delete() string {
 	s, c := e.state, e.state.changes
-	tomb := s.newExchange(Charter{ID: e.ID, Settings: e.Settings, Deleted: true, VersionFloor: e.dropSlots()})
+	tomb := s.newExchange(Config{ID: e.ID, Settings: e.Settings, Deleted: true, VersionFloor: e.dropSlots()})
 	tomb.succeed(e)
 	s.exchangeIDs.delete(e.Name)
 	c.Deleted = append(c.Deleted, e.ID)

@@ -25,7 +25,7 @@ const (
 
 // Exchange is one task: its classes, its reference set, and those who take part.
 type Exchange struct {
-	Charter
+	Config
 	Progress
 	// Sites and Readers are indexed by ID, and only grow.
 	Sites   []*Site
@@ -54,8 +54,8 @@ type Exchange struct {
 	}
 }
 
-// Charter is an exchange's configuration, with every default filled in. It is never modified: see changeCharter.
-type Charter struct {
+// Config is an exchange's configuration, with every default filled in. It is never modified: see changeConfig.
+type Config struct {
 	ID uint32
 	wire.Settings
 
@@ -114,7 +114,7 @@ type Progress struct {
 }
 
 // Shape is that of one upload.
-func (c *Charter) Shape() wire.Shape { return c.ShapeWith(len(c.Classes)) }
+func (c *Config) Shape() wire.Shape { return c.ShapeWith(len(c.Classes)) }
 
 // Describe gives what any participant may know. The validation labels are not part of it.
 func (e *Exchange) Describe() wire.Exchange {
@@ -138,16 +138,16 @@ func (e *Exchange) CheckShard(shard uint32) *wire.Refusal {
 	return nil
 }
 
-func (s *State) newExchange(c Charter) *Exchange {
+func (s *State) newExchange(c Config) *Exchange {
 	if c.Deleted {
 		c.Shards = 0
 	}
 	e := &Exchange{
-		Charter: c, Progress: Progress{Generation: 1}, state: s,
+		Config: c, Progress: Progress{Generation: 1}, state: s,
 		Validation: new(ValidationSet), pools: newPools(),
 		siteIDs: newIndex[string, uint32](), readerIDs: newIndex[string, uint32](), shards: make([]shard, c.Shards),
 	}
-	e.checksums.charter = charterLayout.Of(0, &e.Charter)
+	e.checksums.config = configLayout.Of(0, &e.Config)
 	e.updateProgressChecksum()
 	e.updateValidationChecksums()
 	e.holdTrend(Trend{})
@@ -155,7 +155,7 @@ func (s *State) newExchange(c Charter) *Exchange {
 	return e
 }
 
-func (s *State) addExchange(c Charter) *Exchange {
+func (s *State) addExchange(c Config) *Exchange {
 	e := s.newExchange(c)
 	s.rowsSum.add(c.hash())
 	if !c.Deleted {
@@ -195,8 +195,8 @@ func WithDefaults(s wire.Settings) wire.Settings {
 
 func leastHalfLife(bound uint32) uint32 { return (bound + maxDoublings - 1) / maxDoublings }
 
-// checkCharter expects the defaults to have been filled in.
-func checkCharter(n wire.Settings) *wire.Refusal {
+// checkConfig expects the defaults to have been filled in.
+func checkConfig(n wire.Settings) *wire.Refusal {
 	if refusal := wire.CheckName("exchange", n.Name); refusal != nil {
 		return refusal
 	}

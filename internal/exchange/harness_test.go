@@ -80,9 +80,9 @@ func (h *harness) saveAll() {
 func (h *harness) save(c *exchange.Changes) {
 	s := &h.saved
 	s.Meta, s.AuditEntries = c.Meta, append(s.AuditEntries, c.AuditEntries...)
-	for _, charter := range c.Charters {
-		s.Charters = wire.Padded(s.Charters, int(charter.ID)+1, charter)
-		s.Charters[charter.ID] = charter
+	for _, config := range c.Configs {
+		s.Configs = wire.Padded(s.Configs, int(config.ID)+1, config)
+		s.Configs[config.ID] = config
 	}
 	s.Progress, s.Sites, s.Readers = upsert(s.Progress, c.Progress), upsert(s.Sites, c.Sites), upsert(s.Readers, c.Readers)
 	s.Validations = upsert(s.Validations, c.Validations)

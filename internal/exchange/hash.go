@@ -86,7 +86,7 @@ func (s *State) check() {
 func (e *Exchange) appendNext(b []byte, at *Cursor, limit int) []byte {
 	switch {
 	case at.Part == partSettings:
-		b = canonical.Append(b, &e.Charter)
+		b = canonical.Append(b, &e.Config)
 		b = canonical.Append(b, &e.Progress)
 		if e.hasValidationSet() {
 			b = canonical.Append(b, e.Validation)

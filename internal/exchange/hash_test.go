@@ -156,7 +156,7 @@ func TestTheStateHashCoversEverySavedField(t *testing.T) {
 	wantAllDifferent(t, calibration.row.Calibration, hash)
 	wantAllDifferent(t, &calibration.row, hash)
 	// A change to these two could lead a check out of bounds, so only their encodings are looked at.
-	wantAllDifferent(t, &e.Charter, func() string { return string(canonical.Append(nil, &e.Charter)) })
+	wantAllDifferent(t, &e.Config, func() string { return string(canonical.Append(nil, &e.Config)) })
 	wantAllDifferent(t, &s.Meta, func() string { return string(canonical.Append(nil, &s.Meta)) })
 }
 
@@ -177,7 +177,7 @@ func TestOnePassFindsAnyChangedSlot(t *testing.T) {
 // A new field of a row is hashed without being listed, but a new kind of row is not.
 func TestEveryKindOfRowIsHashed(t *testing.T) {
 	hashed := []string{
-		"Meta", "Charters", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed", "Predictions", "Samples", "Trends",
+		"Meta", "Configs", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed", "Predictions", "Samples", "Trends",
 		"Validations", "Audits", "Calibrations", "DroppedCalibrations",
 		"Freed", "Deleted",
 		"Expired", "ReadExpired", // these give slots

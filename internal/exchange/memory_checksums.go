@@ -135,7 +135,7 @@ func (e *Exchange) testPage(p *page) {
 }
 
 var (
-	charterLayout     = checksum.LayoutOf[Charter]()
+	configLayout      = checksum.LayoutOf[Config]()
 	progressLayout    = checksum.LayoutOf[Progress]()
 	validationLayout  = checksum.LayoutOf[ValidationSet]()
 	auditLayout       = checksum.LayoutOf[AuditSet]()
@@ -151,7 +151,7 @@ var (
 
 // checksums has those of an exchange's own rows.
 type checksums struct {
-	charter, progress, trend, audit checksum.Sum
+	config, progress, trend, audit checksum.Sum
 	// The labels may be a megabyte, and few need them, so validationHead covers the rest of the set.
 	validation, validationHead checksum.Sum
 	readers                    []checksum.Sum
@@ -184,7 +184,7 @@ func (e *Exchange) testSettings() {
 	if e.state.isTested(&e.checksums.testedIn) {
 		return
 	}
-	e.state.expect(e.checksums.charter, charterLayout.Of(0, &e.Charter))
+	e.state.expect(e.checksums.config, configLayout.Of(0, &e.Config))
 	e.state.expect(e.checksums.progress, progressLayout.Of(0, &e.Progress))
 	e.state.expect(e.checksums.validationHead, e.Validation.headChecksum())
 }

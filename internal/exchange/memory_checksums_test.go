@@ -167,7 +167,7 @@ func settingsAndSite(s *State) []bitflip.Place {
 	e := s.Exchanges[0]
 	var places []bitflip.Place
 	site := e.Sites[1]
-	for _, root := range []any{&e.Charter, &e.Progress, e.Validation, &e.bar.thresholds, &site.Profile, &site.Activity, &site.Usage, &site.pool, &e.Readers[0]} {
+	for _, root := range []any{&e.Config, &e.Progress, e.Validation, &e.bar.thresholds, &site.Profile, &site.Activity, &site.Usage, &site.pool, &e.Readers[0]} {
 		places = append(places, bitflip.Places(root)...)
 	}
 	return places

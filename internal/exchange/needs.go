@@ -15,7 +15,7 @@ func (s *State) CheckLevel(a *AdminOp) *wire.Refusal {
 		return s.Require(wire.Level1, "muting a site")
 	case a.Change != nil && a.Change.SmallCopy != nil:
 		return s.Require(wire.Level1, "pinning a small copy of the items")
-	case a.Change != nil && changesCharter(a.Change):
+	case a.Change != nil && changesConfig(a.Change):
 		return s.Require(wire.Level1, "changing an exchange's times, classes or shards")
 	case a.Delete != nil:
 		return s.Require(wire.Level1, "deleting an exchange")

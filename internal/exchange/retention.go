@@ -18,7 +18,7 @@ type EraRun struct {
 func eraMs(horizon wire.Duration) uint64 { return max(ms(horizon)/4, 1000) }
 
 // eraAt gives the era of a time. For a time whose era is forgotten, it may give an earlier one.
-func (c *Charter) eraAt(atMs uint64) uint32 {
+func (c *Config) eraAt(atMs uint64) uint32 {
 	if len(c.Eras) == 0 {
 		return uint32(atMs / eraMs(c.Horizon))
 	}
@@ -45,10 +45,10 @@ func (e *Exchange) erasWith(horizon wire.Duration) []EraRun {
 }
 
 // firstWindow is the one that the exchange was created with. A Window's UntilMs is always reckoned with it.
-func (c *Charter) firstWindow() wire.Duration { return cmp.Or(c.FirstWindow, c.Window) }
+func (c *Config) firstWindow() wire.Duration { return cmp.Or(c.FirstWindow, c.Window) }
 
 // closesAtMs gives the time on the ledger's clock at which the Window with this UntilMs closes.
-func (c *Charter) closesAtMs(untilMs uint64) uint64 {
+func (c *Config) closesAtMs(untilMs uint64) uint64 {
 	return untilMs - ms(c.firstWindow()) + ms(c.Window)
 }
 

@@ -91,7 +91,7 @@ func (e *Exchange) keepStale(below uint32) {
 	next := new(*e)
 	next.StaleBelow = below
 	next.succeed(e)
-	next.followCharter(e)
+	next.followConfig(e)
 }
 
 // fingerprint is, unlike Identity, also had by an exchange that has been upgraded from level 0.

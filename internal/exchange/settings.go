@@ -44,8 +44,8 @@ func (e *Exchange) change(c *wire.ExchangeChange) (string, *wire.Refusal) {
 	if len(done) > 0 {
 		e.saveProgress()
 	}
-	if changesCharter(c) {
-		done = append(done, e.changeCharter(c)...)
+	if changesConfig(c) {
+		done = append(done, e.changeConfig(c)...)
 	}
 	return strings.Join(done, "; "), nil
 }
@@ -54,7 +54,7 @@ func (e *Exchange) checkChange(c *wire.ExchangeChange) *wire.Refusal {
 	if reflect.ValueOf(*c).IsZero() {
 		return wire.Refuse(wire.Malformed, "the request changes no setting")
 	}
-	if refusal := e.checkCharterChange(c); refusal != nil {
+	if refusal := e.checkConfigChange(c); refusal != nil {
 		return refusal
 	}
 	if c.Archives != nil && *c.Archives != "" && !isFolderURL(*c.Archives) {

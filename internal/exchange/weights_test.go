@@ -15,7 +15,7 @@ import (
 func TestAScoreVisitsNoOtherSite(t *testing.T) {
 	const sites, hospitals = 200, 14
 	s := New()
-	e := s.addExchange(Charter{Settings: WithDefaults(wire.Settings{Name: "x", Classes: []string{"rare", "common"}, Shards: 1, ItemsPerShard: 1})})
+	e := s.addExchange(Config{Settings: WithDefaults(wire.Settings{Name: "x", Classes: []string{"rare", "common"}, Shards: 1, ItemsPerShard: 1})})
 	e.setValidation("initial", []byte{0, 1, 0, 1}, false)
 	for id := range sites {
 		kind := wire.Clinic

@@ -66,9 +66,9 @@ func (n *reader) sweep(ctx context.Context, shards []shardKey, bytes int64) erro
 
 // beginNewest returns nil unless the shard has a long list.
 func (n *reader) beginNewest(key shardKey, r *reading) *waitingBlend {
-	var charter *exchange.Charter
+	var config *exchange.Config
 	err := n.viewOf(key.exchange)(func(e *exchange.Exchange) error {
-		charter = &e.Charter
+		config = &e.Config
 		if refusal := e.Newest(key.shard, &r.version); refusal != nil {
 			return refusal
 		}
@@ -81,7 +81,7 @@ func (n *reader) beginNewest(key shardKey, r *reading) *waitingBlend {
 		n.cache.offer(key.forGivenLists(), r.version.Number, len(r.version.List), nil)
 		return nil
 	}
-	return beginBlend(r.jobOf(charter, &r.version))
+	return beginBlend(r.jobOf(config, &r.version))
 }
 
 // finish fetches the payloads that a sweep has missed in the ordinary way.

@@ -38,9 +38,9 @@ func TestAWaitingBlendHoldsNoMoreThanItIsChargedFor(t *testing.T) {
 		{14, 500, 14, 620, 12}, {14, 500, 14, 50, 12}, {14, 500, 0, 64, 2}, {1, 500, 0, 64, 1},
 		{1, 8000, 2, 62, 2}, {2, 20000, 0, 100, 1}, {5, 64, 2, 62, 4}, {14, 64, 14, 20000, 12}, {64, 16, 14, 2000, 12},
 	} {
-		var charter exchange.Charter
+		var config exchange.Config
 		halfLife := uint32(4)
-		charter.Classes, charter.ItemsPerShard, charter.HalfLife = make([]string, c.classes), uint32(c.items), &halfLife
+		config.Classes, config.ItemsPerShard, config.HalfLife = make([]string, c.classes), uint32(c.items), &halfLife
 		content := wire.NewContent(1, bytes.Repeat([]byte{4}, c.classes), make([]byte, c.classes*c.items))
 		var blends []*waitingBlend
 		before, charged := held(), int64(0)
@@ -58,7 +58,7 @@ func TestAWaitingBlendHoldsNoMoreThanItIsChargedFor(t *testing.T) {
 					l.Pool = uint8(1 + site%c.pools)
 				}
 			}
-			b := beginBlend(r.jobOf(&charter, v))
+			b := beginBlend(r.jobOf(&config, v))
 			if wanted := len(b.work.Wanted()); wanted != sites {
 				t.Fatalf("it wants %d payloads of %d", wanted, sites)
 			}

@@ -76,7 +76,7 @@ func readAndSum(db pebble.Reader, workers int) (head, *exchange.Changes, error) 
 	if err := eachWindow(db, summer.AddWindow); err != nil {
 		return h, nil, fmt.Errorf("a row of the saved state: %w", err)
 	}
-	slots, err := sumSlots(db, c.Charters, workers)
+	slots, err := sumSlots(db, c.Configs, workers)
 	if err != nil {
 		return h, nil, fmt.Errorf("a slot of the saved state: %w", err)
 	}
@@ -91,7 +91,7 @@ func readSmallRows(db pebble.Reader) (head, *exchange.Changes, error) {
 		return h, nil, err
 	}
 	c := &exchange.Changes{Meta: h.Meta}
-	err = errors.Join(checkKinds(db), scanJSON(db, kindCharter, &c.Charters), scanJSON(db, kindProgress, &c.Progress),
+	err = errors.Join(checkKinds(db), scanJSON(db, kindConfig, &c.Configs), scanJSON(db, kindProgress, &c.Progress),
 		scanJSON(db, kindSite, &c.Sites), scanJSON(db, kindReader, &c.Readers), scanJSON(db, kindFreed, &c.Freed),
 		scanJSON(db, kindValidation, &c.Validations), scanJSON(db, kindAudit, &c.Audits), scanJSON(db, kindCalibration, &c.Calibrations),
 		scanJSON(db, kindTrend, &c.Trends), scanPredictions(db, &c.Predictions), scanPieces(db, &c.Pieces))

@@ -23,7 +23,7 @@ const format = 8
 const (
 	kindAuditEntry  = 'a' // number
 	kindAudit       = 'b' // exchange
-	kindCharter     = 'c' // exchange
+	kindConfig      = 'c' // exchange
 	kindWindow      = 'e' // exchange, until, first
 	kindFreed       = 'f' // exchange, shard
 	kindPiece       = 'g' // digest, offset
@@ -43,7 +43,7 @@ const (
 // knownKinds has every kind above. Load refuses a store that has rows of any other.
 var knownKinds = []byte{
 	kindCalibration, kindValidation, kindAudit, kindTrend, kindPredictions, kindPiece,
-	kindFreed, kindAuditEntry, kindCharter, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
+	kindFreed, kindAuditEntry, kindConfig, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
 }
 
 const slotKeyBytes = 1 + 3*4
@@ -95,8 +95,8 @@ func keyOf(dst []byte, row any) []byte {
 		return key(dst, kindHead)
 	case wire.AuditEntry:
 		return be.AppendUint64(key(dst, kindAuditEntry), r.Number)
-	case exchange.Charter:
-		return key(dst, kindCharter, r.ID)
+	case exchange.Config:
+		return key(dst, kindConfig, r.ID)
 	case exchange.Keyed[exchange.Progress]:
 		return key(dst, kindProgress, r.Exchange)
 	case exchange.Keyed[exchange.Profile]:
@@ -135,7 +135,7 @@ func editSmallRows(b *edits, c *exchange.Changes, h head) error {
 	for _, r := range c.AuditEntries {
 		setJSON(r)
 	}
-	for _, r := range c.Charters {
+	for _, r := range c.Configs {
 		setJSON(r)
 	}
 	for _, r := range c.Progress {
@@ -328,7 +328,7 @@ func (d *database) load() (st *exchange.State, at Position, err error) {
 	}
 	loaded := exchange.Load(c)
 	c.Windows = nil // they may be gigabytes
-	if err := loadSlots(d, loaded, c.Charters); err != nil {
+	if err := loadSlots(d, loaded, c.Configs); err != nil {
 		return nil, Position{}, fmt.Errorf("a slot of the saved state: %w", err)
 	}
 	if err := h.expect(loaded.Checksum()); err != nil {

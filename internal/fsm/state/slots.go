@@ -116,11 +116,11 @@ func scanSlotsBetween(db pebble.Reader, from, to []byte, visit func(*exchange.Ro
 	})
 }
 
-// slotBounds divides all keys of slots, between shards, into parts for several processors. The charters may be wrong in any way.
-func slotBounds(charters []exchange.Charter) [][]byte {
+// slotBounds divides all keys of slots, between shards, into parts for several processors. The exchanges' configs may be wrong in any way.
+func slotBounds(configs []exchange.Config) [][]byte {
 	const partsPerExchange = 64
 	bounds := [][]byte{{kindSlot}}
-	for ex, c := range charters {
+	for ex, c := range configs {
 		for part := range uint64(partsPerExchange) {
 			bounds = append(bounds, key(nil, kindSlot, uint32(ex), uint32(part*uint64(c.Shards)/partsPerExchange)))
 		}
@@ -128,8 +128,8 @@ func slotBounds(charters []exchange.Charter) [][]byte {
 	return slices.CompactFunc(append(bounds, []byte{kindSlot + 1}), bytes.Equal)
 }
 
-func sumSlots(db pebble.Reader, charters []exchange.Charter, workers int) (total uint64, err error) {
-	bounds := slotBounds(charters)
+func sumSlots(db pebble.Reader, configs []exchange.Config, workers int) (total uint64, err error) {
+	bounds := slotBounds(configs)
 	sums, errs := make([]uint64, len(bounds)-1), make([]error, len(bounds)-1)
 	parallel.For(workers, len(sums), func(_, part int) {
 		var sum uint64
@@ -145,8 +145,8 @@ func sumSlots(db pebble.Reader, charters []exchange.Charter, workers int) (total
 	return total, cmp.Or(errs...)
 }
 
-func loadSlots(db pebble.Reader, st *exchange.State, charters []exchange.Charter) error {
-	bounds := slotBounds(charters)
+func loadSlots(db pebble.Reader, st *exchange.State, configs []exchange.Config) error {
+	bounds := slotBounds(configs)
 	loaders, errs := make([]*exchange.SlotLoader, parallel.Workers()), make([]error, len(bounds)-1)
 	parallel.For(len(loaders), len(errs), func(worker, part int) {
 		if loaders[worker] == nil {

@@ -60,9 +60,9 @@ func saveAt(s *Store, index uint64) {
 	var slots exchange.Rows[exchange.Row]
 	slots.Add(row(0, 1, 0, index))
 	check(s.Save(&exchange.Changes{
-		Charters: []exchange.Charter{{Settings: settings}},
-		Sites:    []exchange.Keyed[exchange.Profile]{{Value: exchange.Profile{Account: exchange.Account{Name: "ann"}}}},
-		Slots:    slots,
+		Configs: []exchange.Config{{Settings: settings}},
+		Sites:   []exchange.Keyed[exchange.Profile]{{Value: exchange.Profile{Account: exchange.Account{Name: "ann"}}}},
+		Slots:   slots,
 	}, Position{Index: index, Opaque: []byte("mark")}))
 }
 

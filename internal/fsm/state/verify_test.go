@@ -152,7 +152,7 @@ func TestASavedRowThatHasChangedOrGoneIsNeitherLoadedNorSent(t *testing.T) {
 			check(db.Set(k, v, pebble.NoSync))
 		},
 	} {
-		for _, kind := range []byte{kindAuditEntry, kindCharter, kindProgress, kindSite, kindSlot} {
+		for _, kind := range []byte{kindAuditEntry, kindConfig, kindProgress, kindSite, kindSlot} {
 			s := open(t, newFS())
 			check(s.Save(changes, Position{Index: 1}))
 			it := must(s.db.NewIter(nil))

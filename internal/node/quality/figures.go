@@ -99,7 +99,7 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 	}
 	if f.bestSites == nil || rule != f.rule || !slices.EqualFunc(cards, f.cards, sameCard) {
 		f.rule = rule
-		f.measure(&e.Charter, set.Labels, cards)
+		f.measure(&e.Config, set.Labels, cards)
 	}
 	f.nextAt = now.Add(min(max(figuresInterval, figuresRest*time.Since(began)), longestFiguresInterval))
 
@@ -145,12 +145,12 @@ func (f *figuresWatch) isEndOf(trend exchange.Trend) bool {
 		slices.Equal(last.Consensus, f.figures.Consensus) && slices.Equal(last.Best, f.figures.Best) && slices.Equal(trend.BestSites, f.bestSites)
 }
 
-func (f *figuresWatch) measure(charter *exchange.Charter, labels []byte, cards []exchange.Scorecard) {
-	classes := len(charter.Classes)
+func (f *figuresWatch) measure(config *exchange.Config, labels []byte, cards []exchange.Scorecard) {
+	classes := len(config.Classes)
 	f.cards = cards
 	f.skills = judgeSkill(cards, labels)
 	f.figures = exchange.Figures{
-		Consensus:   consensusAUROCs(charter, f.rule, matrix{labels, classes}, cards),
+		Consensus:   consensusAUROCs(config, f.rule, matrix{labels, classes}, cards),
 		Best:        slices.Repeat([]exchange.AUROC{exchange.NoAUROC}, classes),
 		BestOverall: exchange.NoAUROC,
 	}
@@ -179,7 +179,7 @@ func (f *figuresWatch) measure(charter *exchange.Charter, labels []byte, cards [
 
 // consensusAUROCs applies the rule to the validation predictions, as if they were the uploads of one shard.
 // Sites whose predictions were thinned are left out.
-func consensusAUROCs(charter *exchange.Charter, rule wire.Rule, truth matrix, cards []exchange.Scorecard) []exchange.AUROC {
+func consensusAUROCs(config *exchange.Config, rule wire.Rule, truth matrix, cards []exchange.Scorecard) []exchange.AUROC {
 	aurocs := slices.Repeat([]exchange.AUROC{exchange.NoAUROC}, truth.classes)
 	var newest uint32
 	for _, card := range cards {
@@ -190,7 +190,7 @@ func consensusAUROCs(charter *exchange.Charter, rule wire.Rule, truth matrix, ca
 	for _, card := range cards {
 		l := &card.Listed
 		// A score can outlast its model's uploads. No version could list both that model and the newest.
-		if len(card.Predictions.Values) == len(truth.values) && l.Generation+*charter.StalenessBound >= newest {
+		if len(card.Predictions.Values) == len(truth.values) && l.Generation+*config.StalenessBound >= newest {
 			uploads = append(uploads, blend.Upload{
 				Generation: l.Generation, Pool: l.Pool, Group: l.Group, Calibration: card.Calibration, Positives: l.Positives, Quality: l.Quality,
 			})
@@ -200,7 +200,7 @@ func consensusAUROCs(charter *exchange.Charter, rule wire.Rule, truth matrix, ca
 	if len(uploads) == 0 {
 		return aurocs
 	}
-	explained, err := blend.Explain(wire.Shape{Classes: truth.classes, Items: truth.items()}, *charter.HalfLife, rule, uploads, values)
+	explained, err := blend.Explain(wire.Shape{Classes: truth.classes, Items: truth.items()}, *config.HalfLife, rule, uploads, values)
 	if err != nil {
 		return aurocs // the operator sees that there is no figure, which is better than a wrong one
 	}

@@ -440,6 +440,6 @@ func BenchmarkFigures(b *testing.B) {
 	n.publishHonest(14, 620)
 	e := n.exchange()
 	for b.Loop() {
-		new(figuresWatch).measure(&e.Charter, e.Validation.Labels, e.Scorecards())
+		new(figuresWatch).measure(&e.Config, e.Validation.Labels, e.Scorecards())
 	}
 }

@@ -49,7 +49,7 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 	}
 	// A site's commands act on its own exchange, whatever the path says, so no handler may run before this check.
 	if !p.Role.IsClusterWide() && c.Of != "" {
-		if _, err := a.node.Charter(c); err != nil {
+		if _, err := a.node.ExchangeConfig(c); err != nil {
 			return node.Caller{}, err
 		}
 		if c.Admin, err = a.adminBeside(r); err != nil {

@@ -26,7 +26,7 @@ const (
 
 // labels gives the newest versions of many shards. For a student in Python, a request costs far more than its labels.
 func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) error {
-	charter, err := a.node.Charter(c)
+	config, err := a.node.ExchangeConfig(c)
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	if err != nil {
 		return err
 	}
-	cells, err := wire.ParseSketch(params.Get("sketch"), form, charter.Shape())
+	cells, err := wire.ParseSketch(params.Get("sketch"), form, config.Shape())
 	if err != nil {
 		return err
 	}
@@ -51,13 +51,13 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 		}
 		queries = append(queries, node.Query{Shard: uint32(shard), Labels: form})
 	}
-	if limit := min(maxLabelShards, maxLabelValues/charter.Shape().Values()); len(queries) > limit {
+	if limit := min(maxLabelShards, maxLabelValues/config.Shape().Values()); len(queries) > limit {
 		return wire.Refuse(wire.TooLarge, "%d shards; the limit is %d", len(queries), limit).With("limit", uint64(limit))
 	}
 
 	// The answer is in memory twice while its parts are joined.
 	const headerBytes = 64
-	shape := charter.Shape()
+	shape := config.Shape()
 	partBytes := headerBytes + 2*shape.Classes + shape.Values()
 	if form == wire.ExactLabels {
 		partBytes += shape.Values()

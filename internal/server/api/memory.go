@@ -60,11 +60,11 @@ func (a *API) resize(memory *admission.Reservation, c node.Caller, bytes int) er
 
 // reserveForShards reserves for an answer that may say something of every shard of the caller's exchange.
 func (a *API) reserveForShards(w http.ResponseWriter, c node.Caller, bytesEach int) error {
-	charter, err := a.node.Charter(c)
+	config, err := a.node.ExchangeConfig(c)
 	if err != nil {
 		return err
 	}
-	return reserve(w, int(charter.Shards)*bytesEach)
+	return reserve(w, int(config.Shards)*bytesEach)
 }
 
 // These estimate, from above, what it takes to build an answer.

@@ -175,11 +175,11 @@ func (a *API) content(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if err != nil {
 		return err
 	}
-	charter, err := a.node.Charter(c)
+	config, err := a.node.ExchangeConfig(c)
 	if err != nil {
 		return err
 	}
-	if err := reserve(w, charter.Shape().ContentBytes()); err != nil {
+	if err := reserve(w, config.Shape().ContentBytes()); err != nil {
 		return err
 	}
 	content, err := a.node.Content(c, id)

@@ -9,10 +9,10 @@ import (
 )
 
 // follow has a stream take the frames that an exchange now accepts. Classes may be appended while the stream is open.
-func (s *uploadStream) follow(charter *exchange.Charter, frames *wire.FrameReader) {
-	s.shape = charter.Shape()
+func (s *uploadStream) follow(config *exchange.Config, frames *wire.FrameReader) {
+	s.shape = config.Shape()
 	s.buffers = s.api.buffers(s.shape.ContentBytes())
-	frames.Accept(s.shape, charter.ClassCounts)
+	frames.Accept(s.shape, config.ClassCounts)
 }
 
 // refuseWider answers a frame that has more classes than this node knew of. The frames behind it do not wait for that.

@@ -13,7 +13,7 @@ import (
 // support says who stands behind each class of many versions. A reader names the versions whose labels it holds,
 // since the newest may be others by now.
 func (a *API) support(w http.ResponseWriter, r *http.Request, c node.Caller) error {
-	charter, err := a.node.Charter(c)
+	config, err := a.node.ExchangeConfig(c)
 	if err != nil {
 		return err
 	}
@@ -23,7 +23,7 @@ func (a *API) support(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	}
 	const compressorBytes = 1 << 20
 	const copiesOfAnswer = 10 // as counts, as bytes, and compressed
-	classes := len(charter.Classes)
+	classes := len(config.Classes)
 	answerBytes := compressorBytes + copiesOfAnswer*len(queries)*wire.SupportBytes(classes)
 	if err := reserve(w, answerBytes); err != nil {
 		return err

@@ -104,7 +104,7 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if err := a.node.Ready(); err != nil {
 		return err
 	}
-	charter, err := a.node.Charter(c)
+	config, err := a.node.ExchangeConfig(c)
 	if err != nil {
 		return err
 	}
@@ -137,7 +137,7 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	var writing sync.WaitGroup
 	writing.Go(func() { s.writeAnswers(w) })
 	body := patiently(w, r)
-	last := s.readFrames(charter, body, admitted)
+	last := s.readFrames(config, body, admitted)
 	s.order <- nil
 	s.wakeWriter()
 	writing.Wait()
@@ -162,9 +162,9 @@ func (a *API) buffers(size int) *sync.Pool {
 }
 
 // readFrames returns the last frame's refusal, if it had one on arrival: there may be more behind it, unread.
-func (s *uploadStream) readFrames(charter *exchange.Charter, body *patientBody, admitted *admission.Stream) (refusal *wire.Refusal) {
-	frames := wire.NewFrameReader(body, charter.Shape())
-	s.follow(charter, frames)
+func (s *uploadStream) readFrames(config *exchange.Config, body *patientBody, admitted *admission.Stream) (refusal *wire.Refusal) {
+	frames := wire.NewFrameReader(body, config.Shape())
+	s.follow(config, frames)
 	frames.Pace = admitted.Pace
 	// arriving covers a frame until the gate has room for it. One of the usual size is too small to be charged.
 	arriving := s.api.memory.Reserve(s.caller.Account())
@@ -174,8 +174,8 @@ func (s *uploadStream) readFrames(charter *exchange.Charter, body *patientBody, 
 		body.restart()
 		var err error
 		if frames.Classes() > s.shape.Classes || time.Since(recognisedAt) > recogniseEvery {
-			if charter, err = s.api.node.Charter(s.caller); err == nil {
-				s.follow(charter, frames)
+			if config, err = s.api.node.ExchangeConfig(s.caller); err == nil {
+				s.follow(config, frames)
 			}
 			recognisedAt = time.Now()
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// changesCharter is true of the changes that need level 1.
-func changesCharter(c *wire.ExchangeChange) bool {
+// changesConfig is true of the changes that need level 1.
+func changesConfig(c *wire.ExchangeChange) bool {
 	return c.StalenessBound != nil || c.HalfLife != nil || c.GenerationPeriod != 0 || c.Horizon != 0 || c.Window != 0 ||
 		c.Shards != 0 || len(c.AddClasses) > 0 || c.Manifest != nil
 }
@@ -37,12 +37,12 @@ func (e *Exchange) settingsAfter(c *wire.ExchangeChange) wire.Settings {
 	return s
 }
 
-func (e *Exchange) checkCharterChange(c *wire.ExchangeChange) *wire.Refusal {
-	if !changesCharter(c) {
+func (e *Exchange) checkConfigChange(c *wire.ExchangeChange) *wire.Refusal {
+	if !changesConfig(c) {
 		return nil
 	}
 	next := e.settingsAfter(c)
-	if refusal := cmp.Or(e.state.CheckLevel(&AdminOp{Change: c}), checkCharter(next)); refusal != nil {
+	if refusal := cmp.Or(e.state.CheckLevel(&AdminOp{Change: c}), checkConfig(next)); refusal != nil {
 		return refusal
 	}
 	pinned := cmp.Or(e.ExtendedManifest, e.Manifest)
@@ -62,11 +62,11 @@ func (e *Exchange) checkCharterChange(c *wire.ExchangeChange) *wire.Refusal {
 	return nil
 }
 
-// changeCharter carries out a change that has been checked, and returns words for the audit log.
+// changeConfig carries out a change that has been checked, and returns words for the audit log.
 //
-// A copy takes the exchange's place in the state, and e must not be used again. So a Charter never changes for those who
+// A copy takes the exchange's place in the state, and e must not be used again. So a Config never changes for those who
 // read it outside the state's lock, and whatever a node has cached or begun for the old object is not taken for the new one's.
-func (e *Exchange) changeCharter(c *wire.ExchangeChange) (done []string) {
+func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
 	next, s := new(*e), e.settingsAfter(c)
 	note := func(changed bool, format string, args ...any) bool {
 		if changed {
@@ -113,12 +113,12 @@ func (e *Exchange) changeCharter(c *wire.ExchangeChange) (done []string) {
 			done = append(done, fmt.Sprintf("extended the manifest to %s", c.Manifest.Digest))
 		}
 	}
-	next.followCharter(e)
+	next.followConfig(e)
 	return done
 }
 
-// followCharter brings what depends on the charter up to date, in an exchange that has succeeded old.
-func (e *Exchange) followCharter(old *Exchange) {
+// followConfig brings what depends on the config up to date, in an exchange that has succeeded old.
+func (e *Exchange) followConfig(old *Exchange) {
 	e.reviewProtection()
 	e.voidQualityReports()
 	e.setBar()
@@ -131,9 +131,9 @@ func (e *Exchange) followCharter(old *Exchange) {
 func (e *Exchange) succeed(old *Exchange) {
 	s := e.state
 	s.Exchanges[e.ID] = e
-	e.checksums.charter = charterLayout.Of(0, &e.Charter)
-	s.rowsSum.add(e.Charter.hash() - old.Charter.hash())
-	s.changes.Charters = append(s.changes.Charters, e.Charter)
+	e.checksums.config = configLayout.Of(0, &e.Config)
+	s.rowsSum.add(e.Config.hash() - old.Config.hash())
+	s.changes.Configs = append(s.changes.Configs, e.Config)
 }
 
 // lengthen follows the appending of shards. The sites keep their plans, since they have fetched those shards' items.
@@ -150,10 +150,10 @@ func (e *Exchange) lengthen(before uint32) {
 }
 
 // HalfLifeOf gives the half-life with which a version's labels are made.
-func (c *Charter) HalfLifeOf(v *Version) uint32 { return c.HalfLifeIn(v.Generation, *c.HalfLife) }
+func (c *Config) HalfLifeOf(v *Version) uint32 { return c.HalfLifeIn(v.Generation, *c.HalfLife) }
 
 // ShapeWith is the shape of a version, or of an upload, that has the first so many classes.
-func (c *Charter) ShapeWith(classes int) wire.Shape {
+func (c *Config) ShapeWith(classes int) wire.Shape {
 	return wire.Shape{Classes: classes, Items: int(c.ItemsPerShard)}
 }
 
