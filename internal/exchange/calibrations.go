@@ -13,9 +13,9 @@ import (
 //
 //  1. It is in use while a score or a slot names it. A slot counts even if its receipt has ended, because earlier
 //     lists are rebuilt from slots as well as from the archive.
-//  2. When the last of those goes, only archived rows can name it, and none is from a later era than the current one.
+//  2. When the last of those goes, only archived rows can name it, and none is from a later bucket than the current one.
 //     Nothing can begin to name it again, because a new score shares only the calibration of a score that is kept.
-//  3. It is dropped in the step that forgets that era.
+//  3. It is dropped in the step that forgets that bucket.
 const (
 	// calibrationOverheadBytes is about what a calibration takes in memory besides its scales and offsets.
 	calibrationOverheadBytes = 128
@@ -30,8 +30,8 @@ type CalibrationRow struct {
 	// Site is the one whose model it was fitted to, and whose quota it counts against.
 	Site        uint32
 	Calibration *wire.Calibration
-	// DropInEra is 0 while the calibration is in use. Otherwise it is dropped once the archive begins with this era.
-	DropInEra uint32 `json:"DropInEra,omitempty" hash:"DropInEra"`
+	// DropInBucket is 0 while the calibration is in use. Otherwise it is dropped once the archive begins with this bucket.
+	DropInBucket uint32 `json:"DropInEra,omitempty" hash:"DropInEra"`
 }
 
 // DroppedCalibration says that a calibration's row is to be deleted.
@@ -52,7 +52,7 @@ type keptCalibration struct {
 func (k *keptCalibration) checksum() checksum.Sum {
 	c := k.row.Calibration
 	return checksum.Of(checksum.Of(0, c.Scale), c.Offset).With(
-		uint64(k.id), uint64(c.ID), uint64(k.uses), uint64(k.row.Exchange), uint64(k.row.Site), uint64(k.row.DropInEra))
+		uint64(k.id), uint64(c.ID), uint64(k.uses), uint64(k.row.Exchange), uint64(k.row.Site), uint64(k.row.DropInBucket))
 }
 
 func (e *Exchange) testCalibration(k *keptCalibration) {
@@ -159,7 +159,7 @@ func (e *Exchange) releaseCalibration(id wire.CalibrationID) {
 	kept.uses--
 	if kept.uses == 0 {
 		before := kept.row.hash()
-		kept.row.DropInEra = e.era() + 1
+		kept.row.DropInBucket = e.bucket() + 1
 		e.state.rowsSum.add(kept.row.hash() - before)
 		e.state.changes.Calibrations = append(e.state.changes.Calibrations, kept.row)
 	}
@@ -170,7 +170,7 @@ func (e *Exchange) releaseCalibration(id wire.CalibrationID) {
 func (e *Exchange) dropCalibrations() {
 	changes := e.state.changes
 	e.calibrations = slices.DeleteFunc(e.calibrations, func(kept keptCalibration) bool {
-		if kept.row.DropInEra == 0 || kept.row.DropInEra > e.FirstEra {
+		if kept.row.DropInBucket == 0 || kept.row.DropInBucket > e.FirstBucket {
 			return false
 		}
 		e.testCalibration(&kept)

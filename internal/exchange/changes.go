@@ -65,20 +65,20 @@ type Keyed[T any] struct {
 
 // Archived is a receipt whose slot a later one has taken.
 type Archived struct {
-	Era uint32
+	Bucket uint32
 	Row
 	// Checksum is the low half of the Hash that the row had when it left its slot. It is saved with the row.
 	Checksum uint32
 }
 
 // NewArchived checksums a row.
-func NewArchived(era uint32, r Row) Archived { return Archived{era, r, uint32(r.Hash())} }
+func NewArchived(bucket uint32, r Row) Archived { return Archived{bucket, r, uint32(r.Hash())} }
 
 // Intact must be asked before each use. A node compares its archive with the state's sums only every few hours.
 func (a *Archived) Intact() bool { return a.Checksum == uint32(a.Hash()) }
 
-// Forgotten says that an exchange's archive before FirstEra is past the horizon.
-type Forgotten struct{ Exchange, FirstEra uint32 }
+// Forgotten says that an exchange's archive before FirstBucket is past the horizon.
+type Forgotten struct{ Exchange, FirstBucket uint32 }
 
 // ExpiredSlots counts those that Expired stands for.
 func (c *Changes) ExpiredSlots() (n int) {
@@ -100,12 +100,12 @@ func (c *Changes) keep(r Row) Row {
 }
 
 // archive takes a row and its hash.
-func (c *Changes) archive(era uint32, r Row, hash uint64) {
+func (c *Changes) archive(bucket uint32, r Row, hash uint64) {
 	if c.lastArchived == nil {
 		c.lastArchived = make([]int32, 1<<slotHashBits)
 	}
 	key := slotHash(r.Exchange, r.Shard, r.Site)
-	c.Archived.Add(Archived{era, c.keep(r), uint32(hash)})
+	c.Archived.Add(Archived{bucket, c.keep(r), uint32(hash)})
 	c.archivedBefore = append(c.archivedBefore, c.lastArchived[key])
 	c.lastArchived[key] = int32(c.Archived.Len())
 }

@@ -36,9 +36,9 @@ func (e *Exchange) delete() string {
 	c.deleted = append(c.deleted, e)
 
 	e.releaseEarly(func(Payload) bool { return true }, s.ClockMs+erasedPayloadsLastMs, 0)
-	tomb.FirstEra = math.MaxUint32
-	s.Hashes.forgot(e.ID, tomb.FirstEra)
-	c.Forgotten = append(c.Forgotten, Forgotten{e.ID, tomb.FirstEra})
+	tomb.FirstBucket = math.MaxUint32
+	s.Hashes.forgot(e.ID, tomb.FirstBucket)
+	c.Forgotten = append(c.Forgotten, Forgotten{e.ID, tomb.FirstBucket})
 	for i := range e.calibrations {
 		kept := &e.calibrations[i]
 		e.testCalibration(kept)

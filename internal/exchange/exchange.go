@@ -67,7 +67,7 @@ type Config struct {
 	// After a restore it can be ahead of the generation.
 	StaleBelow uint32 `json:",omitempty"`
 	// These are empty until the horizon, or the window, is changed: see retention.go.
-	Eras           []EraRun      `json:"Eras,omitempty" hash:"Eras"`
+	Buckets        []BucketRun   `json:"Eras,omitempty" hash:"Eras"`
 	FirstWindow    wire.Duration `json:"FirstWindow,omitzero" hash:"FirstWindow"`
 	ClosedBeforeMs uint64        `json:",omitempty"`
 	// VersionFloor is the highest version of any deleted exchange of this name.
@@ -80,9 +80,9 @@ type Progress struct {
 	Generation uint32
 	// StartedMs is when the generation began; 0 until the first step of the clock after creation.
 	StartedMs uint64
-	// FirstEra is the oldest era of the archive that is not forgotten.
-	FirstEra uint32 `json:"FirstEra" hash:"FirstEra"`
-	Manifest wire.Digest
+	// FirstBucket is the oldest bucket of the archive that is not forgotten.
+	FirstBucket uint32 `json:"FirstEra" hash:"FirstEra"`
+	Manifest    wire.Digest
 	// ExtendedManifest is as in wire.Exchange.
 	ExtendedManifest wire.Digest `json:",omitzero"`
 	// ValidationManifest lists the items of the present validation set. Replacing the set clears it.

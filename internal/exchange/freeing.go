@@ -40,7 +40,7 @@ type FreedOfShard struct {
 }
 
 func (e *Exchange) freeSomeSlots() {
-	if e.state.Level < wire.Level1 || e.FirstEra == 0 || e.state.Slots() < FewestSlotsToFree {
+	if e.state.Level < wire.Level1 || e.FirstBucket == 0 || e.state.Slots() < FewestSlotsToFree {
 		return
 	}
 	at, sitesLeft := &e.NextToFree, len(e.Sites)
@@ -63,8 +63,8 @@ func (e *Exchange) freeSomeSlots() {
 // isNeeded is false once the receipt and all its forerunners are past the horizon, and its model is past the staleness bound.
 // A lost one stays, because its site has yet to make up for it.
 func (e *Exchange) isNeeded(r *Receipt) bool {
-	endedInEra := e.eraAt((uint64(r.EndedAtS) + 1) * 1000)
-	return r.Fate == Live || r.Fate == Lost || endedInEra >= e.FirstEra || r.Generation >= e.oldestAccepted()
+	endedInBucket := e.bucketAt((uint64(r.EndedAtS) + 1) * 1000)
+	return r.Fate == Live || r.Fate == Lost || endedInBucket >= e.FirstBucket || r.Generation >= e.oldestAccepted()
 }
 
 func (e *Exchange) freeSlotsOf(id, fromShard, toShard uint32) {

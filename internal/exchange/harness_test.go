@@ -123,7 +123,7 @@ func (h *harness) save(c *exchange.Changes) {
 	s.Windows = append(s.Windows, c.Windows...)
 	slices.SortStableFunc(s.Windows, func(a, b exchange.Window) int { return cmp.Compare(a.UntilMs, b.UntilMs) })
 	for _, f := range c.Forgotten {
-		h.archived = slices.DeleteFunc(h.archived, func(a exchange.Archived) bool { return a.Exchange == f.Exchange && a.Era < f.FirstEra })
+		h.archived = slices.DeleteFunc(h.archived, func(a exchange.Archived) bool { return a.Exchange == f.Exchange && a.Bucket < f.FirstBucket })
 	}
 }
 

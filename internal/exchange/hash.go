@@ -38,10 +38,10 @@ type Hashes struct {
 	Archive []BucketHash
 }
 
-// BucketHash is the sum of the hashes of the receipts that one exchange archived in one era.
+// BucketHash is the sum of the hashes of the receipts that one exchange archived in one bucket.
 type BucketHash struct {
 	Exchange uint32
-	Era      uint32 `json:"Era" hash:"Era"`
+	Bucket   uint32 `json:"Era" hash:"Era"`
 	Sum      uint64
 }
 
@@ -195,19 +195,19 @@ func (r *Row) Hash() uint64 {
 }
 
 // archived adds the hash of a row to the sum of its bucket.
-func (h *Hashes) archived(exchange, era uint32, hash uint64) {
+func (h *Hashes) archived(exchange, bucket uint32, hash uint64) {
 	for i := len(h.Archive) - 1; i >= 0; i-- {
-		if bucket := &h.Archive[i]; bucket.Exchange == exchange && bucket.Era == era {
-			bucket.Sum += hash
+		if b := &h.Archive[i]; b.Exchange == exchange && b.Bucket == bucket {
+			b.Sum += hash
 			return
 		}
 	}
-	h.Archive = append(h.Archive, BucketHash{Exchange: exchange, Era: era, Sum: hash})
+	h.Archive = append(h.Archive, BucketHash{Exchange: exchange, Bucket: bucket, Sum: hash})
 }
 
-// forgot drops the sums of an exchange's buckets from before an era.
-func (h *Hashes) forgot(exchange, firstEra uint32) {
-	h.Archive = slices.DeleteFunc(h.Archive, func(b BucketHash) bool { return b.Exchange == exchange && b.Era < firstEra })
+// forgot drops the sums of an exchange's buckets before a given one.
+func (h *Hashes) forgot(exchange, firstBucket uint32) {
+	h.Archive = slices.DeleteFunc(h.Archive, func(b BucketHash) bool { return b.Exchange == exchange && b.Bucket < firstBucket })
 }
 
 // clone is for a copy of Meta that must not change with the state.

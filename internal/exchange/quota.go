@@ -49,10 +49,10 @@ type Usage struct {
 	Calibrations uint64
 }
 
-// ArchiveTotal is what Usage.Archived was when an era ended. The archive is forgotten an era at a time, so a few of
+// ArchiveTotal is what Usage.Archived was when an archive bucket ended. The archive is forgotten a bucket at a time, so a few of
 // these say how many of a site's rows remain, and no upload has to save a count.
 type ArchiveTotal struct {
-	Era      uint32 `json:"Era" hash:"Era"`
+	Bucket   uint32 `json:"Era" hash:"Era"`
 	Archived uint64
 }
 
@@ -179,23 +179,25 @@ func (e *Exchange) refuseOverQuota(u *Upload) *wire.Refusal {
 		With("upload_bytes", e.uploadCharge()).With("accepted_in_s", uint64(guaranteedIn.Seconds()))
 }
 
-// endEra notes how many rows each site had archived when an era ended.
-func (e *Exchange) endEra(era uint32) {
+// endBucket notes how many rows each site had archived when a bucket ended.
+func (e *Exchange) endBucket(bucket uint32) {
 	for id, site := range e.Sites {
 		noted := site.Forgotten
 		if n := len(site.ArchiveTotals); n > 0 {
 			noted = site.ArchiveTotals[n-1].Archived
 		}
 		if site.Archived != noted {
-			e.changeSite(uint32(id), func(s *Site) { s.ArchiveTotals = append(slices.Clip(s.ArchiveTotals), ArchiveTotal{era, s.Archived}) })
+			e.changeSite(uint32(id), func(s *Site) {
+				s.ArchiveTotals = append(slices.Clip(s.ArchiveTotals), ArchiveTotal{bucket, s.Archived})
+			})
 		}
 	}
 }
 
-// refundForgotten stops charging the sites for their rows of the eras before FirstEra.
+// refundForgotten stops charging the sites for their rows of the buckets before FirstBucket.
 func (e *Exchange) refundForgotten() {
 	for id, site := range e.Sites {
-		for len(site.ArchiveTotals) > 0 && site.ArchiveTotals[0].Era < e.FirstEra {
+		for len(site.ArchiveTotals) > 0 && site.ArchiveTotals[0].Bucket < e.FirstBucket {
 			e.changeSite(uint32(id), func(s *Site) {
 				s.Forgotten = s.ArchiveTotals[0].Archived
 				s.ArchiveTotals = s.ArchiveTotals[1:]

@@ -58,7 +58,7 @@ func (s *loneSite) second(uploads int) (accepted int) {
 
 const daySeconds = 24 * 60 * 60
 
-// The archive is at its largest after 8.75 days, just before its oldest era is forgotten.
+// The archive is at its largest after 8.75 days, just before its oldest bucket is forgotten.
 func TestABusyHospitalNeverMeetsTheDefaultQuota(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")

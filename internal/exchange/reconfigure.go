@@ -85,7 +85,7 @@ func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
 	}
 	note(s.GenerationPeriod != e.GenerationPeriod, "set the generation's period to %v", time.Duration(s.GenerationPeriod))
 	if note(s.Horizon != e.Horizon, "set the horizon to %v", time.Duration(s.Horizon)) {
-		next.Eras = e.erasWith(s.Horizon)
+		next.Buckets = e.bucketsWith(s.Horizon)
 	}
 	if note(s.Window != e.Window, "set the window to %v", time.Duration(s.Window)) {
 		next.FirstWindow = e.firstWindow()

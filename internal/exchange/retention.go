@@ -9,20 +9,20 @@ import (
 
 // The horizon and the window can change without any saved row getting another key.
 
-// EraRun says that from FromMs on the ledger's clock, the eras count up from First and each last EachMs.
-type EraRun struct {
+// BucketRun says that from FromMs on the ledger's clock, the buckets count up from First and each last EachMs.
+type BucketRun struct {
 	FromMs, EachMs, First uint64
 }
 
-// The archive is filed by era, a quarter of the horizon, so that forgetting drops whole ranges of keys.
-func eraMs(horizon wire.Duration) uint64 { return max(ms(horizon)/4, 1000) }
+// The archive is filed in buckets of time, each a quarter of the horizon, so that forgetting drops whole ranges of keys.
+func bucketMs(horizon wire.Duration) uint64 { return max(ms(horizon)/4, 1000) }
 
-// eraAt gives the era of a time. For a time whose era is forgotten, it may give an earlier one.
-func (c *Config) eraAt(atMs uint64) uint32 {
-	if len(c.Eras) == 0 {
-		return uint32(atMs / eraMs(c.Horizon))
+// bucketAt gives the bucket of a time. For a time whose bucket is forgotten, it may give an earlier one.
+func (c *Config) bucketAt(atMs uint64) uint32 {
+	if len(c.Buckets) == 0 {
+		return uint32(atMs / bucketMs(c.Horizon))
 	}
-	for _, run := range slices.Backward(c.Eras) {
+	for _, run := range slices.Backward(c.Buckets) {
 		if atMs >= run.FromMs {
 			return uint32(run.First + (atMs-run.FromMs)/run.EachMs)
 		}
@@ -30,18 +30,18 @@ func (c *Config) eraAt(atMs uint64) uint32 {
 	return 0
 }
 
-func (e *Exchange) era() uint32 { return e.eraAt(e.state.ClockMs) }
+func (e *Exchange) bucket() uint32 { return e.bucketAt(e.state.ClockMs) }
 
-// erasWith gives the runs that go with a new horizon. The present era ends at the clock's next step.
-func (e *Exchange) erasWith(horizon wire.Duration) []EraRun {
-	runs := slices.Clip(e.Eras)
+// bucketsWith gives the runs that go with a new horizon. The present bucket ends at the clock's next step.
+func (e *Exchange) bucketsWith(horizon wire.Duration) []BucketRun {
+	runs := slices.Clip(e.Buckets)
 	if len(runs) == 0 {
-		runs = []EraRun{{EachMs: eraMs(e.Horizon)}}
+		runs = []BucketRun{{EachMs: bucketMs(e.Horizon)}}
 	}
-	for len(runs) > 1 && runs[1].First <= uint64(e.FirstEra) {
+	for len(runs) > 1 && runs[1].First <= uint64(e.FirstBucket) {
 		runs = runs[1:]
 	}
-	return append(runs, EraRun{FromMs: e.state.ClockMs + 1, EachMs: eraMs(horizon), First: uint64(e.era()) + 1})
+	return append(runs, BucketRun{FromMs: e.state.ClockMs + 1, EachMs: bucketMs(horizon), First: uint64(e.bucket()) + 1})
 }
 
 // firstWindow is the one that the exchange was created with. A Window's UntilMs is always reckoned with it.

@@ -52,7 +52,7 @@ type Profile struct {
 
 	// OwnQuotaBytes, unless it is 0, takes the place of the exchange's quota.
 	OwnQuotaBytes uint64 `json:",omitempty"`
-	// Forgotten counts the site's rows that the archive has dropped. ArchiveTotals has the ended eras
+	// Forgotten counts the site's rows that the archive has dropped. ArchiveTotals has the ended buckets
 	// that are not yet forgotten and in which the site added rows, oldest first.
 	Forgotten     uint64         `json:",omitempty"`
 	ArchiveTotals []ArchiveTotal `json:",omitempty"`

@@ -138,7 +138,7 @@ func noteWhatWasMet(s *exchange.State, met map[string]bool) {
 	note("a loss", s.LostReceipts > 0)
 	for _, e := range s.Exchanges {
 		note("crowding", e.CrowdedFor >= 3)
-		note("a forgotten era", e.FirstEra > 0)
+		note("a forgotten era", e.FirstBucket > 0)
 		note("a full quota", len(e.SitesNearQuota()) > 0)
 		const idsPerIncarnation = 1 << 22
 		note("a dropped calibration", int(e.LastCalibration%idsPerIncarnation) > e.KeptCalibrations())

@@ -25,8 +25,8 @@ const (
 	siteKeyBytes   = volumeKeyBytes + 8
 )
 
-func volumeKey(dst []byte, ex, era, volume uint32) []byte {
-	return key(dst, kindArchived, ex, ^era, ^volume)
+func volumeKey(dst []byte, ex, bucket, volume uint32) []byte {
+	return key(dst, kindArchived, ex, ^bucket, ^volume)
 }
 
 // afterVolume extends a volume's key past every shard.
@@ -72,14 +72,14 @@ func (p *rowReader) testIfArchived(k, v []byte, left archiveSums) error {
 	}
 	r, err := p.readArchived(k, v)
 	if err == nil && left != nil {
-		left.takeOff(eraOf(k), &r)
+		left.takeOff(bucketOf(k), &r)
 	}
 	return err
 }
 
 func volumeOf(k []byte) uint32 { return ^be.Uint32(k[9:]) }
 
-func eraOf(k []byte) uint32 { return ^be.Uint32(k[5:]) }
+func bucketOf(k []byte) uint32 { return ^be.Uint32(k[5:]) }
 
 // Search implements exchange.Archive for the rows that have been saved. It makes one pass, in key order.
 func (s *Store) Search(ex, shard uint32, searches []exchange.Search) (err error) {

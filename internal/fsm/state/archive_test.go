@@ -52,15 +52,15 @@ func TestRowsReadBack(t *testing.T) {
 	}
 }
 
-// The rows cross volumes and eras, flushes, and restores from a snapshot. The twin is a plain list.
+// The rows cross volumes and buckets, flushes, and restores from a snapshot. The twin is a plain list.
 func TestSearchAgreesWithAList(t *testing.T) {
 	s, random := open(t, newFS()), rand.New(rand.NewPCG(1, 1))
 	var all []exchange.Row
 	revision := uint64(1)
 	var sums []exchange.BucketHash
 	for ex := range uint32(2) {
-		for era := range uint32(3) {
-			sums = append(sums, exchange.BucketHash{Exchange: ex, Era: era})
+		for bucket := range uint32(3) {
+			sums = append(sums, exchange.BucketHash{Exchange: ex, Bucket: bucket})
 		}
 	}
 	for save := range uint32(60) {

@@ -8,19 +8,19 @@ import (
 
 const (
 	// Pebble frees deleted rows only when it next compacts their files, and a quiet cluster may not give it cause for
-	// weeks. So a forgotten era is compacted at once, unless it is smaller than leastFreedBytes.
+	// weeks. So a forgotten bucket is compacted at once, unless it is smaller than leastFreedBytes.
 	leastFreedBytes = 1 << 20
 	// Each such compaction forces a flush. Only an exchange whose receipts are kept for less than an hour forgets
 	// more often than freeEvery, and what is passed over then is freed the next time.
 	freeEvery = 10 * time.Minute
 )
 
-// forgottenKeys is the range of keys of an exchange's eras before f.FirstEra.
+// forgottenKeys is the range of keys of an exchange's buckets before f.FirstBucket.
 func forgottenKeys(f exchange.Forgotten) (start, end []byte) {
-	return key(nil, kindArchived, f.Exchange, ^(f.FirstEra - 1)), key(nil, kindArchived, f.Exchange+1)
+	return key(nil, kindArchived, f.Exchange, ^(f.FirstBucket - 1)), key(nil, kindArchived, f.Exchange+1)
 }
 
-// free gives the disk back the space of eras whose rows have just been deleted. It does not wait for that.
+// free gives the disk back the space of buckets whose rows have just been deleted. It does not wait for that.
 func (s *Store) free(f exchange.Forgotten) {
 	db := s.db
 	if time.Since(db.freedAt[f.Exchange]) < freeEvery {

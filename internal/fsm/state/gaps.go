@@ -21,7 +21,7 @@ type gaps struct {
 	// Rows is in rising order. Once it is empty, the archive has yet to be compared with its sums.
 	Rows []span
 	// Buckets are those in which the rows may be. When all of those are forgotten, so are the rows.
-	Buckets []bucket
+	Buckets []bucketKey
 }
 
 // A span is the rows with the numbers from From up to, but not including, To.
@@ -43,16 +43,16 @@ func without(spans, others []span) []span {
 	return spans
 }
 
-func (h *head) buckets() (buckets []bucket) {
+func (h *head) buckets() (buckets []bucketKey) {
 	for _, b := range h.Meta.Hashes.Archive {
-		buckets = append(buckets, bucket{b.Exchange, b.Era})
+		buckets = append(buckets, bucketKey{b.Exchange, b.Bucket})
 	}
 	return buckets
 }
 
 // lackedRows leaves out those that are forgotten for sure.
 func (h *head) lackedRows() []span {
-	if h.Gaps == nil || !slices.ContainsFunc(h.buckets(), func(b bucket) bool { return slices.Contains(h.Gaps.Buckets, b) }) {
+	if h.Gaps == nil || !slices.ContainsFunc(h.buckets(), func(b bucketKey) bool { return slices.Contains(h.Gaps.Buckets, b) }) {
 		return nil
 	}
 	return h.Gaps.Rows
@@ -127,8 +127,8 @@ func (d *database) inheritArchive(old *database, sharesFiles bool) error {
 	g := &gaps{Buckets: h.buckets()}
 	for _, b := range earlier.buckets() {
 		if !slices.Contains(g.Buckets, b) {
-			start := key(nil, kindArchived, b.Exchange, ^b.Era)
-			if err := d.DeleteRange(start, afterVolume(volumeKey(nil, b.Exchange, b.Era, 0)), pebble.NoSync); err != nil {
+			start := key(nil, kindArchived, b.Exchange, ^b.Bucket)
+			if err := d.DeleteRange(start, afterVolume(volumeKey(nil, b.Exchange, b.Bucket, 0)), pebble.NoSync); err != nil {
 				return err
 			}
 		}
@@ -145,7 +145,7 @@ func oldestVolume(db pebble.Reader, h *head) (uint32, error) {
 	oldest := uint32(h.Archived / volumeRows)
 	for _, b := range h.buckets() {
 		it, err := db.NewIter(&pebble.IterOptions{
-			LowerBound: key(nil, kindArchived, b.Exchange, ^b.Era), UpperBound: afterVolume(volumeKey(nil, b.Exchange, b.Era, 0)),
+			LowerBound: key(nil, kindArchived, b.Exchange, ^b.Bucket), UpperBound: afterVolume(volumeKey(nil, b.Exchange, b.Bucket, 0)),
 		})
 		if err != nil {
 			return 0, err

@@ -83,7 +83,7 @@ func TestAnEmptyStoreFetchesTheArchiveAfterItsSnapshot(t *testing.T) {
 	if _, err := wiped.SnapshotWithUses(false, func(exchange.Use) error { return nil }); !errors.Is(err, ErrArchiveLacking) || len(archiveOf(wiped.Store)) > 0 {
 		t.Fatalf("a backup of a store without its archive gives %v", err)
 	}
-	leader.advance(3) // an era is forgotten meanwhile
+	leader.advance(3) // a bucket is forgotten meanwhile
 	wiped.advance(3)
 
 	lacked, filler := wiped.LackedVolumes(), wiped.NewArchiveFiller(new(sync.Mutex))

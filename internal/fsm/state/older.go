@@ -23,7 +23,7 @@ func (p *rowReader) convertRow(k, v []byte) ([]byte, error) {
 			return nil, errMalformed
 		}
 		r, err := p.read(be.Uint32(k[1:]), be.Uint32(k[volumeKeyBytes:]), be.Uint32(k[volumeKeyBytes+4:]), v)
-		return appendArchived(nil, new(exchange.NewArchived(eraOf(k), r))), err
+		return appendArchived(nil, new(exchange.NewArchived(bucketOf(k), r))), err
 	case kindHead:
 		var h head
 		if err := strictjson.Unmarshal(v, &h); err != nil {

@@ -24,9 +24,9 @@ func place(r *exchange.Row, number int) uint64 {
 func numberAt(place uint64) int { return int(^place & numberMask) }
 
 // A filing says where in its exchange's archive a row belongs. That of a slot is empty.
-type filing struct{ era, volume uint32 }
+type filing struct{ bucket, volume uint32 }
 
-// inKeyOrder yields the numbers of n rows by exchange, falling era and volume, shard and site, and then the latest first.
+// inKeyOrder yields the numbers of n rows by exchange, falling bucket and volume, shard and site, and then the latest first.
 // With latestOnly it leaves out the earlier rows of each slot. Pebble takes rows several times faster in order.
 func inKeyOrder(n int, at func(int) (*exchange.Row, filing), latestOnly bool) iter.Seq[int] {
 	if n > numberMask {
@@ -37,7 +37,7 @@ func inKeyOrder(n int, at func(int) (*exchange.Row, filing), latestOnly bool) it
 	var last [3]uint32
 	for i := range n {
 		r, filed := at(i)
-		if group := [3]uint32{r.Exchange, ^filed.era, ^filed.volume}; places == nil || group != last {
+		if group := [3]uint32{r.Exchange, ^filed.bucket, ^filed.volume}; places == nil || group != last {
 			if last = group; groups[group] == nil {
 				groups[group] = new([]uint64)
 			}

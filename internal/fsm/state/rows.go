@@ -36,8 +36,8 @@ const (
 	kindSite        = 'q' // exchange, site
 	kindReader      = 'r' // exchange, reader
 	kindSlot        = 's' // exchange, shard, site
-	// Eras, volumes and revisions are inverted, so that going back in time is a forward scan.
-	kindArchived = 't' // exchange, ^era, ^volume, shard, site, ^revision
+	// Buckets, volumes and revisions are inverted, so that going back in time is a forward scan.
+	kindArchived = 't' // exchange, ^bucket, ^volume, shard, site, ^revision
 )
 
 // knownKinds has every kind above. Load refuses a store that has rows of any other.

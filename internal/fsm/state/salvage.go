@@ -48,7 +48,7 @@ func (d *database) salvageArchive(damaged *database, h *head) (held []span, err 
 	}
 	for _, b := range h.buckets() {
 		for volume := range uint32((earlier.Archived + volumeRows - 1) / volumeRows) {
-			whole, err := damaged.eachReadableRow(volumeKey(nil, b.Exchange, b.Era, volume), keep)
+			whole, err := damaged.eachReadableRow(volumeKey(nil, b.Exchange, b.Bucket, volume), keep)
 			if err != nil {
 				return nil, err
 			}

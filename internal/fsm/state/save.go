@@ -135,11 +135,11 @@ func writeChanges(to rowWriter, c *exchange.Changes, small *edits, archivedBefor
 
 func saveArchived(to rowWriter, c *exchange.Changes, before uint64) error {
 	var forgotten []keyRange
-	firstEras := map[uint32]uint32{}
+	firstBuckets := map[uint32]uint32{}
 	for _, f := range c.Forgotten {
 		start, end := forgottenKeys(f)
 		forgotten = append(forgotten, keyRange{start, end})
-		firstEras[f.Exchange] = f.FirstEra
+		firstBuckets[f.Exchange] = f.FirstBucket
 	}
 	if err := deleteRanges(to, forgotten); err != nil {
 		return err
@@ -147,14 +147,14 @@ func saveArchived(to rowWriter, c *exchange.Changes, before uint64) error {
 	var k, v []byte
 	volume := func(i int) uint32 { return uint32((before + uint64(i)) / volumeRows) }
 	at := func(i int) (*exchange.Row, filing) {
-		return &c.Archived.At(i).Row, filing{c.Archived.At(i).Era, volume(i)}
+		return &c.Archived.At(i).Row, filing{c.Archived.At(i).Bucket, volume(i)}
 	}
 	for i := range inKeyOrder(c.Archived.Len(), at, false) {
 		r := c.Archived.At(i)
-		if r.Era < firstEras[r.Exchange] {
+		if r.Bucket < firstBuckets[r.Exchange] {
 			continue
 		}
-		k, v = appendPlace(volumeKey(k, r.Exchange, r.Era, volume(i)), r.Shard, r.Site, r.Revision), appendArchived(v[:0], r)
+		k, v = appendPlace(volumeKey(k, r.Exchange, r.Bucket, volume(i)), r.Shard, r.Site, r.Revision), appendArchived(v[:0], r)
 		if err := to.Set(k, v, nil); err != nil {
 			return err
 		}

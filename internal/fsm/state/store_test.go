@@ -151,10 +151,10 @@ func TestDamageIsFoundAndSetAside(t *testing.T) {
 func TestArchiveGoesBackThroughErasAndForgets(t *testing.T) {
 	s := open(t, newFS())
 	var c exchange.Changes
-	for revision, era := range []uint32{1: 0, 2: 0, 3: 2, 4: 2, 5: 7} {
+	for revision, bucket := range []uint32{1: 0, 2: 0, 3: 2, 4: 2, 5: 7} {
 		for neighbour := range uint32(8) {
 			if revision > 0 {
-				c.Archived.Add(exchange.NewArchived(era, row(neighbour>>2, neighbour>>1&1, neighbour&1, uint64(revision))))
+				c.Archived.Add(exchange.NewArchived(bucket, row(neighbour>>2, neighbour>>1&1, neighbour&1, uint64(revision))))
 			}
 		}
 	}
@@ -177,7 +177,7 @@ func TestArchiveGoesBackThroughErasAndForgets(t *testing.T) {
 	back(0, 0, 9, 5, 4, 3, 2, 1)
 	back(0, 1, 3, 3, 2, 1)
 	back(0, 2, 9)
-	check(s.Save(&exchange.Changes{Forgotten: []exchange.Forgotten{{Exchange: 0, FirstEra: 2}}}, Position{}))
+	check(s.Save(&exchange.Changes{Forgotten: []exchange.Forgotten{{Exchange: 0, FirstBucket: 2}}}, Position{}))
 	back(0, 1, 9, 5, 4, 3)
 	back(1, 1, 9, 5, 4, 3, 2, 1)
 }

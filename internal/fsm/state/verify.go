@@ -54,7 +54,7 @@ func verifyArchive(ctx context.Context, snap *pebble.Snapshot, permit sched.Job,
 	release := permit()
 	defer func() { release() }()
 	err = scanArchive(snap, func(a *exchange.Archived) error {
-		left.takeOff(a.Era, &a.Row)
+		left.takeOff(a.Bucket, &a.Row)
 		rows++
 		if rows%rowsPerPermit == 0 {
 			release()
@@ -72,30 +72,30 @@ func verifyArchive(ctx context.Context, snap *pebble.Snapshot, permit sched.Job,
 	return err
 }
 
-type bucket struct {
+type bucketKey struct {
 	Exchange uint32
-	Era      uint32 `json:"Era" hash:"Era"`
+	Bucket   uint32 `json:"Era" hash:"Era"`
 }
 
 // archiveSums has each row's hash taken off its bucket's sum, which must leave nothing.
-type archiveSums map[bucket]uint64
+type archiveSums map[bucketKey]uint64
 
 func sumsOf(h *head) archiveSums {
 	left := archiveSums{}
 	for _, b := range h.Meta.Hashes.Archive {
-		left[bucket{b.Exchange, b.Era}] = b.Sum
+		left[bucketKey{b.Exchange, b.Bucket}] = b.Sum
 	}
 	return left
 }
 
-func (left archiveSums) takeOff(era uint32, r *exchange.Row) {
-	left[bucket{r.Exchange, era}] -= r.Hash()
+func (left archiveSums) takeOff(bucket uint32, r *exchange.Row) {
+	left[bucketKey{r.Exchange, bucket}] -= r.Hash()
 }
 
 func (left archiveSums) check() error {
 	for b, sum := range left {
 		if sum != 0 {
-			return fmt.Errorf("%w (exchange %d, era %d)", errSumsDiffer, b.Exchange, b.Era)
+			return fmt.Errorf("%w (exchange %d, era %d)", errSumsDiffer, b.Exchange, b.Bucket)
 		}
 	}
 	return nil
@@ -109,7 +109,7 @@ func scanArchive(db pebble.Reader, visit func(*exchange.Archived) error) error {
 		if archived.Row, err = rows.readArchived(k, v); err != nil {
 			return fmt.Errorf("%w: %w", ErrArchiveDiffers, err)
 		}
-		archived.Era = eraOf(k)
+		archived.Bucket = bucketOf(k)
 		return visit(&archived)
 	})
 }

@@ -20,7 +20,7 @@ import (
 
 func TestTheArchiveIsVerifiedAgainstItsHashes(t *testing.T) {
 	s, n := open(t, newFS()), newNetwork()
-	n.Exchanges[0].Horizon = wire.Duration(4 * time.Second) // so that eras are forgotten
+	n.Exchanges[0].Horizon = wire.Duration(4 * time.Second) // so that archive buckets are forgotten
 	for second := range uint64(10) {
 		n.playSecond(2000)
 		check(s.Save(n.TakeChanges(), Position{Index: second + 1}))
@@ -28,7 +28,7 @@ func TestTheArchiveIsVerifiedAgainstItsHashes(t *testing.T) {
 			t.Fatalf("after %d seconds: %v", second+1, err)
 		}
 	}
-	if n.Exchanges[0].FirstEra == 0 {
+	if n.Exchanges[0].FirstBucket == 0 {
 		t.Fatal("no era was forgotten")
 	}
 	it := must(s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{kindArchived}}))
@@ -175,13 +175,13 @@ func TestASavedRowThatHasChangedOrGoneIsNeitherLoadedNorSent(t *testing.T) {
 	}
 }
 
-// A row's checksum does not cover its era. Every node that took the snapshot would stop, once it had verified its archive.
+// A row's checksum does not cover its bucket. Every node that took the snapshot would stop, once it had verified its archive.
 func TestAnArchiveThatDoesNotAddUpDoesNotTravelInASnapshot(t *testing.T) {
 	s, n := open(t, newFS()), newNetwork()
 	n.playSecond(2000)
 	n.playSecond(2000)
 	changes := n.TakeChanges()
-	changes.Archived.At(0).Era ^= 1
+	changes.Archived.At(0).Bucket ^= 1
 	check(s.Save(changes, Position{Index: 1}))
 	_, rows, err := s.Snapshot()
 	check(err)

@@ -36,7 +36,7 @@ func (s *Store) GiveVolume(volume uint32) (Position, io.ReadCloser, error) {
 		err := out.write([]byte{kindHead}, spans)
 		for _, b := range h.buckets() {
 			if err == nil {
-				err = scanBetween(snap, volumeKey(nil, b.Exchange, b.Era, volume), afterVolume(volumeKey(nil, b.Exchange, b.Era, volume)), out.write)
+				err = scanBetween(snap, volumeKey(nil, b.Exchange, b.Bucket, volume), afterVolume(volumeKey(nil, b.Exchange, b.Bucket, volume)), out.write)
 			}
 		}
 		return err
@@ -78,7 +78,7 @@ func (f ArchiveFiller) TakeVolume(from io.Reader) error {
 		b, buckets := f.db.NewBatchWithSize(2*len(memory)), h.buckets()
 		defer b.Close()
 		for _, row := range waiting {
-			if slices.Contains(buckets, bucket{be.Uint32(row[0][1:]), eraOf(row[0])}) {
+			if slices.Contains(buckets, bucketKey{be.Uint32(row[0][1:]), bucketOf(row[0])}) {
 				_ = b.Set(row[0], row[1], nil) // only an indexed batch can fail
 			}
 		}
