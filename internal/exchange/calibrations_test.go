@@ -12,7 +12,7 @@ import (
 )
 
 // Sites are scored, upload, and are acted against at random, and the state restarts now and then. The harness compares
-// every step with a replica that never restarts, and so has kept its counts of uses, its bar and its remembered weights.
+// every step with a replica that never restarts, and so has kept its counts of uses, its reference loss and its remembered weights.
 func TestAVersionKeepsItsCalibrationsForAsLongAsItCanBeRead(t *testing.T) {
 	const sites, shards = 5, 2
 	for seed := range uint64(8) {

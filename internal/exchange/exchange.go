@@ -34,17 +34,17 @@ type Exchange struct {
 	// Validation is never nil.
 	Validation *ValidationSet
 
-	state        *State
-	audit        *AuditSet
-	siteIDs      index[string, uint32]
-	readerIDs    index[string, uint32]
-	shards       []shard
-	windows      []openWindow      // by UntilMs
-	calibrations []keptCalibration // by id
-	bar          bar
-	pools        pools
-	hospitals    siteSet
-	checksums    checksums
+	state         *State
+	audit         *AuditSet
+	siteIDs       index[string, uint32]
+	readerIDs     index[string, uint32]
+	shards        []shard
+	windows       []openWindow      // by UntilMs
+	calibrations  []keptCalibration // by id
+	referenceLoss referenceLoss
+	pools         pools
+	hospitals     siteSet
+	checksums     checksums
 	// tooFewAsTested is true if too few had taken part when the sites were last tested, and none has changed since.
 	tooFewAsTested bool
 	// hashes are those with which its own rows count in the Checksum.

@@ -63,7 +63,7 @@ func (s *State) raiseLevel(to wire.Level) {
 	}
 	s.Level = max(s.Level, to)
 	for _, e := range s.Exchanges {
-		e.setBar() // so that no site keeps the quality weights of the lower level
+		e.setReferenceLoss() // so that no site keeps the quality weights of the lower level
 	}
 }
 

@@ -258,13 +258,15 @@ func (s *Site) countChecksum() checksum.Sum {
 }
 
 func (w *weighed) checksum() checksum.Sum {
-	return checksum.Of(checksum.Of(0, w.weights), w.yielded).With(w.scoredRevision, w.barSerial)
+	return checksum.Of(checksum.Of(0, w.weights), w.yielded).With(w.scoredRevision, w.referenceLossSerial)
 }
 
-// testBar tests what quality weights are worked out from.
-func (e *Exchange) testBar() { e.state.expect(e.bar.storedChecksum, e.bar.checksum()) }
+// testReferenceLoss tests what quality weights are worked out from.
+func (e *Exchange) testReferenceLoss() {
+	e.state.expect(e.referenceLoss.storedChecksum, e.referenceLoss.checksum())
+}
 
-func (b *bar) checksum() checksum.Sum {
+func (b *referenceLoss) checksum() checksum.Sum {
 	sum := checksum.Of(0, b.thresholds).With(b.serial)
 	if b.labelsFitNobody {
 		return ^sum
@@ -272,13 +274,13 @@ func (b *bar) checksum() checksum.Sum {
 	return sum
 }
 
-// changeBar is the only way to change the bar.
-func (e *Exchange) changeBar(change func()) {
-	e.testBar()
-	e.state.expect(e.bar.storedJudgesChecksum, judgesLayout.Of(0, &e.bar.judges))
+// changeReferenceLoss is the only way to change the reference loss.
+func (e *Exchange) changeReferenceLoss(change func()) {
+	e.testReferenceLoss()
+	e.state.expect(e.referenceLoss.storedJudgesChecksum, judgesLayout.Of(0, &e.referenceLoss.judges))
 	change()
-	e.bar.storedChecksum = e.bar.checksum()
-	e.bar.storedJudgesChecksum = judgesLayout.Of(0, &e.bar.judges)
+	e.referenceLoss.storedChecksum = e.referenceLoss.checksum()
+	e.referenceLoss.storedJudgesChecksum = judgesLayout.Of(0, &e.referenceLoss.judges)
 }
 
 func (e *Exchange) holdTrend(trend Trend) {

@@ -110,7 +110,7 @@ func (s *State) TestEveryChecksum() *wire.Refusal {
 		e.testSettings()
 		e.TestedValidation()
 		e.TestedAudit()
-		e.changeBar(func() {})
+		e.changeReferenceLoss(func() {})
 		e.TestedTrend()
 		e.TestSitesBriefly()
 		e.state.expect(e.pools.storedChecksum, e.pools.checksum())
@@ -167,7 +167,7 @@ func settingsAndSite(s *State) []bitflip.Place {
 	e := s.Exchanges[0]
 	var places []bitflip.Place
 	site := e.Sites[1]
-	for _, root := range []any{&e.Config, &e.Progress, e.Validation, &e.bar.thresholds, &site.Profile, &site.Activity, &site.Usage, &site.pool, &e.Readers[0]} {
+	for _, root := range []any{&e.Config, &e.Progress, e.Validation, &e.referenceLoss.thresholds, &site.Profile, &site.Activity, &site.Usage, &site.pool, &e.Readers[0]} {
 		places = append(places, bitflip.Places(root)...)
 	}
 	return places

@@ -8,7 +8,7 @@ import (
 )
 
 // move gives a site another kind or region for its later uploads. Its receipts keep the pool and weights that they were issued
-// with, so no version changes. It returns words for the audit log, and the caller must set the bar and save the site.
+// with, so no version changes. It returns words for the audit log, and the caller must set the reference loss and save the site.
 func (e *Exchange) move(id uint32, kind, region string) string {
 	site := e.Sites[id]
 	if site.Kind == kind && site.Region == region {
@@ -20,7 +20,7 @@ func (e *Exchange) move(id uint32, kind, region string) string {
 		return what
 	}
 	e.savePlaces()
-	e.changeBar(func() { e.countJudge(site, nil) })
+	e.changeReferenceLoss(func() { e.countJudge(site, nil) })
 	e.pools.vacate(e.state, site)
 	if site.PositivesCap == defaultPositivesCap(site.Kind) {
 		site.PositivesCap = defaultPositivesCap(kind)

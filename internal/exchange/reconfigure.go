@@ -121,7 +121,7 @@ func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
 func (e *Exchange) followConfig(old *Exchange) {
 	e.reviewProtection()
 	e.voidQualityReports()
-	e.setBar()
+	e.setReferenceLoss()
 	if e.oldestAccepted() > old.oldestAccepted() {
 		e.expireAtTick()
 	}

@@ -17,7 +17,7 @@ type Site struct {
 
 	// group is a hospital's, and pool is a clinic's: see pools.place. A hospital's pool is wire.HospitalPool.
 	group, pool uint8
-	// judgeLosses are the losses with which the site is counted in the bar. It is nil if the site is no judge.
+	// judgeLosses are the losses with which the site is counted in the reference loss. It is nil if the site is no judge.
 	judgeLosses []uint32
 	weighed     weighed
 	// storedChecksum covers the Profile, the group and the pool, and storedCountChecksum the Activity and the Usage.

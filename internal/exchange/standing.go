@@ -19,7 +19,7 @@ func (e *Exchange) Standing(id uint32) wire.Standing {
 // StandingOf is Standing for any of the site's models.
 //
 // Of all that follows from the validation labels, it gives only what the receipts show: the quality weights,
-// which classes a hospital yields, and its mutes. A loss, the bar, a calibration or
+// which classes a hospital yields, and its mutes. A loss, the reference loss, a calibration or
 // advice that depended on them would each let a site read the labels out faster.
 func (e *Exchange) StandingOf(id uint32, revision uint64) wire.Standing {
 	st := wire.Standing{Site: e.DescribeSite(id), Generation: e.Clock(), ValidationSet: e.Validation.Name, ScoresLeft: e.scoresLeft(id)}

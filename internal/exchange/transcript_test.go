@@ -127,7 +127,7 @@ func (s *script) run() string {
 		set := &wire.ValidationSet{Name: arg(s, "name", ""), Labels: labelsOf(arg(s, "labels", []int{1, 0, 0, 0, 1, 1}))}
 		return s.administer(name, exchange.AdminOp{Validation: set})
 	case "bar":
-		return fmt.Sprint(e.Bar(0), e.Bar(1))
+		return fmt.Sprint(e.ReferenceLoss(0), e.ReferenceLoss(1))
 	case "calibrations":
 		return fmt.Sprintf("%d kept", e.KeptCalibrations())
 	case "standing":

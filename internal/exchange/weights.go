@@ -22,9 +22,9 @@ func defaultPositivesCap(kind string) uint32 {
 	return clinicPositivesCap
 }
 
-// bar is what quality weights are measured against. It follows from the sites, so it is not saved.
-// setBar must be called whenever who is a judge may have changed.
-type bar struct {
+// referenceLoss is what quality weights are measured against. It follows from the sites, so it is not saved.
+// setReferenceLoss must be called whenever who is a judge may have changed.
+type referenceLoss struct {
 	// judges counts the judgeLosses of all sites, by class.
 	judges []scoring.Judges
 	// thresholds is what follows from the judges of each class.
@@ -38,39 +38,41 @@ type bar struct {
 }
 
 // thresholds has the results of the methods of scoring.Judges with these names.
-type thresholds struct{ bar, yieldAbove, outclassedAbove uint32 }
+type thresholds struct{ referenceLoss, yieldAbove, outclassedAbove uint32 }
 
-// Bar gives the loss against which the models are weighed in a class. The exchange must have a validation set.
-func (e *Exchange) Bar(class int) uint32 { return e.bar.thresholds[class].bar }
+// ReferenceLoss gives the loss against which the models are weighed in a class. The exchange must have a validation set.
+func (e *Exchange) ReferenceLoss(class int) uint32 {
+	return e.referenceLoss.thresholds[class].referenceLoss
+}
 
 // mayJudge is false for a site that an administrator has acted against, since its scores may be lies.
 func (s *Site) mayJudge() bool {
 	return s.Active() && s.PositivesCap >= defaultPositivesCap(s.Kind)
 }
 
-func (e *Exchange) setBar() {
-	e.changeBar(func() {
-		e.bar.serial++
+func (e *Exchange) setReferenceLoss() {
+	e.changeReferenceLoss(func() {
+		e.referenceLoss.serial++
 		if !e.hasValidationSet() {
 			return
 		}
-		if e.bar.judges == nil {
-			e.bar.judges = make([]scoring.Judges, len(e.Classes))
-			e.bar.thresholds = make([]thresholds, len(e.Classes))
+		if e.referenceLoss.judges == nil {
+			e.referenceLoss.judges = make([]scoring.Judges, len(e.Classes))
+			e.referenceLoss.thresholds = make([]thresholds, len(e.Classes))
 		}
 		for id := range e.Sites {
 			e.recountJudge(uint32(id))
 		}
-		e.bar.setThresholds()
+		e.referenceLoss.setThresholds()
 	})
 }
 
-// setBarAfterScore is setBar for when only one site has changed. It visits no other, because a thousand clinics
+// setReferenceLossAfterScore is setReferenceLoss for when only one site has changed. It visits no other, because a thousand clinics
 // may be scored within seconds, and every exchange waits while a score is applied.
-func (e *Exchange) setBarAfterScore(site uint32) {
-	e.changeBar(func() {
+func (e *Exchange) setReferenceLossAfterScore(site uint32) {
+	e.changeReferenceLoss(func() {
 		e.recountJudge(site)
-		e.bar.setThresholds()
+		e.referenceLoss.setThresholds()
 	})
 }
 
@@ -94,18 +96,18 @@ func (e *Exchange) countJudge(site *Site, losses []uint32) {
 	}
 	hospital := site.Kind == wire.Hospital
 	for class, loss := range site.judgeLosses {
-		e.bar.judges[class].Remove(loss, hospital)
+		e.referenceLoss.judges[class].Remove(loss, hospital)
 	}
 	for class, loss := range losses {
-		e.bar.judges[class].Add(loss, hospital)
+		e.referenceLoss.judges[class].Add(loss, hospital)
 	}
 	site.judgeLosses = losses
 }
 
-func (b *bar) setThresholds() {
+func (b *referenceLoss) setThresholds() {
 	for class := range b.judges {
 		judges := &b.judges[class]
-		now := thresholds{bar: judges.Bar(), yieldAbove: judges.YieldAbove(), outclassedAbove: judges.OutclassedAbove()}
+		now := thresholds{referenceLoss: judges.ReferenceLoss(), yieldAbove: judges.YieldAbove(), outclassedAbove: judges.OutclassedAbove()}
 		if now != b.thresholds[class] {
 			b.thresholds[class] = now
 			b.serial++
@@ -116,13 +118,13 @@ func (b *bar) setThresholds() {
 
 // LabelsFitNobody says whether the scores speak against the validation labels, and not against the models.
 func (e *Exchange) LabelsFitNobody() bool {
-	e.testBar()
-	return e.bar.labelsFitNobody
+	e.testReferenceLoss()
+	return e.referenceLoss.labelsFitNobody
 }
 
 // distrustsLabels says whether calibrations are set aside. One that is fitted to the labels of other items turns any model into a constant.
 func (e *Exchange) distrustsLabels() bool {
-	return e.bar.labelsFitNobody && e.state.Level >= wire.Level1
+	return e.referenceLoss.labelsFitNobody && e.state.Level >= wire.Level1
 }
 
 // calibrationOf gives the calibration that a score lends to an upload now.
@@ -143,7 +145,7 @@ func (e *Exchange) yieldedClasses(site *Site, score *Score) []uint16 {
 	}
 	var yielded []uint16
 	for _, class := range score.Blind {
-		if score.Losses[class] > e.bar.thresholds[class].yieldAbove {
+		if score.Losses[class] > e.referenceLoss.thresholds[class].yieldAbove {
 			yielded = append(yielded, class)
 		}
 	}
@@ -159,7 +161,7 @@ func yield(positives []byte, classes []uint16) {
 
 // appendQualityWeights appends the weight that a score earns now in each class. The score is nil for a model that has none.
 func (e *Exchange) appendQualityWeights(weights []byte, site *Site, score *Score) []byte {
-	e.testBar()
+	e.testReferenceLoss()
 	first := len(weights)
 	for class := range e.Classes {
 		var weight byte
@@ -170,7 +172,7 @@ func (e *Exchange) appendQualityWeights(weights []byte, site *Site, score *Score
 		case score.frozen():
 			weight = score.FrozenWeights[class]
 		default:
-			weight = scoring.QualityWeight(score.Losses[class], e.Bar(class))
+			weight = scoring.QualityWeight(score.Losses[class], e.ReferenceLoss(class))
 		}
 		weights = append(weights, weight)
 	}
@@ -179,7 +181,7 @@ func (e *Exchange) appendQualityWeights(weights []byte, site *Site, score *Score
 	}
 	if score != nil && !score.frozen() && site.Kind == wire.Hospital && e.state.Level >= wire.Level1 {
 		for _, class := range score.Blind {
-			if score.Losses[class] > e.bar.thresholds[class].outclassedAbove {
+			if score.Losses[class] > e.referenceLoss.thresholds[class].outclassedAbove {
 				weights[first+int(class)] = 0
 			}
 		}
@@ -188,11 +190,11 @@ func (e *Exchange) appendQualityWeights(weights []byte, site *Site, score *Score
 }
 
 // weighed remembers the quality weights of the score that a site's last upload had. A model uploads thousands of shards,
-// and the bar moves seldom. It is only a cache, so a node that has restarted and lost it issues the same receipts.
+// and the reference loss moves seldom. It is only a cache, so a node that has restarted and lost it issues the same receipts.
 type weighed struct {
 	// scoredRevision is 0 for a model with no score.
-	scoredRevision uint64
-	barSerial      uint64
+	scoredRevision      uint64
+	referenceLossSerial uint64
 	// weights is empty if nothing is remembered.
 	weights        []byte
 	yielded        []uint16
@@ -219,12 +221,12 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 		weights[class] = min(code, limit)
 	}
 	clear(weights[len(u.Positives):]) // it abstains from the classes that it lacks
-	e.testBar()
+	e.testReferenceLoss()
 	known := &site.weighed
-	if len(known.weights) == 0 || known.scoredRevision != scoredRevision || known.barSerial != e.bar.serial {
+	if len(known.weights) == 0 || known.scoredRevision != scoredRevision || known.referenceLossSerial != e.referenceLoss.serial {
 		site = e.testedSite(u.Site)
 		*known = weighed{
-			scoredRevision: scoredRevision, barSerial: e.bar.serial,
+			scoredRevision: scoredRevision, referenceLossSerial: e.referenceLoss.serial,
 			weights: e.appendQualityWeights(known.weights[:0], site, score), yielded: e.yieldedClasses(site, score),
 		}
 		known.storedChecksum = known.checksum()

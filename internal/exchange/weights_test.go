@@ -10,7 +10,7 @@ import (
 )
 
 // Every node applies a score under the state's lock, so its cost must not grow with the number of sites. Here every hospital
-// abstains from a class, which leaves its bar to the clinics. While a score is recorded all other sites are taken away,
+// abstains from a class, which leaves its reference loss to the clinics. While a score is recorded all other sites are taken away,
 // so a visit to any of them panics. TestJudgesDoNotGrowWithTheSites, in package scoring, covers what the score does visit.
 func TestAScoreVisitsNoOtherSite(t *testing.T) {
 	const sites, hospitals = 200, 14
@@ -46,7 +46,7 @@ func TestAScoreVisitsNoOtherSite(t *testing.T) {
 			}
 		}
 	}
-	if rare, common := e.Bar(0), e.Bar(1); rare != 800+hospitals+2 || common != 800+2 {
+	if rare, common := e.ReferenceLoss(0), e.ReferenceLoss(1); rare != 800+hospitals+2 || common != 800+2 {
 		t.Errorf("the bars are %d and %d, want the third lowest of the clinics' newest losses, and of the hospitals'", rare, common)
 	}
 }

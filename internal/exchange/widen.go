@@ -64,7 +64,7 @@ func (e *Exchange) widen(before int) {
 		e.WithdrawalMarks = new(wire.Padded(*e.WithdrawalMarks, classes, 0))
 		e.saveProgress()
 	}
-	e.changeBar(func() { e.bar.judges, e.bar.thresholds = nil, nil })
+	e.changeReferenceLoss(func() { e.referenceLoss.judges, e.referenceLoss.thresholds = nil, nil })
 	for id := range uint32(len(e.Sites)) {
 		site := e.testedSite(id)
 		site.judgeLosses = nil

@@ -90,7 +90,7 @@ func requireSameState(t *testing.T, a, b *rig) {
 		t.Fatalf("other payloads are in use at entry %d", a.index)
 	}
 	for i, e := range a.state.Exchanges {
-		// The bar and the pools are not saved or hashed, so a difference would show only in a later receipt.
+		// The reference loss and the pools are not saved or hashed, so a difference would show only in a later receipt.
 		if diff := cmp.Diff(e.Scorecards(), b.state.Exchanges[i].Scorecards()); diff != "" {
 			t.Fatalf("the scorecards differ at entry %d:\n%s", a.index, diff)
 		}
@@ -160,7 +160,7 @@ type randomScript struct {
 
 const scriptExchanges, scriptSites, scriptShards = 2, 5, 4
 
-// scriptHospitals is just enough to set the bar alone, so that acting against one or two brings the clinics in.
+// scriptHospitals is just enough to set the reference loss alone, so that acting against one or two brings the clinics in.
 const scriptHospitals = 3
 
 func (rs *randomScript) next(s *exchange.State) exchange.Command {

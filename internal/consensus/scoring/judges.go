@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// fewestHospitalJudges is the number of hospitals from which clinics have no say in the bar.
+	// fewestHospitalJudges is the number of hospitals from which clinics have no say in the reference loss.
 	fewestHospitalJudges = 3
 	// fewestClinicsToYieldTo is the number of scored clinics from which their median loss means something.
 	fewestClinicsToYieldTo = 5
@@ -48,7 +48,7 @@ func (j *Judges) count(loss uint32, hospital bool, by int) {
 	}
 }
 
-// panel gives the losses that have a say in the bar.
+// panel gives the losses that have a say in the reference loss.
 func (j *Judges) panel() *tally {
 	if j.hospitals.total < fewestHospitalJudges {
 		return &j.sites
@@ -78,9 +78,9 @@ func LabelsFitNobody(classes []Judges) bool {
 	return bestExcess > 0 && medianExcess > 0
 }
 
-// Bar returns the loss that models are measured against. Given two judges or more it is never the lowest loss,
+// ReferenceLoss returns the loss that models are measured against. Given two judges or more it is never the lowest loss,
 // so a site that has learned the validation labels cannot make everybody else look bad.
-func (j *Judges) Bar() uint32 {
+func (j *Judges) ReferenceLoss() uint32 {
 	judges := j.panel()
 	switch judges.total {
 	case 0:
@@ -104,7 +104,7 @@ func (j *Judges) YieldAbove() uint32 {
 }
 
 // OutclassedAbove returns the loss above which a hospital that is blind in the class is unskilled there, however many
-// others share its blindness and so set the bar. With no hospital among the judges it is NoLoss.
+// others share its blindness and so set the reference loss. With no hospital among the judges it is NoLoss.
 func (j *Judges) OutclassedAbove() uint32 {
 	if j.hospitals.total == 0 {
 		return NoLoss

@@ -158,7 +158,7 @@ func TestNoOneSiteSetsTheBar(t *testing.T) {
 		for _, loss := range c.clinics {
 			judges.Add(loss, false)
 		}
-		if got := judges.Bar(); got != c.want {
+		if got := judges.ReferenceLoss(); got != c.want {
 			t.Errorf("%s: the bar is %d, want %d", c.name, got, c.want)
 		}
 	}
@@ -201,8 +201,8 @@ func TestJudgesDoNotGrowWithTheSites(t *testing.T) {
 			judges.Add(losses[site], site < hospitals)
 		}
 		clinics := slices.Sorted(slices.Values(losses[hospitals:]))
-		if judges.Bar() != slices.Sorted(slices.Values(losses))[2] || judges.YieldAbove() != clinics[len(clinics)/2]+yieldMargin {
-			t.Errorf("round %d: got the bar %d, and %d to yield above", round, judges.Bar(), judges.YieldAbove())
+		if judges.ReferenceLoss() != slices.Sorted(slices.Values(losses))[2] || judges.YieldAbove() != clinics[len(clinics)/2]+yieldMargin {
+			t.Errorf("round %d: got the bar %d, and %d to yield above", round, judges.ReferenceLoss(), judges.YieldAbove())
 		}
 		if longest := max(len(judges.sites.distinct), len(judges.clinics.distinct)); longest > distinctLosses {
 			t.Errorf("round %d: a tally has %d entries for %d distinct losses", round, longest, distinctLosses)
@@ -223,16 +223,16 @@ func TestSkillInOtherClassesDoesNotHideBlindness(t *testing.T) {
 
 func TestQualityWeight(t *testing.T) {
 	for _, c := range []struct {
-		loss, bar uint32
-		want      byte
+		loss, referenceLoss uint32
+		want                byte
 	}{
 		{800, 800, 32}, {805, 800, 32}, {806, 800, 16}, {796, 800, 32}, {795, 800, 64}, {785, 800, 128}, {0, 800, 128},
 		{845, 800, 2}, {846, 800, 1}, {900, 800, 1}, {901, 800, 0}, {5000, 800, 0}, {NoLoss, 800, 0},
-		{930, 970, 32}, {970, 970, 2}, // a weak bar does not make a weak model heavy
+		{930, 970, 32}, {970, 970, 2}, // a high reference loss does not make a weak model heavy
 		{990, 1200, 1}, {991, 1200, 0}, {1200, 1200, 0}, // nor does it make a broken model skilled
 	} {
-		if got := QualityWeight(c.loss, c.bar); got != c.want {
-			t.Errorf("a loss of %d against a bar of %d earns %d, want %d", c.loss, c.bar, got, c.want)
+		if got := QualityWeight(c.loss, c.referenceLoss); got != c.want {
+			t.Errorf("a loss of %d against a bar of %d earns %d, want %d", c.loss, c.referenceLoss, got, c.want)
 		}
 	}
 }

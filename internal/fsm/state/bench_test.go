@@ -162,7 +162,7 @@ func (n *network) scoreEverySite() {
 }
 
 // BenchmarkApplyScored is BenchmarkApply with a new calibration for every site each second, so that nearly every upload
-// changes the calibration of its slot. All of the sites are clinics, so each score also has the bar worked out from all of them.
+// changes the calibration of its slot. All of the sites are clinics, so each score also has the reference loss worked out from all of them.
 func BenchmarkApplyScored(b *testing.B) {
 	n := newNetwork()
 	second := func() {

@@ -198,7 +198,8 @@ func (h *history) explains(scores []*record.Op, r *receipt, given rule.Calibrati
 	return (mayHaveNone || !certain) && line.Calibration == 0 && slices.Max(line.Quality) == 0 && bytes.Equal(line.Positives, r.entry.Positives)
 }
 
-// possibleWeights leaves the bar open, since the record cannot show who was a judge at that moment. A probe has the exact weights.
+// possibleWeights leaves the reference loss open, since the record cannot show who was a judge at that moment.
+// A probe has the exact weights.
 func possibleWeights(quality []byte, losses []int) bool {
 	for c, weight := range quality {
 		if bits.OnesCount8(weight) > 1 || weight > rule.Quality(losses[c], 1000) {

@@ -139,7 +139,7 @@ func rareCases(cases ...int) func(*trial) {
 			site := record.SiteNumber(e.Site)
 			t.want("the calibration of "+e.Site, t.calibration(e.Calibration), calibrations[site])
 			for c, weight := range e.Quality {
-				t.want(fmt.Sprint("the quality weight of ", e.Site, " in class ", c), weight, rule.Quality(losses[c][site], rule.Bar(nil, losses[c])))
+				t.want(fmt.Sprint("the quality weight of ", e.Site, " in class ", c), weight, rule.Quality(losses[c][site], rule.ReferenceLoss(nil, losses[c])))
 			}
 		}
 	}

@@ -131,7 +131,7 @@ func (p *panel) numbers(site int, declared []byte) (positives, weights []byte) {
 			}
 		}
 		code := min(declared[c], p.caps[site])
-		weight := rule.Quality(p.losses[site][c], rule.Bar(hospitals, clinics))
+		weight := rule.Quality(p.losses[site][c], rule.ReferenceLoss(hospitals, clinics))
 		if p.x.IsHospital(site) && p.blind[site][c] && rule.Outclassed(p.losses[site][c], hospitals) {
 			weight = 0
 		}
@@ -170,7 +170,7 @@ func (p *panel) check(when string, shard, revision int) {
 	p.want(when+", the labels", v.Labels, p.labelsOf(v, frames, 0))
 }
 
-// exactScores goes through every number of judges, and then through all that changes a score, the bar or the clinics' median.
+// exactScores goes through every number of judges, and then through all that changes a score, the reference loss or the clinics' median.
 func exactScores(t *trial) {
 	p := newPanel(t)
 	p.check("with no scores", 0, 1)

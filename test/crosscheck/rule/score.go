@@ -107,8 +107,8 @@ func offsetAlone(tallies []tally) (best int) {
 	return best
 }
 
-// Bar is that of one class. It takes the newest losses of the hospitals and of the clinics that can be judges.
-func Bar(hospitals, clinics []int) int {
+// ReferenceLoss is that of one class. It takes the newest losses of the hospitals and of the clinics that can be judges.
+func ReferenceLoss(hospitals, clinics []int) int {
 	answering := func(losses []int) []int {
 		return slices.DeleteFunc(slices.Sorted(slices.Values(losses)), func(loss int) bool { return loss == NoLoss })
 	}
@@ -128,12 +128,12 @@ func Bar(hospitals, clinics []int) int {
 }
 
 // Quality is the quality weight of a loss.
-func Quality(loss, bar int) byte {
-	if loss == NoLoss || 2*(1000-loss) < 1000-min(bar, 980) {
+func Quality(loss, referenceLoss int) byte {
+	if loss == NoLoss || 2*(1000-loss) < 1000-min(referenceLoss, 980) {
 		return 0
 	}
 	// Go rounds a negative quotient up, but the clamp makes 0 of it either way.
-	return 1 << clamp((min(bar, 930)-loss+55)/10, 0, 7)
+	return 1 << clamp((min(referenceLoss, 930)-loss+55)/10, 0, 7)
 }
 
 // Outclassed says whether a hospital is unskilled in a class in which it is blind. It takes its loss there, and those of the

@@ -80,7 +80,7 @@ func (k task) receipts(sites []site, when timing) []blend.Upload {
 			for j, score := range arrived {
 				judges.Add(score.Losses[c], sites[j].pool == wire.HospitalPool)
 			}
-			uploads[i].Quality[c] = scoring.QualityWeight(scores[i].Losses[c], judges.Bar())
+			uploads[i].Quality[c] = scoring.QualityWeight(scores[i].Losses[c], judges.ReferenceLoss())
 			blind := sites[i].pool == wire.HospitalPool && slices.Contains(scores[i].Blind, uint16(c))
 			if blind && scores[i].Losses[c] > judges.YieldAbove() {
 				uploads[i].Positives[c] = wire.OnePositiveCode

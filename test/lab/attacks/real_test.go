@@ -112,7 +112,7 @@ func (k task) firstRoundRange(sites []site) (lowest, highest float64) {
 			var judges scoring.Judges
 			for _, i := range order {
 				judges.Add(scores[i].Losses[c], true)
-				quality[i] = scoring.QualityWeight(scores[i].Losses[c], judges.Bar())
+				quality[i] = scoring.QualityWeight(scores[i].Losses[c], judges.ReferenceLoss())
 			}
 			auroc += classAUROC(c, quality) / float64(k.classes)
 		}

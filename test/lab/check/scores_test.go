@@ -75,9 +75,9 @@ func (m *model) score(model history.Model) (uint64, error) {
 	return 0, nil
 }
 
-// issue fixes a receipt's numbers. The bar is a constant, since the checker leaves it open.
+// issue fixes a receipt's numbers. The reference loss is a constant, since the checker leaves it open.
 func (m *model) issue(u history.Upload) wire.Listed {
-	const bar = 930
+	const referenceLoss = 930
 	classes := len(m.Exchange.Classes)
 	line := wire.Listed{Site: m.Sites[u.Site].Name, Revision: u.Revision, Generation: u.Generation, Quality: make([]byte, classes)}
 	line.Pool, line.Group = m.poolAndGroup(u.Site)
@@ -96,7 +96,7 @@ func (m *model) issue(u history.Upload) wire.Listed {
 	} else if s := m.scoreOf(u.Site, u.Revision); s != nil && !m.buggy("forgets a score") {
 		line.Calibration = s.id
 		for c, loss := range s.losses {
-			line.Quality[c] = plain.Quality(loss, bar)
+			line.Quality[c] = plain.Quality(loss, referenceLoss)
 			if m.yields(s, c) {
 				m.yield(&line, c)
 			}
