@@ -153,7 +153,7 @@ the model is not stale. "logitx audit-log" names every receipt that was ever los
 		if *asJSON {
 			return console.PrintJSON(cmd.OutOrStdout(), wire.Lost{Receipts: lost})
 		}
-		return console.PrintTable(cmd.OutOrStdout(), "SITE,SHARD,RECEIPT,REVISION,GENERATION,LEFT IN VERSION", lost, func(f wire.Fate) []any {
+		return console.PrintTable(cmd.OutOrStdout(), "SITE,SHARD,RECEIPT,REVISION,GENERATION,LEFT IN VERSION", lost, func(f wire.ReceiptStatus) []any {
 			return []any{f.Site, f.Shard, f.ID, f.Revision, f.Generation, f.EndVersion}
 		})
 	})

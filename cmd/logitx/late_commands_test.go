@@ -169,9 +169,9 @@ func TestALateCopyOfAnAdministratorsCommandUndoesNoLaterOne(t *testing.T) {
 		site := d.client("mercy.json")
 		receipt := d.upload(site, 0, 0, 1)
 		delay.release()
-		fate := must(site.FateAt(t.Context(), 0, must(wire.ParseReceiptID(receipt.ID))))
-		if withdrawn := listedSite(d, "mercy").Withdrawn; withdrawn || fate.Fate != "live" {
-			t.Errorf("after the site was admitted again, it is withdrawn: %t, and its new upload is %s", withdrawn, fate.Fate)
+		receiptStatus := must(site.ReceiptStatusAt(t.Context(), 0, must(wire.ParseReceiptID(receipt.ID))))
+		if withdrawn := listedSite(d, "mercy").Withdrawn; withdrawn || receiptStatus.Status != "live" {
+			t.Errorf("after the site was admitted again, it is withdrawn: %t, and its new upload is %s", withdrawn, receiptStatus.Status)
 		}
 	})
 	t.Run("a command that was refused", func(t *testing.T) {

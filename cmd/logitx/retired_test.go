@@ -115,7 +115,7 @@ func abuseRetiredFile(t *testing.T, retire func(d desk, old *config.Node)) {
 	known := within(time.Minute, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		_, err := site.FateAt(ctx, 0, must(wire.ParseReceiptID(receipt.ID)))
+		_, err := site.ReceiptStatusAt(ctx, 0, must(wire.ParseReceiptID(receipt.ID)))
 		return err == nil
 	})
 	if !known {

@@ -72,7 +72,7 @@ func (e *Exchange) dropSlots() (highest uint64) {
 	parallel.For(workersFor(s.Slots()), len(e.shards), func(_, number int) {
 		for i, r := range e.slots(&e.shards[number]) {
 			sums[number] += e.slotHash(uint32(number), i)
-			if r.Fate == Live {
+			if r.Status == Live {
 				uses[number] = append(uses[number], Use{Digest: r.Digest, Shard: uint32(number), UntilMs: untilMs, Early: true})
 			}
 		}

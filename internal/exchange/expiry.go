@@ -132,7 +132,7 @@ func (s *State) readExpired(x Expiry, into []Row) ([]Row, error) {
 	own := Changes{weights: make([]byte, 0, 2*len(e.Classes)*len(x.Sites))}
 	into = slices.Grow(into, len(x.Sites))
 	passOver := func(r *Row) bool {
-		wanted := r.Fate == Expired && r.End == x.Version
+		wanted := r.Status == Expired && r.End == x.Version
 		if wanted {
 			into = append(into, own.keep(*r))
 		}

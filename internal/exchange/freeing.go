@@ -64,7 +64,7 @@ func (e *Exchange) freeSomeSlots() {
 // A lost one stays, because its site has yet to make up for it.
 func (e *Exchange) isNeeded(r *Receipt) bool {
 	endedInBucket := e.bucketAt((uint64(r.EndedAtS) + 1) * 1000)
-	return r.Fate == Live || r.Fate == Lost || endedInBucket >= e.FirstBucket || r.Generation >= e.oldestAccepted()
+	return r.Status == Live || r.Status == Lost || endedInBucket >= e.FirstBucket || r.Generation >= e.oldestAccepted()
 }
 
 func (e *Exchange) freeSlotsOf(id, fromShard, toShard uint32) {

@@ -99,7 +99,7 @@ func TestFreeingSlotsChangesOnlyAnswersPastTheHorizonAndOnlyToTooOld(t *testing.
 					if r == nil {
 						return nil, 0, err
 					}
-					return []any{r.Digest, r.Version, r.End, r.Fate}, r.EndedAtS, err
+					return []any{r.Digest, r.Version, r.End, r.Status}, r.EndedAtS, err
 				})
 			}
 			number := versions[i] + random.Uint64N(3)

@@ -168,7 +168,7 @@ func (r *Row) appendCanonical(b []byte) []byte {
 	for _, n := range [...]uint64{
 		uint64(r.Exchange), uint64(r.Shard), uint64(r.Site), r.Revision, r.Version, r.End, r.FirstRevision, r.FirstVersion,
 		uint64(r.Ordinal), uint64(r.Generation), uint64(r.AcceptedIn), uint64(r.EndedIn),
-		uint64(r.AcceptedAtS), uint64(r.EndedAtS), uint64(r.Fate),
+		uint64(r.AcceptedAtS), uint64(r.EndedAtS), uint64(r.Status),
 	} {
 		b = binary.LittleEndian.AppendUint64(b, n)
 	}

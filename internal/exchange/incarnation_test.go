@@ -11,7 +11,7 @@ func TestAHistoryThatUndoesNothingKeepsTheContentOfReplacedReceipts(t *testing.T
 	s := hashedState(1, 1)
 	pastWindow := func() bool {
 		trail, _ := s.Exchanges[0].Trail(0, 0)
-		replaced := Receipt{Fate: Replaced, Version: 1, End: 2, EndedAtS: trail.Row.AcceptedAtS, AcceptedAtS: trail.Row.AcceptedAtS}
+		replaced := Receipt{Status: Replaced, Version: 1, End: 2, EndedAtS: trail.Row.AcceptedAtS, AcceptedAtS: trail.Row.AcceptedAtS}
 		return s.Exchanges[0].PastWindow()(&trail, &replaced)
 	}
 	s.Apply(Command{BeginIncarnation: &BeginIncarnation{After: 0, Incarnation: 7}})
@@ -45,7 +45,7 @@ func TestACommandInDoubtIsNumberedBetweenTheTwoHistories(t *testing.T) {
 		t.Errorf("the versions are %#x and %#x, and then %#x", first, second, after)
 	}
 	past, _ := s.Exchanges[0].Past(0)
-	replaced := Receipt{Fate: Replaced, Version: first, End: second, AcceptedAtS: s.clockS(), EndedAtS: s.clockS()}
+	replaced := Receipt{Status: Replaced, Version: first, End: second, AcceptedAtS: s.clockS(), EndedAtS: s.clockS()}
 	if !past.pastWindow(&past.trails[0], &replaced) {
 		t.Error("the content of the first is offered, though the override has let it go")
 	}
@@ -68,7 +68,7 @@ func TestOnlyARestoreEndsTheWindow(t *testing.T) {
 		s.Apply(Command{Record: &Record{StampMs: s.ClockMs, Uploads: []Upload{u}}})
 		s.Found(Genesis{Incarnation: 9, Provisional: c.restore})
 		replaced := before.Receipt
-		replaced.Fate, replaced.End, replaced.EndedAtS = Replaced, replaced.Version+1, s.clockS()
+		replaced.Status, replaced.End, replaced.EndedAtS = Replaced, replaced.Version+1, s.clockS()
 		offered, retained := !e.PastWindow()(&before, &replaced), e.Retains(0, AppendEnded(nil, &replaced))
 		if offered != c.keeps || retained != c.keeps {
 			t.Errorf("after %s the replaced content is offered: %v, and retained: %v", name, offered, retained)

@@ -82,7 +82,7 @@ func (s *State) IsLive(u *Upload) bool {
 		return false
 	}
 	r := sh.receipt(i)
-	return r.Fate == Live && r.Revision == u.Revision && r.Digest == u.Digest
+	return r.Status == Live && r.Revision == u.Revision && r.Digest == u.Digest
 }
 
 // openInquiry takes the place of any inquiry by the same node, and returns the new one's number.
@@ -202,7 +202,7 @@ func (e *Exchange) lostSlots(site *Site, id uint32) (lost []Row) {
 	for number := range e.Shards {
 		sh := &e.shards[number]
 		i, found := e.findSlot(sh, id)
-		if !found || sh.receipt(i).Fate != Lost {
+		if !found || sh.receipt(i).Status != Lost {
 			continue
 		}
 		if erased := sh.receipt(i).AcceptedAtS < site.ReleasedBeforeS; !erased || e.state.Level < wire.Level1 {

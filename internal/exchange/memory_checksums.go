@@ -122,7 +122,7 @@ func (e *Exchange) testSeat(sh *shard, i int) {
 	s, r := sh.seats[i], sh.receipt(i)
 	e.testSlot(&sh.pages[s.slot/pageSlots], int(s.slot%pageSlots))
 	e.state.expect(checksum.Sum(r.Site), checksum.Sum(s.site))
-	if r.Fate == Live {
+	if r.Status == Live {
 		e.state.expect(checksum.Sum(r.Generation), checksum.Sum(s.liveGeneration))
 	} else {
 		e.state.expect(0, checksum.Sum(s.liveGeneration))

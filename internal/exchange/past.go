@@ -10,7 +10,7 @@ import (
 func (e *Exchange) PastWindow() func(*Trail, *Receipt) bool {
 	closedBeforeMs, floor := e.closedBeforeMs(), e.state.contentFloor()
 	return func(t *Trail, r *Receipt) bool {
-		return r.Fate == Lost || r.Fate != Live && (e.keptUntilMs(r) < closedBeforeMs || r.End <= floor || r.AcceptedAtS < t.releasedBeforeS)
+		return r.Status == Lost || r.Status != Live && (e.keptUntilMs(r) < closedBeforeMs || r.End <= floor || r.AcceptedAtS < t.releasedBeforeS)
 	}
 }
 
@@ -56,7 +56,7 @@ func (p *Past) Before(a Archive, number uint64) (before uint64, err error) {
 		// Every version adds, ends or mutes a receipt.
 		made, _ := mutingsBy(r.Mutings, number-1)
 		before = max(before, changedIn(&r.Receipt, made))
-		if r.Fate != Live && r.End < number {
+		if r.Status != Live && r.End < number {
 			before = max(before, r.End)
 		}
 	}
@@ -93,7 +93,7 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 			v.Rule = ruleOf(number, r.Rule, p.untrimmedBelow)
 		}
 		v.Generation = max(v.Generation, r.AcceptedIn)
-		if r.Fate != Live && r.End <= number {
+		if r.Status != Live && r.End <= number {
 			lastChanged = max(lastChanged, r.End)
 			v.Generation = max(v.Generation, r.EndedIn)
 			continue

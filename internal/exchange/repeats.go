@@ -37,7 +37,7 @@ func (s *State) RepeatOf(u *Upload) *Repeat {
 	}
 	e := s.Exchanges[u.Exchange]
 	trail, _ := e.Trail(u.Shard, u.Site)
-	if !e.ForbidFixedModels || trail.Fate != Lost {
+	if !e.ForbidFixedModels || trail.Status != Lost {
 		return nil
 	}
 	return &Repeat{exchangeName: e.Name, slot: trail.Row, models: e.Sites[u.Site].Models}
@@ -47,7 +47,7 @@ func (s *State) RepeatOf(u *Upload) *Repeat {
 func (r *Repeat) CheckNotFixed(a Archive) (*wire.Refusal, error) {
 	for row := &r.slot; row.Revision > row.FirstRevision; {
 		earlier, err := searchOne(a, row.Exchange, row.Shard, Search{Site: row.Site, MaxRevision: row.Revision - 1, MaxVersion: math.MaxUint64})
-		if err != nil || earlier == nil || earlier.Fate != Lost || earlier.Digest != row.Digest {
+		if err != nil || earlier == nil || earlier.Status != Lost || earlier.Digest != row.Digest {
 			return nil, err
 		}
 		if r.models.isFixed(earlier.Revision) {

@@ -141,10 +141,10 @@ func (s *script) run() string {
 		r, err := trail.AtVersion(s, arg(s, "version", uint64(0)))
 		if err != nil {
 			return outcome(wire.AsRefusal(err))
-		} else if r.Fate == exchange.Live {
+		} else if r.Status == exchange.Live {
 			return "live"
 		}
-		return fmt.Sprintf("%s in version %d", r.Fate, r.End)
+		return fmt.Sprintf("%s in version %d", r.Status, r.End)
 	}
 	return "unknown command"
 }

@@ -124,7 +124,7 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 	weightBytes := 2 * len(e.Classes)
 	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
-			if r := &p.receipts[i]; r.Fate == Live && changedIn(r, p.mutingsAt(i)) > base {
+			if r := &p.receipts[i]; r.Status == Live && changedIn(r, p.mutingsAt(i)) > base {
 				v.add(e.testedName(r.Site), r, p.weightsAt(i, weightBytes), p.mutingsAt(i))
 			}
 		}
@@ -136,7 +136,7 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 func (e *Exchange) EndedSince(shard uint32, base uint64, ended []wire.Change) []wire.Change {
 	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
-			if r := &p.receipts[i]; r.Fate != Live && r.End > base {
+			if r := &p.receipts[i]; r.Status != Live && r.End > base {
 				ended = append(ended, wire.Change{Place: r.Site, Version: r.End})
 			}
 		}

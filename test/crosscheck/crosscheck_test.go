@@ -18,7 +18,7 @@ func is(kind, reason string) func(*op) bool {
 }
 
 func labelled(o *op) bool { return is(record.Newest, "")(o) && o.Labels != "" && o.Version > 1 }
-func ended(o *op) bool    { return is(record.Fate, "")(o) && o.Fate != "live" }
+func ended(o *op) bool    { return is(record.ReceiptStatus, "")(o) && o.ReceiptStatus != "live" }
 func aged(o *op) bool     { return is(record.Instant, "")(o) && o.Clock > 1 }
 
 func numbered(o *op) bool { return o.Kind == record.Model && o.Reason == "" && o.Generation == o.Clock }
@@ -76,8 +76,8 @@ var plants = []struct {
 	{"API a model inherits only if it comes too soon, and from an earlier one", scored, func(o *op) { o.Revision, o.Given = 1e8, 1e8+1 }},
 	{"afterwards: P2 a calibration lasts as long as a list that names it", afterwards(is(record.Calibration, "")), func(o *op) { o.Map = nil }},
 	{"P3 a version with no new receipt is an expiry or a withdrawal", labelled, nil},
-	{"P1 no receipt is lost while a disk has its content", ended, func(o *op) { o.Fate = "lost" }},
-	{"P3 a site is told its receipt's fate", ended, func(o *op) { o.Fate, o.EndVersion = "live", 0 }},
+	{"P1 no receipt is lost while a disk has its content", ended, func(o *op) { o.ReceiptStatus = "lost" }},
+	{"P3 a site is told its receipt's fate", ended, func(o *op) { o.ReceiptStatus, o.EndVersion = "live", 0 }},
 	{"P3 a refusal's reason is true, and the first that applies", is(record.Send, "stale"), refuse("future_generation", 409, false)},
 	{"P3 only a site at its quota is refused as over_quota", is(record.Send, "stale"), refuse("over_quota", 429, false)},
 	{"P3 the generation never falls", aged, func(o *op) { o.Clock-- }},

@@ -144,13 +144,13 @@ func (c *Client) GenerationAt(ctx context.Context, node int, exchange string) (w
 	return g, err
 }
 
-// FateAt asks one node, once, what became of a receipt.
-func (c *Client) FateAt(ctx context.Context, node int, id wire.ReceiptID) (*wire.Fate, error) {
-	return getAt[*wire.Fate](ctx, c, node, ExchangePath(id.Exchange)+"/receipts/"+url.PathEscape(id.String()))
+// ReceiptStatusAt asks one node, once, what became of a receipt.
+func (c *Client) ReceiptStatusAt(ctx context.Context, node int, id wire.ReceiptID) (*wire.ReceiptStatus, error) {
+	return getAt[*wire.ReceiptStatus](ctx, c, node, ExchangePath(id.Exchange)+"/receipts/"+url.PathEscape(id.String()))
 }
 
 // Lost lists the lost receipts that no later upload has made up for: a site's own, or for an administrator all.
-func (c *Client) Lost(ctx context.Context, exchange string) ([]wire.Fate, error) {
+func (c *Client) Lost(ctx context.Context, exchange string) ([]wire.ReceiptStatus, error) {
 	lost, err := call[wire.Lost](ctx, c, http.MethodGet, ExchangePath(exchange)+"/lost", nil)
 	return lost.Receipts, err
 }

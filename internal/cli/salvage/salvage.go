@@ -125,12 +125,12 @@ func (c *comparison) missingReceipt(v *exchange.Version) (*Receipt, error) {
 	}
 	listed, name := v.List[i], c.exchange.Name
 	id := wire.ReceiptID{Exchange: name, Shard: c.shard, Version: v.Number, Site: listed.Site}.String()
-	var fate wire.Fate
-	err := c.cluster.Call(c.ctx, http.MethodGet, client.ExchangePath(name)+"/receipts/"+url.PathEscape(id), nil, &fate)
+	var receiptStatus wire.ReceiptStatus
+	err := c.cluster.Call(c.ctx, http.MethodGet, client.ExchangePath(name)+"/receipts/"+url.PathEscape(id), nil, &receiptStatus)
 	if err != nil && !lacks(err) {
 		return nil, err
 	}
-	if err == nil && fate.Revision == listed.Revision && fate.Digest == v.Digests[i] {
+	if err == nil && receiptStatus.Revision == listed.Revision && receiptStatus.Digest == v.Digests[i] {
 		return nil, nil
 	}
 	return &Receipt{ID: id, Exchange: name, Site: listed.Site, Shard: c.shard, Revision: listed.Revision, Digest: v.Digests[i]}, nil

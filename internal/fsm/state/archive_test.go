@@ -27,7 +27,7 @@ func TestRowsReadBack(t *testing.T) {
 		r.Calibration = wire.CalibrationID(number())
 		r.Pool = uint8(random.IntN(wire.MaxPools + 1))
 		r.Group = uint8(random.IntN(wire.HospitalGroups))
-		if r.Fate = exchange.Fate(random.IntN(4)); r.Fate == exchange.Live {
+		if r.Status = exchange.ReceiptStatus(random.IntN(4)); r.Status == exchange.Live {
 			r.End, r.EndedIn, r.EndedAtS = 0, 0, 0
 		}
 		classes := []int{1, 2, 3, 14, exchange.MaxClasses}[random.IntN(5)]

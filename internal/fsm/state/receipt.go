@@ -13,22 +13,22 @@ const poolValues = wire.MaxPools + 1
 
 // A row's status shares its byte with its rule, and with a flag for mutings. At level 0 both are 0.
 const (
-	ruleShift = 4
-	fateMask  = 1<<ruleShift - 1
-	mutedFlag = 1 << 7
+	ruleShift         = 4
+	receiptStatusMask = 1<<ruleShift - 1
+	mutedFlag         = 1 << 7
 )
 
 // appendRow leaves out what the key says. Every node writes a row several times for each upload
 // in the cluster, so numbers are given as their distance from a neighbour, which is small.
 func appendRow(b []byte, r *exchange.Row) []byte {
-	flags := byte(r.Fate) | byte(r.Rule)<<ruleShift
+	flags := byte(r.Status) | byte(r.Rule)<<ruleShift
 	if len(r.Mutings) > 0 {
 		flags |= mutedFlag
 	}
 	b = append(append(b, r.Digest[:]...), flags)
 	b = appendNumbers(b, r.Revision, r.Revision-r.FirstRevision, r.Version, r.Version-r.FirstVersion,
 		uint64(r.Ordinal), uint64(r.AcceptedIn), uint64(r.AcceptedIn-r.Generation), uint64(r.AcceptedAtS))
-	if r.Fate != exchange.Live {
+	if r.Status != exchange.Live {
 		b = appendNumbers(b, r.End-r.Version, uint64(r.EndedIn-r.AcceptedIn), uint64(r.EndedAtS-r.AcceptedAtS))
 	}
 	classes := len(r.Weights) / 2
@@ -110,8 +110,8 @@ func (p *rowReader) read(ex, shard, site uint32, b []byte) (exchange.Row, error)
 	}
 	flags := b[len(r.Digest)]
 	r.Site, r.Digest = site, wire.Digest(b)
-	r.Fate, r.Rule = exchange.Fate(flags&fateMask), wire.Rule(flags&^mutedFlag>>ruleShift)
-	if r.Fate > exchange.Lost || r.Rule > wire.NewestRule {
+	r.Status, r.Rule = exchange.ReceiptStatus(flags&receiptStatusMask), wire.Rule(flags&^mutedFlag>>ruleShift)
+	if r.Status > exchange.Lost || r.Rule > wire.NewestRule {
 		return r, errMalformed
 	}
 	*p = rowReader{rest: b[len(r.Digest)+1:], weights: p.weights[:0]}
@@ -123,7 +123,7 @@ func (p *rowReader) read(ex, shard, site uint32, b []byte) (exchange.Row, error)
 	r.AcceptedIn = uint32(p.number())
 	r.Generation = r.AcceptedIn - uint32(p.number())
 	r.AcceptedAtS = uint32(p.number())
-	if r.Fate != exchange.Live {
+	if r.Status != exchange.Live {
 		r.End = r.Version + p.number()
 		r.EndedIn = r.AcceptedIn + uint32(p.number())
 		r.EndedAtS = r.AcceptedAtS + uint32(p.number())

@@ -88,7 +88,7 @@ func (s *Store) SnapshotWithUses(anyGaps bool, use func(exchange.Use) error) (io
 	}
 	snap := s.db.NewSnapshot()
 	err := scanSlots(snap, func(r *exchange.Row) error {
-		if r.Fate != exchange.Live {
+		if r.Status != exchange.Live {
 			return nil
 		}
 		return use(exchange.Use{Digest: r.Digest, Shard: r.Shard})

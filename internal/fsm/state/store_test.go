@@ -50,7 +50,7 @@ func newFS() *vfs.MemFS {
 func row(ex, shard, site uint32, revision uint64) exchange.Row {
 	return exchange.Row{Exchange: ex, Shard: shard, Weights: []byte{1, 128}, Receipt: exchange.Receipt{
 		Digest: wire.Digest{1}, Site: site, Revision: revision, Version: 100 + revision, End: 3, FirstRevision: 4, FirstVersion: 5,
-		Ordinal: 6, Generation: 7, AcceptedIn: 8, EndedIn: 9, AcceptedAtS: 10, EndedAtS: 11, Fate: exchange.Expired,
+		Ordinal: 6, Generation: 7, AcceptedIn: 8, EndedIn: 9, AcceptedAtS: 10, EndedAtS: 11, Status: exchange.Expired,
 	}}
 }
 

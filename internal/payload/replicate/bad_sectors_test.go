@@ -141,8 +141,8 @@ func TestARestartDoesNotGiveUpTheLastCopyOfAnUploadThatCannotBeReadJustNow(t *te
 	l.must(err)
 	l.must(rebooted.End())
 	l.receiptOf(others[0], l.newFrame())
-	if fate := l.statusOf(others[0], id); fate.Fate != "live" {
-		t.Fatalf("the upload is %s, although its copy on node %d is intact", fate.Fate, holder)
+	if receiptStatus := l.statusOf(others[0], id); receiptStatus.Status != "live" {
+		t.Fatalf("the upload is %s, although its copy on node %d is intact", receiptStatus.Status, holder)
 	}
 	l.must(failing.End())
 	l.readAll(others[0])

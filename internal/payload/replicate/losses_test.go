@@ -80,28 +80,28 @@ func (l *lab) receiptOf(node int, frame wire.Frame) (id wire.ReceiptID) {
 	return id
 }
 
-func (l *lab) statusOf(node int, id wire.ReceiptID) (fate *wire.Fate) {
+func (l *lab) statusOf(node int, id wire.ReceiptID) (receiptStatus *wire.ReceiptStatus) {
 	l.t.Helper()
 	l.eventually("the receipt's status", func() (err error) {
-		fate, err = l.site.FateAt(l.ctx, node-1, id)
+		receiptStatus, err = l.site.ReceiptStatusAt(l.ctx, node-1, id)
 		return err
 	})
-	return fate
+	return receiptStatus
 }
 
 // awaitLoss waits until a receipt is lost. Reading its shard is what makes the nodes notice damage.
-func (l *lab) awaitLoss(node int, id wire.ReceiptID) (fate *wire.Fate) {
+func (l *lab) awaitLoss(node int, id wire.ReceiptID) (receiptStatus *wire.ReceiptStatus) {
 	l.t.Helper()
 	l.eventually("the receipt is lost", func() error {
 		_, _ = l.site.VersionAt(l.ctx, node-1, "xray", client.Query{Shard: id.Shard, Labels: wire.ExactLabels}, new(bytes.Buffer))
-		fate = l.statusOf(node, id)
-		if fate.Fate != "lost" {
-			return fmt.Errorf("it is %s", fate.Fate)
+		receiptStatus = l.statusOf(node, id)
+		if receiptStatus.Status != "lost" {
+			return fmt.Errorf("it is %s", receiptStatus.Status)
 		}
 		return nil
 	})
 	delete(l.receipted, id.Shard)
-	return fate
+	return receiptStatus
 }
 
 // corruptEverywhere damages a shard's payload on each of the nodes, once they all have it.
@@ -121,10 +121,10 @@ func TestAnUploadThatNoNodeHasIsDeclaredLostAndItsShardGoesOn(t *testing.T) {
 	id := l.receiptOf(1, frame)
 	l.corruptEverywhere(frame.Shard, 1, 2, 3)
 
-	fate := l.awaitLoss(1, id)
+	receiptStatus := l.awaitLoss(1, id)
 	for node := 1; node <= 3; node++ {
 		v, err := l.site.VersionAt(l.ctx, node-1, "xray", client.Query{Shard: frame.Shard, Labels: wire.ExactLabels}, new(bytes.Buffer))
-		if err != nil || v.Number != fate.EndVersion || v.Receipts != 0 {
+		if err != nil || v.Number != receiptStatus.EndVersion || v.Receipts != 0 {
 			t.Fatalf("node %d gives %+v, %v", node, v, err)
 		}
 	}
@@ -154,7 +154,7 @@ func TestAnUploadThatNoNodeHasIsDeclaredLostAndItsShardGoesOn(t *testing.T) {
 	}
 
 	// The receipt never returns, but the same bytes count again under a new revision.
-	if again := l.receiptOf(2, frame); again != id || l.statusOf(2, id).Fate != "lost" {
+	if again := l.receiptOf(2, frame); again != id || l.statusOf(2, id).Status != "lost" {
 		t.Fatalf("a retry got %s for %s, or brought it back", again, id)
 	}
 	frame.Revision++
@@ -182,8 +182,8 @@ func TestARetryRepairsAPayloadThatNoNodeCanGive(t *testing.T) {
 	l.readAll(1)
 	l.must(down.End())
 	l.readAll(3)
-	if fate := l.statusOf(3, id); fate.Fate != "live" {
-		t.Fatalf("the receipt is %s", fate.Fate)
+	if receiptStatus := l.statusOf(3, id); receiptStatus.Status != "live" {
+		t.Fatalf("the receipt is %s", receiptStatus.Status)
 	}
 }
 
@@ -246,8 +246,8 @@ func TestMoreLossesThanOneRoundHoldsAreAllDeclared(t *testing.T) {
 		return n.State == wire.NodeHealthy && n.MissingPayloads == 0 && n.LostPayloads == shards
 	}))
 	t.Logf("%d payloads were declared lost in %v", shards*revisions, time.Since(began))
-	if fate := l.statusOf(1, first); fate.Fate != "replaced" {
-		t.Errorf("a receipt that had been replaced is now %s", fate.Fate)
+	if receiptStatus := l.statusOf(1, first); receiptStatus.Status != "replaced" {
+		t.Errorf("a receipt that had been replaced is now %s", receiptStatus.Status)
 	}
 }
 
@@ -265,8 +265,8 @@ func TestALossIsDeclaredInZones(t *testing.T) {
 		if response, err := l.site.Send(request); err == nil {
 			response.Body.Close()
 		}
-		if fate := l.statusOf(1, id); fate.Fate != "lost" {
-			return fmt.Errorf("it is %s", fate.Fate)
+		if receiptStatus := l.statusOf(1, id); receiptStatus.Status != "lost" {
+			return fmt.Errorf("it is %s", receiptStatus.Status)
 		}
 		return nil
 	})

@@ -175,8 +175,8 @@ func (l *lab) read(node int, shard uint32) error {
 	}
 	if v.Receipts == 0 && !bytes.Contains(v.Present, []byte{1}) {
 		id := wire.ReceiptID{Exchange: "xray", Shard: shard, Version: v.Number - 1, Site: "clinic"}
-		if fate := l.statusOf(node, id); fate.Fate != "lost" {
-			l.t.Fatalf("node %d lists nothing for shard %d, and its receipt is %s", node, shard, fate.Fate)
+		if receiptStatus := l.statusOf(node, id); receiptStatus.Status != "lost" {
+			l.t.Fatalf("node %d lists nothing for shard %d, and its receipt is %s", node, shard, receiptStatus.Status)
 		}
 		return errEmpty
 	}

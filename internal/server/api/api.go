@@ -70,7 +70,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/shards/{shard}/versions/{number}", readers, a.version},
 		{"GET " + x + "/export", exporters, a.export},
 		{"GET " + x + "/calibrations", exporters, a.calibrations},
-		{"GET " + x + "/receipts/{id}", readers, a.fate},
+		{"GET " + x + "/receipts/{id}", readers, a.receiptStatus},
 		{"GET " + x + "/receipts/{id}/content", []wire.Role{wire.RoleSite, wire.RoleAdmin, wire.RoleAuditor}, a.content},
 		{"GET " + x + "/lost", []wire.Role{wire.RoleSite, wire.RoleAdmin, wire.RoleAuditor}, a.lost},
 

@@ -161,13 +161,13 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	return reply(w, described, nil)
 }
 
-func (a *API) fate(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+func (a *API) receiptStatus(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	id, err := wire.ParseReceiptID(r.PathValue("id"))
 	if err != nil {
 		return err
 	}
-	fate, err := a.node.Fate(c, id)
-	return reply(w, fate, err)
+	receiptStatus, err := a.node.ReceiptStatus(c, id)
+	return reply(w, receiptStatus, err)
 }
 
 func (a *API) content(w http.ResponseWriter, r *http.Request, c node.Caller) error {

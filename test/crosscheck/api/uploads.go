@@ -116,9 +116,9 @@ func (c *Client) LookUp(node int, exchange string, frames ...Frame) ([]Answer, e
 	return out.Answers, err
 }
 
-// A Fate is what became of a receipt.
-type Fate struct {
+// A ReceiptStatus is what became of a receipt.
+type ReceiptStatus struct {
 	Receipt
-	Fate       string `json:"Fate"`
+	Status     string `json:"Fate"`
 	EndVersion int    `json:"end_version"`
 }

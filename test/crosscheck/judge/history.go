@@ -20,7 +20,7 @@ type receipt struct {
 	sent    float64    // it cannot have counted before this
 	known   float64    // and had by this
 	line    *record.Op // the first that showed its calibration, positives and quality weights
-	fate    string
+	status  string
 	end     int
 }
 
@@ -143,7 +143,7 @@ func (h *history) noteReceipt(op *record.Op, sent float64) {
 	}
 	s := &h.shards[op.Shard]
 	r := &receipt{Upload: op.Upload, version: op.Version, entry: h.x.Entry(op.Upload, s.number(op.Version)),
-		digest: api.Digest(h.x.Frame(op.Upload).Content()), sent: sent, known: op.End, fate: "live"}
+		digest: api.Digest(h.x.Frame(op.Upload).Content()), sent: sent, known: op.End, status: "live"}
 	h.receipts[identityOf(op.Upload)] = r
 	h.Receipts++
 	h.expect(sent > 0 && sent < op.End, "P1 only an upload that was sent whole has a receipt", op, "")

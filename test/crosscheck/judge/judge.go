@@ -49,8 +49,8 @@ func Judge(r *record.Record) *Verdict {
 			v.expect(op.Lost == 0, "P1 no node reports an upload that is on no node", op, "")
 		}
 		// A run loses a majority of the disks only for its override, when the survivor has had time to get everything.
-		if op.Kind == record.Fate {
-			v.expect(op.Fate != "lost", "P1 no receipt is lost while a disk has its content", op, "")
+		if op.Kind == record.ReceiptStatus {
+			v.expect(op.ReceiptStatus != "lost", "P1 no receipt is lost while a disk has its content", op, "")
 		}
 		if op.Sequel == 0 {
 			byExchange[op.Exchange] = append(byExchange[op.Exchange], op)

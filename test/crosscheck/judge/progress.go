@@ -56,16 +56,16 @@ func (v *Verdict) noteResent(ops []*record.Op) {
 
 // noteRate says how heavy the load really was.
 func (h *history) noteRate() {
-	seconds, fates := make([]int, int(h.record.End-h.record.Begin)+1), map[string]int{}
+	seconds, receiptStatuses := make([]int, int(h.record.End-h.record.Begin)+1), map[string]int{}
 	for _, r := range h.receipts {
 		if second := int(r.known - h.record.Begin); second < len(seconds) {
 			seconds[second]++
 		}
-		fates[r.fate]++
+		receiptStatuses[r.status]++
 	}
 	slices.Sort(seconds)
 	h.Notes = append(h.Notes, fmt.Sprintf("%d s with %d new receipts of %d values in the median second, and %d in the mean; their fates: %v",
-		len(seconds), seconds[len(seconds)/2], h.x.Classes*h.x.Items, len(h.receipts)/len(seconds), fates))
+		len(seconds), seconds[len(seconds)/2], h.x.Classes*h.x.Items, len(h.receipts)/len(seconds), receiptStatuses))
 }
 
 // checkGaps measures the time between new receipts in each shard of the pulse.

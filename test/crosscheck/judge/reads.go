@@ -29,7 +29,7 @@ func (h *history) checkReads() {
 			if h.checkVersion(op) && op.Labels != "" {
 				labelled = append(labelled, op)
 			}
-		case record.Fate, record.Content:
+		case record.ReceiptStatus, record.Content:
 			h.checkReceipt(op)
 		case record.Instant:
 			if h.expect(op.Reason == "", realTime, op, "") {
@@ -103,8 +103,8 @@ func (h *history) checkReceipt(op *record.Op) {
 	case op.Kind == record.Content:
 		h.expect(op.Reason == "" && op.Digest == r.digest, "P1 the content is what was sent", op, "")
 	default:
-		right := op.Fate == r.fate && op.EndVersion == r.end || op.Fate == "live" && op.EndVersion == 0 && r.end > s.seen.at(op.Start)
-		h.expect(right && op.Digest == r.digest, "P3 a site is told its receipt's fate", op, "want %s in version %d", r.fate, r.end)
+		right := op.ReceiptStatus == r.status && op.EndVersion == r.end || op.ReceiptStatus == "live" && op.EndVersion == 0 && r.end > s.seen.at(op.Start)
+		h.expect(right && op.Digest == r.digest, "P3 a site is told its receipt's fate", op, "want %s in version %d", r.status, r.end)
 	}
 }
 

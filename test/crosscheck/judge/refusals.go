@@ -18,7 +18,7 @@ var forms = map[string]form{
 
 func (v *Verdict) checkForm(op *record.Op) {
 	want, known := forms[op.Reason]
-	if op.Kind == record.Fate && op.Sequel > 0 && op.Reason == "not_found" { // only a receipt that was given up or renumbered passes the other rules so
+	if op.Kind == record.ReceiptStatus && op.Sequel > 0 && op.Reason == "not_found" { // only a receipt that was given up or renumbered passes the other rules so
 		want, known = form{404, true}, true
 	}
 	v.expect(known && want == form{op.Status, op.Final}, "API answers have the documented form", op, "")

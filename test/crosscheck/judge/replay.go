@@ -29,7 +29,7 @@ func (h *history) step(i, n int, revisions map[int]int) bool {
 	last, g := s.versions[n-1], s.clocks[n]
 	h.expect(g >= last.generation, "P3 the generation never falls", nil, "shard %d, version %d", i, n)
 	next := version{generation: g, earliest: last.earliest}
-	fateOf := func(r *receipt) string {
+	receiptStatusOf := func(r *receipt) string {
 		if r.Generation < g-h.x.Bound {
 			return "expired"
 		}
@@ -47,8 +47,8 @@ func (h *history) step(i, n int, revisions map[int]int) bool {
 		h.expect(!h.withdrawnThroughout(joining.Site, joining.sent, joining.known), "P3 a withdrawn site is refused", nil, "%+v", joining.Upload)
 		revisions[joining.Site] = joining.Revision
 		next.earliest = max(next.earliest, joining.sent)
-		byAge := fateOf
-		fateOf = func(r *receipt) string {
+		byAge := receiptStatusOf
+		receiptStatusOf = func(r *receipt) string {
 			if r.Site == joining.Site {
 				return "replaced"
 			}
@@ -65,8 +65,8 @@ func (h *history) step(i, n int, revisions map[int]int) bool {
 			return false
 		}
 		next.earliest = max(next.earliest, h.withdrawals[leaving.Site].asked)
-		byAge := fateOf
-		fateOf = func(r *receipt) string {
+		byAge := receiptStatusOf
+		receiptStatusOf = func(r *receipt) string {
 			if r == leaving {
 				return "withdrawn"
 			}
@@ -74,7 +74,7 @@ func (h *history) step(i, n int, revisions map[int]int) bool {
 		}
 	}
 	for _, r := range last.list {
-		if r.fate = fateOf(r); r.fate == "live" {
+		if r.status = receiptStatusOf(r); r.status == "live" {
 			next.list = append(next.list, r)
 		} else {
 			r.end = n

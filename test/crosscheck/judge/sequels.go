@@ -185,7 +185,7 @@ func (s *sequel) inherit(old *history, kept, doubted []int) *history {
 			shard.clocks[n], shard.sums[n] = old.shards[i].clocks[n], old.shards[i].sums[n]
 			if was := old.shards[i].receipts[n]; was != nil {
 				r := *was
-				r.fate, r.end = "live", 0
+				r.status, r.end = "live", 0
 				shard.receipts[n], h.receipts[identityOf(r.Upload)] = &r, &r
 			}
 		}
@@ -228,7 +228,7 @@ func (s *sequel) renumber(h *history, ops []*record.Op) (closed []*record.Op) {
 		for i, number := range was.Versions {
 			op.Versions = append(op.Versions, place(i, number))
 		}
-		s.expect(clear || op.Reason == "no_version" || op.Kind == record.Fate && op.Reason == "not_found" || !op.Answered(), newNumbers, was, "")
+		s.expect(clear || op.Reason == "no_version" || op.Kind == record.ReceiptStatus && op.Reason == "not_found" || !op.Answered(), newNumbers, was, "")
 		if clear {
 			closed = append(closed, &op)
 		}

@@ -39,7 +39,7 @@ func (v *Verdict) checkFull(f record.Fault, ops []*record.Op) {
 		case op.Kind == record.Send && within && op.Damage == "" && receipted[upload{op.Exchange, op.Upload}]:
 			prompt := op.End-op.Start < refuseS
 			v.expect((op.Answered() || op.Status == 429) && (prompt || !op.Resent) || op.Reason == record.Silent && prompt, "API with too little room, retries go on", op, "")
-		case slices.Contains([]string{record.Newest, record.Earlier, record.LookUp, record.Fate, record.Content}, op.Kind) && within:
+		case slices.Contains([]string{record.Newest, record.Earlier, record.LookUp, record.ReceiptStatus, record.Content}, op.Kind) && within:
 			v.expect(op.Answered() || op.Status == 429, "API with too little room, reads go on", op, "")
 		}
 	}

@@ -66,7 +66,7 @@ func (l *Load) recall(node int, receipt *record.Op, question int) {
 	case 1:
 		l.lookUp(receipt.Exchange, node, u)
 	case 2, 3:
-		l.about([]string{record.Fate, record.Content}[question-2], node, receipt)
+		l.about([]string{record.ReceiptStatus, record.Content}[question-2], node, receipt)
 	default:
 		l.read(receipt.Exchange, node, receipt.Shard, receipt.Version, []string{"none", "exact"}[question-4], api.Version{})
 	}

@@ -201,7 +201,7 @@ func (l *Load) askRevision(node int, u record.Upload) {
 	}
 }
 
-// about asks, as its site, for the fate or the content of the receipt that an earlier operation got.
+// about asks, as its site, for the status or the content of the receipt that an earlier operation got.
 func (l *Load) about(kind string, node int, receipt *record.Op) error {
 	op := &record.Op{Kind: kind, Exchange: receipt.Exchange, Node: node, Start: record.Now(), Upload: receipt.Upload, Version: receipt.Version}
 	site, path := l.sites[op.Exchange][op.Site], api.Path(l.Record.Exchanges[op.Exchange].Name, "/receipts/%s", receipt.ID)
@@ -210,8 +210,8 @@ func (l *Load) about(kind string, node int, receipt *record.Op) error {
 		op.Digest = api.Digest(content)
 		return l.finish(op, err)
 	}
-	var fate api.Fate
-	err := site.JSON(node, "GET", path, nil, &fate)
-	op.ID, op.Digest, op.Fate, op.EndVersion = fate.ID, fate.Digest, fate.Fate, fate.EndVersion
+	var receiptStatus api.ReceiptStatus
+	err := site.JSON(node, "GET", path, nil, &receiptStatus)
+	op.ID, op.Digest, op.ReceiptStatus, op.EndVersion = receiptStatus.ID, receiptStatus.Digest, receiptStatus.Status, receiptStatus.EndVersion
 	return l.finish(op, err)
 }

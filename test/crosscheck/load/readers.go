@@ -105,7 +105,7 @@ func (l *Load) playReader(ctx context.Context, node, reader int) {
 		case n < 135:
 			l.read(record.Busy, node, receipt.Shard, receipt.Version+random.IntN(2), form, api.Version{})
 		case n < 165:
-			l.about(record.Fate, node, receipt)
+			l.about(record.ReceiptStatus, node, receipt)
 		case n < 180:
 			l.about(record.Content, node, receipt)
 		case n < 199:

@@ -145,7 +145,7 @@ func (l *Load) findKept(q *questions, _ []*record.Op, _ record.Sequel) {
 	}
 }
 
-// askAgain tries what was settled before the new incarnation's instant: the last receipts' fates, the last models, and revoked tokens.
+// askAgain tries what was settled before the new incarnation's instant: the last receipts' statuses, the last models, and revoked tokens.
 func (l *Load) askAgain(q *questions, past []*record.Op, sequel record.Sequel) {
 	asked := map[string]int{}
 	for _, op := range slices.Backward(past) {
@@ -155,13 +155,13 @@ func (l *Load) askAgain(q *questions, past []*record.Op, sequel record.Sequel) {
 		if op.End > sequel.From {
 			// Its number may have been given up, or been in doubt. It must then name nothing.
 			if op.Kind == record.Send && op.End < sequel.To+3 && sequel.Struck {
-				q.ask(func(node int) error { return l.about(record.Fate, node, op) })
+				q.ask(func(node int) error { return l.about(record.ReceiptStatus, node, op) })
 			}
 			continue
 		}
 		switch asked[op.Kind]++; {
 		case op.Kind == record.Send && asked[op.Kind] < 5000:
-			q.ask(func(node int) error { return l.about(record.Fate, node, op) })
+			q.ask(func(node int) error { return l.about(record.ReceiptStatus, node, op) })
 		case op.Kind == record.Model && asked[op.Kind] < 500:
 			q.ask(func(node int) error {
 				l.number(node, op.Site, api.Model{ID: op.Model, Revision: op.Revision, Generation: op.Generation})

@@ -209,13 +209,13 @@ func (t *trial) generation() int {
 	return out.Generation
 }
 
-// fate is like "replaced 2", or the reason of a refusal.
-func (t *trial) fate(site *api.Client, id string) string {
-	var fate api.Fate
-	if answer := t.ask(site, "GET", "/receipts/"+t.name+":"+id, nil, &fate); answer != "yes" {
+// receiptStatus is like "replaced 2", or the reason of a refusal.
+func (t *trial) receiptStatus(site *api.Client, id string) string {
+	var receiptStatus api.ReceiptStatus
+	if answer := t.ask(site, "GET", "/receipts/"+t.name+":"+id, nil, &receiptStatus); answer != "yes" {
 		return answer
 	}
-	return fmt.Sprint(fate.Fate, " ", fate.EndVersion)
+	return fmt.Sprint(receiptStatus.Status, " ", receiptStatus.EndVersion)
 }
 
 func (t *trial) newest(shard int) api.Version {

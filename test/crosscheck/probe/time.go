@@ -20,9 +20,9 @@ func exactBound(t *trial) {
 	t.want("exactly the bound", t.send(t.a, frame(0, 9, 2)), "0:1:a")
 	t.advance()
 	t.want("a retry that is stale by now", t.send(t.a, frame(0, 9, 2)), "0:1:a")
-	t.want("a lone receipt past the bound", t.fate(t.a, "0:1:a"), "live 0")
+	t.want("a lone receipt past the bound", t.receiptStatus(t.a, "0:1:a"), "live 0")
 	t.want("the future model, now on time", t.send(t.b, frame(0, 11, 5)), "0:2:b")
-	t.want("the old receipt, once something fresh came", t.fate(t.a, "0:1:a"), "expired 2")
+	t.want("the old receipt, once something fresh came", t.receiptStatus(t.a, "0:1:a"), "expired 2")
 	t.want("an older revision, after the newer expired", t.send(t.a, frame(0, 8, 5)), "superseded")
 }
 
@@ -44,9 +44,9 @@ func pastHorizon(t *trial) {
 	t.advance()
 	t.advance()
 	t.want("a fresh upload", t.send(t.b, frame(0, 100, t.generation())), "0:3:b")
-	t.await("the horizon", func() bool { t.advance(); return t.fate(t.a, "0:1:a") == "too_old" })
+	t.await("the horizon", func() bool { t.advance(); return t.receiptStatus(t.a, "0:1:a") == "too_old" })
 	time.Sleep(3 * time.Second)
-	t.want("the expired upload's fate", t.fate(t.a, "0:2:a"), "too_old", "expired 3")
+	t.want("the expired upload's fate", t.receiptStatus(t.a, "0:2:a"), "too_old", "expired 3")
 	t.want("a replaced upload", t.send(t.a, replaced), "too_old", "0:1:a")
 	t.want("an expired upload", t.send(t.a, expired), "too_old", "0:2:a")
 	t.want("its lookup", t.lookUp(t.a, expired), "too_old", "0:2:a")
@@ -66,7 +66,7 @@ func refusedStaysOut(t *trial) {
 	t.amend("a", api.Object{"withdraw": true})
 	t.amend("a", api.Object{"withdraw": false})
 	t.want("another site", t.send(t.b, frame(0, 1, 1)), "0:4:b")
-	t.await("the horizon", func() bool { return t.fate(t.a, "0:1:a") == "too_old" })
+	t.await("the horizon", func() bool { return t.receiptStatus(t.a, "0:1:a") == "too_old" })
 	time.Sleep(2 * time.Second)
 	t.want("the replaced one", t.send(t.a, frame(0, 1, 1)), "too_old")
 	t.want("the refused one", t.send(t.a, frame(0, 3, 1)), "too_old", "superseded")
@@ -85,10 +85,10 @@ func withdrawal(t *trial) {
 	t.want("a new upload", t.send(t.a, frame(0, 2, 1)), "withdrawn")
 	t.amend("a", api.Object{"withdraw": false})
 	t.want("a retry after the undoing", t.send(t.a, frame(0, 1, 1)), "0:1:a")
-	t.want("its fate", t.fate(t.a, "0:1:a"), "withdrawn 2")
+	t.want("its fate", t.receiptStatus(t.a, "0:1:a"), "withdrawn 2")
 	t.want("the newest version", t.newest(0).Number, 2)
 	t.want("a new upload after the undoing", t.send(t.a, frame(0, 3, 1)), "0:3:a")
-	t.want("the fate after that", t.fate(t.a, "0:1:a"), "withdrawn 2")
+	t.want("the fate after that", t.receiptStatus(t.a, "0:1:a"), "withdrawn 2")
 }
 
 func withdrawalAmongStale(t *trial) {
@@ -102,7 +102,7 @@ func withdrawalAmongStale(t *trial) {
 	t.amend("b", api.Object{"withdraw": true})
 	v := t.newest(0)
 	t.want("the version that the withdrawal made", []any{v.Number, v.Count}, []any{3, 0})
-	t.want("the other site's fate", t.fate(t.a, "0:1:a"), "expired 3")
+	t.want("the other site's fate", t.receiptStatus(t.a, "0:1:a"), "expired 3")
 }
 
 // The version is the newest for longer than the horizon, which must not count against it.
@@ -126,6 +126,6 @@ func lasting(t *trial) {
 		})), "yes")
 		check("the list", horizon, t.ask(t.reader, "GET", "/shards/0/versions/1", nil, nil), "yes")
 		check("a retry", horizon, t.send(t.a, frame(0, 1, 1)), "0:1:a")
-		check("the fate", horizon, t.fate(t.a, "0:1:a"), "replaced 2")
+		check("the fate", horizon, t.receiptStatus(t.a, "0:1:a"), "replaced 2")
 	}
 }

@@ -39,9 +39,9 @@ func roles(t *trial) {
 	t.want("another's receipt under one's own name", t.ask(t.b, "GET", "/receipts/"+t.name+":0:1:b/content", nil, nil), "not_found")
 	t.want("a receipt of another exchange", other.ask(other.a, "GET", receipt+"/content", nil, nil), "not_found", "forbidden", "malformed")
 	t.want("another site's lookup", t.lookUp(t.b, frame(0, 1, 1)), "not_received")
-	var fate api.Fate
-	t.ask(t.reader, "GET", receipt, nil, &fate)
-	t.want("the digest that a reader is told", fate.Digest, "")
+	var receiptStatus api.ReceiptStatus
+	t.ask(t.reader, "GET", receipt, nil, &receiptStatus)
+	t.want("the digest that a reader is told", receiptStatus.Digest, "")
 	t.failures = append(t.failures, other.failures...)
 }
 

@@ -13,23 +13,23 @@ func Now() float64 { return float64(began.UnixMicro())/1e6 + time.Since(began).S
 
 // The kinds of operation.
 const (
-	Send     = "upload"
-	LookUp   = "lookup"
-	Newest   = "newest version"
-	Earlier  = "version by number"
-	Instant  = "all shards"
-	Fate     = "fate"
-	Content  = "content"
-	Model    = "model"
-	Status   = "status"
-	Withdraw = "withdraw"
-	Readmit  = "undo withdraw"
-	Enrolled = "new token"
-	Revoke   = "revoke"
-	Revoked  = "revoked token"
-	Probe    = "probe"
-	Backup   = "backup"
-	Score    = "score"
+	Send          = "upload"
+	LookUp        = "lookup"
+	Newest        = "newest version"
+	Earlier       = "version by number"
+	Instant       = "all shards"
+	ReceiptStatus = "fate"
+	Content       = "content"
+	Model         = "model"
+	Status        = "status"
+	Withdraw      = "withdraw"
+	Readmit       = "undo withdraw"
+	Enrolled      = "new token"
+	Revoke        = "revoke"
+	Revoked       = "revoked token"
+	Probe         = "probe"
+	Backup        = "backup"
+	Score         = "score"
 	// A Line is no question. It is what some list showed of a receipt, the first time and whenever that differed.
 	Line        = "line of a list"
 	Calibration = "calibration"
@@ -65,31 +65,31 @@ type Op struct {
 	Resent    bool `json:",omitempty"` // a kept connection closed with no byte of an answer, so it was sent once more, on a new one
 	Unreached bool `json:",omitempty"` // there was no answer, because nothing listened at the node's address
 
-	Version     int    `json:",omitempty"` // of the receipt, or the one that was read
-	Clock       int    `json:",omitempty"` // the generation of the version, or of the instant
-	Rule        int    `json:",omitempty"` // of the version
-	ID, Digest  string `json:",omitempty"`
-	List        string `json:",omitempty"` // ListSum, unless no list was asked for
-	Oldest      int    `json:",omitempty"` // the oldest generation of an upload in that list
-	Labels      string `json:",omitempty"` // LabelSum
-	Fate        string `json:"Fate,omitempty"`
-	EndVersion  int    `json:",omitempty"`
-	Versions    []int  `json:",omitempty"`
-	Addresses   []int  `json:",omitempty"` // as places in the credentials, or -1
-	Model       int    `json:",omitempty"` // its id
-	Given       int    `json:",omitempty"` // the revision that a model got, or the one whose score it has
-	Calibration int    `json:",omitempty"` // its id
-	Map         []byte `json:",omitempty"` // its scales and offsets, unless the answer left it out
-	Positives   []byte `json:",omitempty"`
-	Quality     []byte `json:",omitempty"`
-	Known       bool   `json:",omitempty"`
-	Serving     bool   `json:",omitempty"`
-	Healthy     bool   `json:",omitempty"`
-	Survives    int    `json:",omitempty"`
-	Full        []int  `json:",omitempty"` // the nodes whose disks the status says are full
-	Slow        []int  `json:",omitempty"` // the nodes that the status calls slow
-	Erase       bool   `json:",omitempty"` // the withdrawal also releases the site's content
-	Lost        int    `json:",omitempty"` // payloads that the status says are on no node
+	Version       int    `json:",omitempty"` // of the receipt, or the one that was read
+	Clock         int    `json:",omitempty"` // the generation of the version, or of the instant
+	Rule          int    `json:",omitempty"` // of the version
+	ID, Digest    string `json:",omitempty"`
+	List          string `json:",omitempty"` // ListSum, unless no list was asked for
+	Oldest        int    `json:",omitempty"` // the oldest generation of an upload in that list
+	Labels        string `json:",omitempty"` // LabelSum
+	ReceiptStatus string `json:"Fate,omitempty"`
+	EndVersion    int    `json:",omitempty"`
+	Versions      []int  `json:",omitempty"`
+	Addresses     []int  `json:",omitempty"` // as places in the credentials, or -1
+	Model         int    `json:",omitempty"` // its id
+	Given         int    `json:",omitempty"` // the revision that a model got, or the one whose score it has
+	Calibration   int    `json:",omitempty"` // its id
+	Map           []byte `json:",omitempty"` // its scales and offsets, unless the answer left it out
+	Positives     []byte `json:",omitempty"`
+	Quality       []byte `json:",omitempty"`
+	Known         bool   `json:",omitempty"`
+	Serving       bool   `json:",omitempty"`
+	Healthy       bool   `json:",omitempty"`
+	Survives      int    `json:",omitempty"`
+	Full          []int  `json:",omitempty"` // the nodes whose disks the status says are full
+	Slow          []int  `json:",omitempty"` // the nodes that the status calls slow
+	Erase         bool   `json:",omitempty"` // the withdrawal also releases the site's content
+	Lost          int    `json:",omitempty"` // payloads that the status says are on no node
 }
 
 // Answered says whether the operation got an answer that tells something about the exchange.

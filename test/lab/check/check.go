@@ -198,7 +198,7 @@ func (c *run) checkShard(number uint32) findings {
 	s.checkNumbering()
 	s.checkRealTime()
 	s.checkAcceptance()
-	s.checkFates()
+	s.checkReceiptStatuses()
 	s.checkAnswers()
 	s.gatherCosts()
 	s.checkOutages()

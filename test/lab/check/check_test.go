@@ -89,10 +89,10 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		"keeps what has expired":            ruleWithinBound,
 		"expires late":                      ruleExpires,
 		"admits a withdrawn site":           ruleWithdrawn,
-		"calls an ended receipt live":       ruleFate,
-		"calls a replaced receipt expired":  ruleFate,
-		"calls an expired receipt replaced": ruleFate,
-		"names the wrong end":               ruleFate,
+		"calls an ended receipt live":       ruleReceiptStatus,
+		"calls a replaced receipt expired":  ruleReceiptStatus,
+		"calls an expired receipt replaced": ruleReceiptStatus,
+		"names the wrong end":               ruleReceiptStatus,
 		"gives a wrong id":                  ruleGarbled,
 	} {
 		t.Run(bug, func(t *testing.T) {

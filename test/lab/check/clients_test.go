@@ -100,8 +100,8 @@ func (c *clients) run(steps int, withdrawals bool) *history.Record {
 		case n < 50:
 			r := c.receipts[len(c.receipts)-1-c.IntN(min(len(c.receipts), 2<<c.IntN(8)))]
 			rec, call := c.call(r.Site)
-			fate, err := c.fate(r)
-			rec.Fate(call, r.Site, r.Shard, r.version, fate, err)
+			receiptStatus, err := c.receiptStatus(r)
+			rec.ReceiptStatus(call, r.Site, r.Shard, r.version, receiptStatus, err)
 		case n < 65:
 			g := c.generation
 			if g > 1 && c.buggy("goes back a generation") {

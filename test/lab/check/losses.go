@@ -46,8 +46,8 @@ func majorityLosses(r *history.Record) []span {
 // gatherLosses finds the receipts that the cluster has said are lost. That breaks the first promise unless more
 // than a minority of the disks was lost after the upload was first sent. Only then may such a receipt leave its lists.
 func (s *shard) gatherLosses() {
-	for i := range s.Fates {
-		f := &s.Fates[i]
+	for i := range s.ReceiptStatuses {
+		f := &s.ReceiptStatuses[i]
 		u := s.receiptAt(f.Version)
 		if f.Outcome != history.OK || f.End != history.Lost || u == nil || u.Site != f.Site {
 			continue

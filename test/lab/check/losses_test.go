@@ -18,8 +18,8 @@ func (c *clients) lose(shard uint32, told bool) {
 	})
 	recorder, call := c.call(lost.Site)
 	if told {
-		fate, err := c.fate(lost)
-		recorder.Fate(call, lost.Site, shard, lost.version, fate, err)
+		receiptStatus, err := c.receiptStatus(lost)
+		recorder.ReceiptStatus(call, lost.Site, shard, lost.version, receiptStatus, err)
 	}
 	v, err := c.read(shard, 0, 0, true)
 	recorder.Read(call, shard, 0, v, err)

@@ -33,7 +33,7 @@ type model struct {
 type modelReceipt struct {
 	history.Upload
 	version, endVersion uint64
-	fate                string
+	status              string
 	ended               time.Duration
 	line                wire.Listed
 	mutedIn             uint64 // the version, or 0
@@ -60,12 +60,12 @@ func (m *model) live(shard uint32) []*modelReceipt {
 	return nil
 }
 
-// publish makes a shard's next version, without the receipts to which fate gives one.
-func (m *model) publish(shard uint32, joining *modelReceipt, fate func(*modelReceipt) string) {
+// publish makes a shard's next version, without the receipts to which receiptStatus gives an end.
+func (m *model) publish(shard uint32, joining *modelReceipt, receiptStatus func(*modelReceipt) string) {
 	v, number := modelVersion{generation: m.generation, made: m.now}, uint64(len(m.versions[shard])+1)
 	for _, r := range m.live(shard) {
-		if f := fate(r); f != "" {
-			r.fate, r.endVersion, r.ended = f, number, m.now
+		if f := receiptStatus(r); f != "" {
+			r.status, r.endVersion, r.ended = f, number, m.now
 		} else if !m.buggy("loses a receipt") {
 			v.list = append(v.list, r)
 		}
@@ -198,7 +198,7 @@ func (m *model) submit(u history.Upload, lookup bool) *wire.Answer {
 	case m.overQuota(u):
 		return refused(wire.OverQuota)
 	}
-	r := &modelReceipt{Upload: u, fate: "live", line: m.issue(u)}
+	r := &modelReceipt{Upload: u, status: "live", line: m.issue(u)}
 	if class, muted := m.muted[u.Site]; muted && !m.buggy("counts a muted site's new upload") {
 		r.line.Positives[class] = 0
 	}
@@ -218,22 +218,22 @@ func (m *model) submit(u history.Upload, lookup bool) *wire.Answer {
 	return answer
 }
 
-func (m *model) fate(r *modelReceipt) (*wire.Fate, error) {
+func (m *model) receiptStatus(r *modelReceipt) (*wire.ReceiptStatus, error) {
 	if m.forgotten(r) {
 		return nil, wire.Refuse(wire.TooOld, "")
 	}
-	f := &wire.Fate{
+	f := &wire.ReceiptStatus{
 		Receipt: *m.receipt(r), Site: m.Sites[r.Site].Name, Shard: r.Shard, Revision: r.Revision, Generation: r.Generation,
-		Fate: r.fate, EndVersion: r.endVersion,
+		Status: r.status, EndVersion: r.endVersion,
 	}
 	switch {
 	case m.buggy("calls an ended receipt live"):
-		f.Fate, f.EndVersion = "live", 0
-	case r.fate == "replaced" && m.buggy("calls a replaced receipt expired"):
-		f.Fate = "expired"
-	case r.fate == "expired" && m.buggy("calls an expired receipt replaced"):
-		f.Fate = "replaced"
-	case r.fate != "live" && m.buggy("names the wrong end"):
+		f.Status, f.EndVersion = "live", 0
+	case r.status == "replaced" && m.buggy("calls a replaced receipt expired"):
+		f.Status = "expired"
+	case r.status == "expired" && m.buggy("calls an expired receipt replaced"):
+		f.Status = "replaced"
+	case r.status != "live" && m.buggy("names the wrong end"):
 		f.EndVersion--
 	}
 	return f, nil
@@ -256,7 +256,7 @@ func (m *model) read(shard uint32, asked uint64, form wire.LabelForm, list bool)
 		return nil, wire.Refuse(wire.TooOld, "")
 	}
 	members := versions[number-1].list
-	if form != wire.NoLabels && slices.ContainsFunc(members, func(r *modelReceipt) bool { return m.withdrawn[r.Site] && r.endVersion != 0 || r.fate == "lost" }) {
+	if form != wire.NoLabels && slices.ContainsFunc(members, func(r *modelReceipt) bool { return m.withdrawn[r.Site] && r.endVersion != 0 || r.status == "lost" }) {
 		return nil, wire.Refuse(wire.TooOld, "")
 	}
 	if number > 3 && m.buggy("lists an old version's receipts") {

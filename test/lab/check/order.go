@@ -29,8 +29,8 @@ func (s *shard) checkRealTime() {
 			}
 		}
 	}
-	for i := range s.Fates {
-		if f := &s.Fates[i]; f.Outcome == history.OK {
+	for i := range s.ReceiptStatuses {
+		if f := &s.ReceiptStatuses[i]; f.Outcome == history.OK {
 			s.newest.saw(&f.Call, max(f.Version, f.EndVersion))
 		}
 	}

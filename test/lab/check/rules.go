@@ -56,7 +56,7 @@ var (
 	ruleNeverReturns   = rule{"P3", "never-returns"}
 	ruleExpires        = rule{"P3", "expires"}
 	ruleWithdrawn      = rule{"P3", "withdrawn"}
-	ruleFate           = rule{"P3", "fate"}
+	ruleReceiptStatus  = rule{"P3", "fate"}
 
 	ruleCutOffRefuses = rule{"P4", "cut-off-refuses"}
 	ruleCutOffHangs   = rule{"P4", "cut-off-does-not-hang"}

@@ -118,13 +118,13 @@ func (s *shard) gatherAttempts(u *upload) {
 	}
 }
 
-// gatherReceipts adds what lists and fates say has counted, and checks that the receipts can all be true at once.
+// gatherReceipts adds what lists and receipt statuses say has counted, and checks that the receipts can all be true at once.
 func (s *shard) gatherReceipts() {
 	s.entries = make([]*upload, len(s.Entries))
 	for i, line := range s.Entries {
 		s.entries[i] = s.claim(line.Entry)
 	}
-	for _, f := range s.Fates {
+	for _, f := range s.ReceiptStatuses {
 		if f.Outcome == history.OK {
 			s.claim(f.Entry)
 		}

@@ -168,7 +168,7 @@ func (p *parser) line(kind string) {
 		p.read()
 	case "fate":
 		c, s := p.call(), &r.Shards[p.index(len(r.Shards))]
-		s.Fates = append(s.Fates, Fate{c, p.entry(), End(oneOf(&p.fields, ends)), p.u64()})
+		s.ReceiptStatuses = append(s.ReceiptStatuses, ReceiptStatus{c, p.entry(), End(oneOf(&p.fields, ends)), p.u64()})
 	default:
 		p.fail("unknown kind of line %.40q", kind)
 	}

@@ -32,7 +32,7 @@ func sample(t testing.TB) (*Record, string) {
 		},
 	}, nil)
 	rec.ReadList(c, 0, 4, nil, wire.Refuse(wire.TooOld, ""))
-	rec.Fate(c, 1, 1, 6, &wire.Fate{Receipt: receipt, Site: "b", Shard: 1, Revision: 3, Generation: 4, Fate: "expired", EndVersion: 8}, nil)
+	rec.ReceiptStatus(c, 1, 1, 6, &wire.ReceiptStatus{Receipt: receipt, Site: "b", Shard: 1, Revision: 3, Generation: 4, Status: "expired", EndVersion: 8}, nil)
 	rec.Generation(c, wire.Generation{Generation: 4, OldestAccepted: 1}, nil)
 	rec.Withdrawal(c, 1, nil)
 	rec.Mute(c, 1, 0, nil)

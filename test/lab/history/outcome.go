@@ -45,7 +45,7 @@ func (o Outcome) Final() bool { return o.Decided() && !o.Reason().SetsAside() }
 // a change, so the checker holds both kinds to the same rules.
 func (o Outcome) Decided() bool { return o > OK && (o < firstRetryable || o > lastRetryable) }
 
-// End is what a fate says of a receipt.
+// End is what a receipt's status says of it.
 type End uint8
 
 // The ends.

@@ -69,9 +69,9 @@ type Record struct {
 
 // Shard is the part of a record that concerns one shard. The bulky slices hold no pointers, to spare the collector.
 type Shard struct {
-	Attempts []Attempt
-	Reads    []Read
-	Fates    []Fate
+	Attempts        []Attempt
+	Reads           []Read
+	ReceiptStatuses []ReceiptStatus
 	// Entries holds each distinct line of the lists that were read, once.
 	Entries []Listed
 	// Weights holds each entry's positives codes and then its quality weights.
@@ -178,8 +178,8 @@ type CalibrationRead struct {
 	Map []byte
 }
 
-// Fate is one question about the receipt that Site got with Version.
-type Fate struct {
+// ReceiptStatus is one question about the receipt that Site got with Version.
+type ReceiptStatus struct {
 	Call
 	Entry
 	End        End

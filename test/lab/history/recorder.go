@@ -204,22 +204,22 @@ func (r *Recorder) Score(c Call, m Model, scoredRevision uint64, err error) {
 	r.record.Scores = append(r.record.Scores, score)
 }
 
-// Fate records a question about the receipt that a site got on a shard with the given version.
-func (r *Recorder) Fate(c Call, site, shard uint32, version uint64, answer *wire.Fate, err error) {
-	f := Fate{Call: c, Entry: Entry{Site: site, Version: version}}
+// ReceiptStatus records a question about the receipt that a site got on a shard with the given version.
+func (r *Recorder) ReceiptStatus(c Call, site, shard uint32, version uint64, answer *wire.ReceiptStatus, err error) {
+	f := ReceiptStatus{Call: c, Entry: Entry{Site: site, Version: version}}
 	switch {
 	case err != nil || answer == nil:
 		f.Outcome = r.failure(c, err)
 	case answer.ID != r.receiptID(shard, version, site) || answer.Version != version || answer.Shard != shard ||
-		answer.Site != r.record.Sites[site].Name || !slices.Contains(ends, answer.Fate):
+		answer.Site != r.record.Sites[site].Name || !slices.Contains(ends, answer.Status):
 		r.Garbled(c, "asked for the fate of %s and got %+v", r.receiptID(shard, version, site), answer)
 	default:
 		f.Outcome, f.Revision, f.Generation = OK, answer.Revision, answer.Generation
-		f.End, f.EndVersion = End(slices.Index(ends, answer.Fate)), answer.EndVersion
+		f.End, f.EndVersion = End(slices.Index(ends, answer.Status)), answer.EndVersion
 	}
 	r.locks[shard].Lock()
 	defer r.locks[shard].Unlock()
-	r.record.Shards[shard].Fates = append(r.record.Shards[shard].Fates, f)
+	r.record.Shards[shard].ReceiptStatuses = append(r.record.Shards[shard].ReceiptStatuses, f)
 }
 
 // Generation records a read of the exchange's clock.

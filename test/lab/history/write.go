@@ -101,7 +101,7 @@ func (w *lineWriter) shard(shard uint64, s *Shard, classes int) {
 		w.list(&lists, r.List)
 		w.end()
 	}
-	for _, f := range s.Fates {
+	for _, f := range s.ReceiptStatuses {
 		w.call("fate", f.Call).number(shard).entry(f.Entry).word(f.End.String()).number(f.EndVersion).end()
 	}
 }

@@ -139,9 +139,9 @@ func (a *auditor) spotCheck(ctx context.Context) {
 	}
 }
 
-// askAbout asks for a receipt's fate, and for the list of the version that it made.
+// askAbout asks for a receipt's status, and for the list of the version that it made.
 func (a *auditor) askAbout(ctx context.Context, r receipt) error {
-	if err := unanswered(a.askFate(ctx, a.anywhere(client.NoNode), r)); err != nil {
+	if err := unanswered(a.askReceiptStatus(ctx, a.anywhere(client.NoNode), r)); err != nil {
 		return err
 	}
 	_, err := a.fetch(ctx, a.anywhere(client.NoNode), client.Query{Shard: r.Shard, Number: r.version, List: true}, 0)
@@ -149,7 +149,7 @@ func (a *auditor) askAbout(ctx context.Context, r receipt) error {
 }
 
 // Sweep reads every shard's newest version, so that no lost receipt can hide. For a sample of receipts
-// it asks for the fate and the first version, and sends the upload again. An error means that answers stopped coming.
+// it asks for the status and the first version, and sends the upload again. An error means that answers stopped coming.
 func (l *Load) Sweep(ctx context.Context) error {
 	sampleSize := (300 + l.Parts - 1) / l.Parts
 	a := l.auditor

@@ -105,13 +105,13 @@ func (c caller) askGeneration(ctx context.Context, route client.Route) (wire.Gen
 	})
 }
 
-func (c caller) askFate(ctx context.Context, route client.Route, r receipt) error {
+func (c caller) askReceiptStatus(ctx context.Context, route client.Route, r receipt) error {
 	id := wire.ReceiptID{Exchange: c.l.Exchange, Shard: r.Shard, Version: r.version, Site: r.site.client.Credentials().Name}
-	_, err := client.Along(ctx, c.client, route, func(ctx context.Context, node int) (*wire.Fate, error) {
+	_, err := client.Along(ctx, c.client, route, func(ctx context.Context, node int) (*wire.ReceiptStatus, error) {
 		sent := time.Now()
-		fate, err := c.client.FateAt(ctx, node, id)
-		c.l.recorder.Fate(c.call(node, sent, time.Now(), err), r.Site, r.Shard, r.version, fate, err)
-		return fate, err
+		receiptStatus, err := c.client.ReceiptStatusAt(ctx, node, id)
+		c.l.recorder.ReceiptStatus(c.call(node, sent, time.Now(), err), r.Site, r.Shard, r.version, receiptStatus, err)
+		return receiptStatus, err
 	})
 	return err
 }

@@ -8,29 +8,29 @@ import (
 	"github.com/lanternway/logitx/test/lab/history"
 )
 
-// checkFates checks what was said of receipts against the lists, and against each other.
-func (s *shard) checkFates() {
-	slices.SortFunc(s.Fates, func(a, b history.Fate) int {
+// checkReceiptStatuses checks what was said of receipts against the lists, and against each other.
+func (s *shard) checkReceiptStatuses() {
+	slices.SortFunc(s.ReceiptStatuses, func(a, b history.ReceiptStatus) int {
 		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Site, b.Site), cmp.Compare(b.EndVersion, a.EndVersion))
 	})
-	for fates := range runs(s.Fates, func(a, b *history.Fate) bool { return a.Version == b.Version && a.Site == b.Site }) {
-		u := s.receiptAt(fates[0].Version)
-		if u == nil || u.Site != fates[0].Site { // there is no such receipt, or gatherReceipts has reported it
+	for receiptStatuses := range runs(s.ReceiptStatuses, func(a, b *history.ReceiptStatus) bool { return a.Version == b.Version && a.Site == b.Site }) {
+		u := s.receiptAt(receiptStatuses[0].Version)
+		if u == nil || u.Site != receiptStatuses[0].Site { // there is no such receipt, or gatherReceipts has reported it
 			continue
 		}
 		if u.next != nil && (u.absentFrom == 0 || u.next.version < u.absentFrom) {
 			u.absentFrom = u.next.version
 		}
 		// Those that name an end are sorted first.
-		for i := range fates {
-			switch f := &fates[i]; {
+		for i := range receiptStatuses {
+			switch f := &receiptStatuses[i]; {
 			case f.Outcome != history.OK:
-				s.checkFateRefusal(u, f)
+				s.checkReceiptStatusRefusal(u, f)
 			case f.End == history.Live && f.EndVersion == 0:
 				s.checkLive(u, f)
-			case f.End != fates[0].End || f.EndVersion != fates[0].EndVersion:
-				s.violate(ruleFate, "%v was %v in version %d %v, and %v in version %d %v",
-					u, fates[0].End, fates[0].EndVersion, when(fates[0].Call), f.End, f.EndVersion, when(f.Call))
+			case f.End != receiptStatuses[0].End || f.EndVersion != receiptStatuses[0].EndVersion:
+				s.violate(ruleReceiptStatus, "%v was %v in version %d %v, and %v in version %d %v",
+					u, receiptStatuses[0].End, receiptStatuses[0].EndVersion, when(receiptStatuses[0].Call), f.End, f.EndVersion, when(f.Call))
 			default:
 				s.checkEnd(u, f)
 			}
@@ -38,7 +38,7 @@ func (s *shard) checkFates() {
 	}
 }
 
-func (s *shard) checkFateRefusal(u *upload, f *history.Fate) {
+func (s *shard) checkReceiptStatusRefusal(u *upload, f *history.ReceiptStatus) {
 	seen, by := s.newest.before(&f.Call)
 	switch {
 	case f.Outcome.Reason() == wire.TooOld:
@@ -50,15 +50,15 @@ func (s *shard) checkFateRefusal(u *upload, f *history.Fate) {
 	}
 }
 
-func (s *shard) checkLive(u *upload, f *history.Fate) {
+func (s *shard) checkLive(u *upload, f *history.ReceiptStatus) {
 	if seen, by := s.newest.before(&f.Call); u.absentFrom != 0 && u.absentFrom <= seen {
-		s.violate(ruleFate, "%v was live %v, but had ended by version %d, and version %d had been seen %v", u, when(f.Call), u.absentFrom, seen, by)
+		s.violate(ruleReceiptStatus, "%v was live %v, but had ended by version %d, and version %d had been seen %v", u, when(f.Call), u.absentFrom, seen, by)
 	}
 }
 
-func (s *shard) checkEnd(u *upload, f *history.Fate) {
+func (s *shard) checkEnd(u *upload, f *history.ReceiptStatus) {
 	if f.EndVersion <= u.lastListed || u.absentFrom != 0 && f.EndVersion > u.absentFrom {
-		s.violate(ruleFate, "%v was %v in version %d %v, but version %d lists it, and the first known not to is %d",
+		s.violate(ruleReceiptStatus, "%v was %v in version %d %v, but version %d lists it, and the first known not to is %d",
 			u, f.End, f.EndVersion, when(f.Call), u.lastListed, u.absentFrom)
 		return
 	}
@@ -81,6 +81,6 @@ func (s *shard) checkEnd(u *upload, f *history.Fate) {
 	case history.Live:
 	}
 	if !possible {
-		s.violate(ruleFate, "%v was %v in version %d %v, but nothing can have done that", u, f.End, f.EndVersion, when(f.Call))
+		s.violate(ruleReceiptStatus, "%v was %v in version %d %v, but nothing can have done that", u, f.End, f.EndVersion, when(f.Call))
 	}
 }
