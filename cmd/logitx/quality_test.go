@@ -96,7 +96,7 @@ func (x *modelledExchange) toldTo(site string) []string {
 	answer := must(insist(x.desk, func() ([]byte, error) {
 		return x.ask(x.sites[site], 0, http.MethodGet, client.ExchangePath("xray")+"/site", nil)
 	}))
-	return parse[wire.Standing](string(answer)).Warnings
+	return parse[wire.SiteStatus](string(answer)).Warnings
 }
 
 func TestFaultySitesAreNamedByEveryNodeUntilTheyAreMended(t *testing.T) {

@@ -31,7 +31,7 @@ func readerListCommand() *cobra.Command {
 			return console.PrintJSON(cmd.OutOrStdout(), wire.Readers{Readers: readers})
 		}
 		return console.PrintTable(cmd.OutOrStdout(), "READER,STATE", readers, func(r wire.Reader) []any {
-			return []any{r.Name, standing(r.Revoked, false)}
+			return []any{r.Name, siteStatus(r.Revoked, false)}
 		})
 	})
 }

@@ -84,7 +84,7 @@ func (d desk) withScoredExchange(validation task) (hospitals []*client.Client) {
 	return hospitals
 }
 
-func (d desk) score(site *client.Client, set string, f wire.Frame) wire.Standing {
+func (d desk) score(site *client.Client, set string, f wire.Frame) wire.SiteStatus {
 	return must(site.Score(d.Context(), "x", set, f, scoredClasses))
 }
 
@@ -220,11 +220,11 @@ func TestASiteThatProbesTheValidationLabelsGetsOnlyAFewWeights(t *testing.T) {
 	probing.Wait()
 	scored := map[uint64]bool{}
 	for revision := range uint64(probers * probesEach) {
-		standing := d.score(prober, wire.InitialValidationSet, validation.predict(revision+1, int((revision+1)%40)))
-		if standing.ScoredRevision != 0 {
-			scored[standing.ScoredRevision] = true
+		siteStatus := d.score(prober, wire.InitialValidationSet, validation.predict(revision+1, int((revision+1)%40)))
+		if siteStatus.ScoredRevision != 0 {
+			scored[siteStatus.ScoredRevision] = true
 		}
-		for _, weight := range standing.Weights {
+		for _, weight := range siteStatus.Weights {
 			if strings.Contains(weight.Why, "loss") {
 				t.Fatalf("the site is told %q", weight.Why)
 			}
@@ -275,8 +275,8 @@ func TestReplacingTheValidationSet(t *testing.T) {
 	if is.Revision != 2 || is.Calibration != was.Calibration || !slices.Equal(is.Quality, was.Quality) {
 		t.Errorf("a site that lacks the new items went from %+v to %+v", was, is)
 	}
-	if standing := d.score(late, "spring", fresh.predict(2, posWeightShift)); standing.ScoredRevision != 2 || standing.Weights[0].Quality == 0 {
-		t.Errorf("predictions of the new set get %+v", standing)
+	if siteStatus := d.score(late, "spring", fresh.predict(2, posWeightShift)); siteStatus.ScoredRevision != 2 || siteStatus.Weights[0].Quality == 0 {
+		t.Errorf("predictions of the new set get %+v", siteStatus)
 	}
 	d.run("verify", "1 versions")
 

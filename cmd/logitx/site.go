@@ -53,7 +53,7 @@ func siteListCommand() *cobra.Command {
 			if s.IdleS != nil {
 				last = fmt.Sprint(time.Duration(*s.IdleS)*time.Second, " ago")
 			}
-			state := standing(s.Revoked, s.Withdrawn)
+			state := siteStatus(s.Revoked, s.Withdrawn)
 			if time.Now().Before(s.InvitedUntil) {
 				state += ", invited"
 			} else if s.NotJoined {
@@ -70,7 +70,7 @@ func siteListCommand() *cobra.Command {
 	})
 }
 
-func standing(revoked, withdrawn bool) string {
+func siteStatus(revoked, withdrawn bool) string {
 	switch {
 	case revoked && withdrawn:
 		return "revoked, withdrawn"

@@ -120,7 +120,7 @@ var flipReads = map[string]func(s *State, e *Exchange) any{
 		}
 		return all
 	},
-	"the standings": func(_ *State, e *Exchange) any { return []any{e.Standing(0), e.Standing(1), e.Standing(2)} },
+	"the standings": func(_ *State, e *Exchange) any { return []any{e.SiteStatus(0), e.SiteStatus(1), e.SiteStatus(2)} },
 	"the quality":   func(_ *State, e *Exchange) any { return e.DescribeQuality() },
 	"the figures":   func(_ *State, e *Exchange) any { return e.DescribeFigures() },
 	"the scorecards": func(_ *State, e *Exchange) (all any) {

@@ -165,7 +165,7 @@ func (h *harness) restart() {
 	}
 	for i, e := range h.state.Exchanges {
 		for id := range uint32(len(e.Sites)) {
-			if diff := gocmp.Diff(e.Standing(id), loaded.Exchanges[i].Standing(id)); diff != "" {
+			if diff := gocmp.Diff(e.SiteStatus(id), loaded.Exchanges[i].SiteStatus(id)); diff != "" {
 				h.t.Fatalf("a restart changed a site's standing:\n%s", diff)
 			}
 		}

@@ -80,7 +80,7 @@ func TestEveryUseOfALostPayloadEnds(t *testing.T) {
 	if v, _ := r.version(e, 0, 3); len(v.List) != 3 || !v.PastWindow {
 		t.Errorf("the version before is %+v", v)
 	}
-	if e.Standing(0).LostReceipts != 2 || len(e.LostSlots(0)) != 2 || r.state.LostReceipts != 3 {
+	if e.SiteStatus(0).LostReceipts != 2 || len(e.LostSlots(0)) != 2 || r.state.LostReceipts != 3 {
 		t.Errorf("site 0 is told of %+v", e.LostSlots(0))
 	}
 

@@ -95,7 +95,7 @@ func TestASitesNameInWhichABitHasFlippedIsNotServed(t *testing.T) {
 	s := hashedState(3, 1)
 	e := s.Exchanges[0]
 	e.Sites[1].Name = "site-5"
-	if name := e.Standing(1).Name; name != "site-1" && s.CheckIntact() == nil {
+	if name := e.SiteStatus(1).Name; name != "site-1" && s.CheckIntact() == nil {
 		t.Errorf("site-1 is served as %s, and nothing has noticed", name)
 	}
 }
@@ -179,7 +179,7 @@ func TestSettingsAndSitesInWhichABitHasFlippedGiveNoWrongAnswer(t *testing.T) {
 		"the description":    func(_ *State, e *Exchange) any { return e.Describe() },
 		"the validation set": func(_ *State, e *Exchange) any { return e.TestedValidation() },
 		"the site":           func(_ *State, e *Exchange) any { return e.DescribeSite(1) },
-		"the standing":       func(_ *State, e *Exchange) any { return e.Standing(1) },
+		"the standing":       func(_ *State, e *Exchange) any { return e.SiteStatus(1) },
 		"the reader":         func(_ *State, e *Exchange) any { return e.TestedReader(0) },
 		"the site's token": func(s *State, _ *Exchange) any {
 			p, _ := s.Principal(wire.HashToken("site-1"))

@@ -160,9 +160,9 @@ func TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration(t *testing.T
 func TestASiteIsToldOfARevisionThatItHasOnlyBeenGiven(t *testing.T) {
 	n := newNumberer(t)
 	n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: 7, Generation: 1, Positives: []byte{1}})
-	before := n.state.Exchanges[0].Standing(n.site.ID)
+	before := n.state.Exchanges[0].SiteStatus(n.site.ID)
 	n.number(0, model(5000, 1))
-	after := n.state.Exchanges[0].Standing(n.site.ID)
+	after := n.state.Exchanges[0].SiteStatus(n.site.ID)
 	if after.HighestRevision != 5000 || after.ModelGeneration != 1 {
 		t.Errorf("it is told of revision %d, of generation %d", after.HighestRevision, after.ModelGeneration)
 	}
@@ -170,7 +170,7 @@ func TestASiteIsToldOfARevisionThatItHasOnlyBeenGiven(t *testing.T) {
 		t.Errorf("the weights of its uploads are %v, and it is told %v", before.Weights, after.Weights)
 	}
 	n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: 6000, Generation: 1, Positives: []byte{1}})
-	if got := n.state.Exchanges[0].Standing(n.site.ID).HighestRevision; got != 6000 {
+	if got := n.state.Exchanges[0].SiteStatus(n.site.ID).HighestRevision; got != 6000 {
 		t.Errorf("after a higher upload it is told of revision %d", got)
 	}
 }
@@ -181,7 +181,7 @@ func TestASiteIsToldTheGenerationOfAHighestRevisionThatWasGivenWhenStale(t *test
 	for _, stale := range []wire.Model{model(100, 3), model(5000, 1)} {
 		n.state.NumberModels(n.site, wire.Models{Models: []wire.Model{stale}})
 	}
-	if told := n.state.Exchanges[0].Standing(n.site.ID); told.HighestRevision != 5000 || told.ModelGeneration != 1 {
+	if told := n.state.Exchanges[0].SiteStatus(n.site.ID); told.HighestRevision != 5000 || told.ModelGeneration != 1 {
 		t.Errorf("it is told of generation %d for revision %d", told.ModelGeneration, told.HighestRevision)
 	}
 }

@@ -166,19 +166,19 @@ func TestTheAuditsMutesGrowFourfoldAndTheSiteIsTold(t *testing.T) {
 		until := m.e().Generation + 1 + whole
 		m.fail(0, 1)
 		m.fail(0, 1)
-		standing := m.e().Standing(0)
-		if diff := cmp.Diff([]wire.Mute{{Class: "b", By: wire.MutedByAudit, UntilGeneration: until}}, standing.Mutes); diff != "" {
+		siteStatus := m.e().SiteStatus(0)
+		if diff := cmp.Diff([]wire.Mute{{Class: "b", By: wire.MutedByAudit, UntilGeneration: until}}, siteStatus.Mutes); diff != "" {
 			t.Fatal(diff)
 		}
-		if len(standing.Warnings) != 1 || !strings.Contains(standing.Weights[1].Why, "muted") || standing.Weights[1].Positives != 0 {
-			t.Errorf("the site is told %+v", standing)
+		if len(siteStatus.Warnings) != 1 || !strings.Contains(siteStatus.Weights[1].Why, "muted") || siteStatus.Weights[1].Positives != 0 {
+			t.Errorf("the site is told %+v", siteStatus)
 		}
 		for ; m.e().Generation < until; m.step(1000) {
 			if line := m.upload(0, 0); !bytes.Equal(line.Positives, []byte{3, 0}) {
 				t.Fatalf("generation %d lists %v", m.e().Generation, line)
 			}
 		}
-		if line := m.upload(0, 0); line.Positives[1] != 4 || m.e().Standing(0).Mutes != nil {
+		if line := m.upload(0, 0); line.Positives[1] != 4 || m.e().SiteStatus(0).Mutes != nil {
 			t.Fatalf("after the mute the site is listed as %v", line)
 		}
 	}

@@ -34,7 +34,7 @@ func pushScoreOutDuringStall(t *testing.T, withdraw, stallsFirst bool) {
 	site := node.Caller{Principal: stalled.principal(name), Of: name}
 	set, shape, _, err := leader.ValidationSet(site, "initial")
 	require(t, err)
-	score := func(n *testNode, revision uint64) (wire.Standing, error) {
+	score := func(n *testNode, revision uint64) (wire.SiteStatus, error) {
 		return n.Score(site, set, shape, wire.Frame{Revision: revision, Content: wire.NewContent(1, []byte{1}, []byte{0, 8})})
 	}
 
@@ -46,16 +46,16 @@ func pushScoreOutDuringStall(t *testing.T, withdraw, stallsFirst bool) {
 	if stallsFirst {
 		waitUntil(t, "the node stalls", stall.holdsSomeone)
 	}
-	var standing wire.Standing
+	var siteStatus wire.SiteStatus
 	answered := make(chan error, 1)
 	go func() {
 		var err error
-		standing, err = score(stalled, 1)
+		siteStatus, err = score(stalled, 1)
 		answered <- err
 	}()
 	waitUntil(t, "the score is committed", func() (committed bool) {
 		leader.Machine.View(func(s *exchange.State) {
-			committed = s.Exchanges[site.Exchange].StandingOf(site.ID, 1).ScoredRevision == 1
+			committed = s.Exchanges[site.Exchange].SiteStatusOf(site.ID, 1).ScoredRevision == 1
 		})
 		return committed && stall.holdsSomeone()
 	})
@@ -71,7 +71,7 @@ func pushScoreOutDuringStall(t *testing.T, withdraw, stallsFirst bool) {
 	stall.open()
 
 	err = <-answered
-	if wire.IsFinal(err) || err == nil && standing.ScoredRevision != 1 {
-		t.Errorf("the answer names the score of revision %d, with the error %v; want revision 1, or a retryable refusal", standing.ScoredRevision, err)
+	if wire.IsFinal(err) || err == nil && siteStatus.ScoredRevision != 1 {
+		t.Errorf("the answer names the score of revision %d, with the error %v; want revision 1, or a retryable refusal", siteStatus.ScoredRevision, err)
 	}
 }

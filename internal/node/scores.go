@@ -61,21 +61,21 @@ func (n *Node) passesLocally(f func(*exchange.State) error) bool {
 	return n.Ledger.Ready() == nil && n.after(Barrier{resets: n.Machine.Resets()}, f) == nil
 }
 
-// Score has a model scored by its predictions for a validation set, and gives its standing.
+// Score has a model scored by its predictions for a validation set, and gives the site's status for it.
 //
 // The model's uploads wait for the answer, so it passes through the ledger only once. A new score does so by its command.
 // A retry, a refusal, and a model that inherits its site's last score pass a barrier instead, and cost no fit.
-func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f wire.Frame) (wire.Standing, error) {
+func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f wire.Frame) (wire.SiteStatus, error) {
 	request := exchange.ScoreRequest{
 		By: c.Principal, ValidationSerial: set.Serial,
 		Revision: f.Revision, Generation: f.Content.Generation(), Digest: f.Content.Digest(),
 	}
 	var wanted bool
-	var standing wire.Standing
+	var siteStatus wire.SiteStatus
 	read := func(s *exchange.State) error {
 		e, refusal := c.enter(s)
 		if refusal == nil {
-			standing = e.StandingOf(c.ID, f.Revision)
+			siteStatus = e.SiteStatusOf(c.ID, f.Revision)
 			request.For = s.Heeds(c.For)
 			if e.Validation.Name == set.Name { // it may have been replaced, and have come back
 				request.ValidationSerial = e.Validation.Serial
@@ -113,8 +113,8 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 			err = n.current(readAgain)
 		}
 	}
-	standing.Addresses = n.addresses()
-	return standing, n.refusal(err)
+	siteStatus.Addresses = n.addresses()
+	return siteStatus, n.refusal(err)
 }
 
 // errNotWanted means that by this node's own state, which may be out of date, the model is no longer to be scored.

@@ -5,11 +5,11 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// Standing is what the cluster knows of the calling site.
-func (n *Node) Standing(c Caller) (standing wire.Standing, err error) {
-	err = n.Read(c, func(e *exchange.Exchange) error { standing = e.Standing(c.ID); return nil })
-	standing.Addresses, standing.Ended = n.addresses(), n.ended()
-	return standing, err
+// SiteStatus is what the cluster knows of the calling site.
+func (n *Node) SiteStatus(c Caller) (siteStatus wire.SiteStatus, err error) {
+	err = n.Read(c, func(e *exchange.Exchange) error { siteStatus = e.SiteStatus(c.ID); return nil })
+	siteStatus.Addresses, siteStatus.Ended = n.addresses(), n.ended()
+	return siteStatus, err
 }
 
 // NumberModels settles the revisions of a site's models.
@@ -22,6 +22,6 @@ func (n *Node) NumberModels(c Caller, models wire.Models) (wire.Numbering, error
 	if err != nil {
 		return wire.Numbering{}, err
 	}
-	standing, err := n.Standing(c)
-	return wire.Numbering{Standing: standing, Models: o.Numbered}, err
+	siteStatus, err := n.SiteStatus(c)
+	return wire.Numbering{SiteStatus: siteStatus, Models: o.Numbered}, err
 }

@@ -17,20 +17,20 @@ import (
 
 // Score sends a model's predictions for the named validation set, which is wire.InitialValidationSet unless the operator
 // has replaced it. The frame is for shard 0. The answer says whether the model was scored or inherits.
-func (c *Client) Score(ctx context.Context, exchange, set string, f wire.Frame, classes int) (wire.Standing, error) {
+func (c *Client) Score(ctx context.Context, exchange, set string, f wire.Frame, classes int) (wire.SiteStatus, error) {
 	path := fmt.Sprintf("%s/revisions/%d/validation?set=%s", ExchangePath(exchange), f.Revision, url.QueryEscape(set))
 	body := wire.AppendFrame(nil, f, classes, wire.Packed)
-	return AtAnyNode(ctx, c, func(ctx context.Context, node int) (standing wire.Standing, err error) {
+	return AtAnyNode(ctx, c, func(ctx context.Context, node int) (siteStatus wire.SiteStatus, err error) {
 		r, err := c.NewRequest(ctx, node, http.MethodPut, path, bytes.NewReader(body))
 		if err != nil {
-			return standing, err
+			return siteStatus, err
 		}
 		r.Header.Set("Content-Type", wire.MediaUploads)
 		answer, err := c.answerTo(r)
-		if err == nil && json.Unmarshal(answer, &standing) != nil {
+		if err == nil && json.Unmarshal(answer, &siteStatus) != nil {
 			err = garbled("%s gave %.200q", path, answer)
 		}
-		return standing, err
+		return siteStatus, err
 	})
 }
 

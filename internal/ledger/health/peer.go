@@ -18,12 +18,12 @@ const (
 	StalledAfter = timing.Stalled
 )
 
-// A Standing says how good a peer is to ask for payloads or labels. Lower is better.
-type Standing int
+// A Rank says how good a peer is to ask for payloads or labels. Lower is better.
+type Rank int
 
 const (
 	// Prompt is a peer with nothing against it.
-	Prompt Standing = iota
+	Prompt Rank = iota
 	// Lagging is one that says that it is slow, or that is late in storing what this node sends it.
 	Lagging
 	// Quiet is one that has missed a heartbeat.
@@ -65,8 +65,8 @@ func (p *Peer) Stores() bool {
 	return at != nil && time.Since(*at) < StalledAfter
 }
 
-// Standing is cheap.
-func (p *Peer) Standing() Standing {
+// Rank is cheap.
+func (p *Peer) Rank() Rank {
 	switch quiet := time.Since(p.HeardAt()); {
 	case quiet > SilentAfter:
 		return Silent

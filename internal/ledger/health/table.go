@@ -8,7 +8,7 @@
 //
 //   - This node is Slow, compared with what a majority achieves. It then offers the lead to another node, advises its
 //     clients to leave, and is not counted on by status.
-//   - A peer has a Standing, by which it is asked first, last or not at all for payloads and labels.
+//   - A peer has a Rank, by which it is asked first, last or not at all for payloads and labels.
 //   - Receipts are late. Background work then waits.
 //   - They are late because a link is Congested. Reads and repair then give way on that link.
 //

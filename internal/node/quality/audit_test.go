@@ -126,7 +126,7 @@ func TestManyMutesAreSpreadOverReports(t *testing.T) {
 	n.revisions["c0"]++
 	n.upload("c0", func(int) []byte { return slices.Concat([]byte{100, 0, 0, 0}, slices.Repeat([]byte{120}, 8)) }, 0, 1)
 	n.wait(RoundEvery)
-	if mutes := n.exchange().Standing(0).Mutes; len(mutes) != 2 || mutes[0].Class != "class1" {
+	if mutes := n.exchange().SiteStatus(0).Mutes; len(mutes) != 2 || mutes[0].Class != "class1" {
 		t.Errorf("the first report has muted %v", mutes)
 	}
 	n.wantMuted("c0/class0", "c0/class1", "c0/class2")

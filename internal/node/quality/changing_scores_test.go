@@ -324,7 +324,7 @@ func TestAnHonestSiteIsNotNamedWhenItsPeersImproveTogether(t *testing.T) {
 					}
 					n.wait(idleInterval + promised)
 					if got := n.warnings(); got["clinic"] != nil {
-						t.Errorf("the warnings are %v: %v", got, n.exchange().Standing(n.site("clinic").ID).Warnings)
+						t.Errorf("the warnings are %v: %v", got, n.exchange().SiteStatus(n.site("clinic").ID).Warnings)
 					}
 				})
 			}

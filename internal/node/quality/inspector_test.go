@@ -264,7 +264,7 @@ func TestWhatASiteIsToldDoesNotDependOnTheLabels(t *testing.T) {
 		n.wait(promised)
 		told = map[string][]string{}
 		for id, site := range n.exchange().Sites {
-			told[site.Name] = n.exchange().Standing(uint32(id)).Warnings
+			told[site.Name] = n.exchange().SiteStatus(uint32(id)).Warnings
 		}
 		return told, n.warnings()
 	}

@@ -37,7 +37,7 @@ func TestClassesThatAreOutOfPlaceEverywhereAreNamed(t *testing.T) {
 					n.publishHonest(5, 3)
 					n.publish(site, model)
 					n.want(warnings{site: {wire.WarnFarFromOthers}})
-					if told := n.exchange().Standing(n.site(site).ID).Warnings; !strings.Contains(told[0], "order of its classes") {
+					if told := n.exchange().SiteStatus(n.site(site).ID).Warnings; !strings.Contains(told[0], "order of its classes") {
 						t.Errorf("the site is told %q", told)
 					}
 					n.publish(site, honest)

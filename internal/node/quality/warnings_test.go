@@ -140,7 +140,7 @@ func TestClinicsThatAgreeAgainstTheHospitalsAreNotAccused(t *testing.T) {
 			if fault := site.Findings.Fault; fault.Kind != "" && fault.Shard >= erringShards {
 				t.Errorf("%s is in a dispute over shard %d, on which all agree", site.Name, fault.Shard)
 			}
-			if told := n.exchange().Standing(uint32(id)).Warnings; len(told) > 0 {
+			if told := n.exchange().SiteStatus(uint32(id)).Warnings; len(told) > 0 {
 				t.Errorf("%s is told %q", site.Name, told)
 			}
 		}

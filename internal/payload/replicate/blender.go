@@ -31,7 +31,7 @@ func (c *Copies) Blenders(group uint32) (ranked []*ledger.Member) {
 
 // mayBlend is true of a peer that is merely late with payloads, since its groups would have to be added up from nothing.
 func mayBlend(peer *health.Peer) bool {
-	return peer.Standing() < health.Quiet && !peer.SaysSlow() && !peer.SaysOutOfSync()
+	return peer.Rank() < health.Quiet && !peer.SaysSlow() && !peer.SaysOutOfSync()
 }
 
 // WhileMayBlend gives a context that also ends once a peer has left the Blenders, as one does that is paused or cut off.

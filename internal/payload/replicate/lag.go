@@ -55,7 +55,7 @@ func (c *Copies) cutOff() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.links {
-		if l.health.Standing() != health.Silent {
+		if l.health.Rank() != health.Silent {
 			return false
 		}
 	}

@@ -311,5 +311,5 @@ func (c *Copies) Unheard() []string {
 }
 
 func (c *Copies) hears(member *ledger.Member) bool {
-	return member.Name == c.self || c.linkTo(member).health.Standing() != health.Silent
+	return member.Name == c.self || c.linkTo(member).health.Rank() != health.Silent
 }

@@ -73,14 +73,14 @@ func (c *Copies) Owner(group uint32) *ledger.Member {
 		if member.Name == c.self || !member.Kept().Has(group) {
 			continue
 		}
-		standing := c.linkTo(member).health.Standing()
+		rank := c.linkTo(member).health.Rank()
 		switch {
-		case standing == health.Prompt && m.Zoned() && member.Zone == self.Zone:
+		case rank == health.Prompt && m.Zoned() && member.Zone == self.Zone:
 			return member
-		case standing < best:
-			best = standing
+		case rank < best:
+			best = rank
 			owners = append(owners[:0], member)
-		case standing == best:
+		case rank == best:
 			owners = append(owners, member)
 		}
 	}
@@ -129,7 +129,7 @@ const (
 )
 
 // gather asks one peer after another for the wanted items, and returns those that it did not get, and why.
-// A peer goes on beside the next if it has sent nothing for a while, has turned out to be in a worse standing, or is
+// A peer goes on beside the next if it has sent nothing for a while, has turned out to be of a worse rank, or is
 // outpaced by another in the repair.
 func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int, purpose purpose, use func(int, []byte) bool) (rest []int, why error) {
 	links, all := c.sources(items[wanted[0]].Group)
@@ -183,7 +183,7 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 			if silentLooks++; len(rest) < before {
 				silentLooks = 0
 			}
-			nextIsBetter := len(links) > 0 && links[0].health.Standing() < latest.health.Standing()
+			nextIsBetter := len(links) > 0 && links[0].health.Rank() < latest.health.Rank()
 			nextIsQuicker := purpose == forRepair && putQuickerFirst(links, latest)
 			another = silentLooks >= looks || nextIsBetter || nextIsQuicker
 		}
@@ -206,11 +206,11 @@ func putQuickerFirst(links []*link, slow *link) bool {
 }
 
 // outpaces says whether this peer has lately given batches of the repair much sooner than the other, or has not been asked.
-// A standing cannot show that: a slow peer stops saying so while receipts need it, which is just while this node catches up.
+// A rank cannot show that: a slow peer stops saying so while receipts need it, which is just while this node catches up.
 // If the cause is at this end, both peers are slow, and neither outpaces the other.
 func (l *link) outpaces(other *link) bool {
 	const factor, least = 4, 100 * time.Millisecond
-	return l != other && l.health.Standing() <= other.health.Standing() && other.repairs.Wait() > max(factor*l.repairs.Wait(), least)
+	return l != other && l.health.Rank() <= other.health.Rank() && other.repairs.Wait() > max(factor*l.repairs.Wait(), least)
 }
 
 func (l *link) fetchFor(ctx context.Context, purpose purpose, items []payload.Item, wanted []int, use func(i int, stored []byte)) error {
@@ -234,7 +234,7 @@ func (l *link) fetchUntilSilent(ctx context.Context, items []payload.Item, wante
 	defer cancel()
 	go func() {
 		defer cancel()
-		for pace.Sleep(heard, heartbeat) && l.health.Standing() != health.Silent {
+		for pace.Sleep(heard, heartbeat) && l.health.Rank() != health.Silent {
 		}
 	}()
 	err := l.fetch(heard, items, wanted, use)
@@ -259,14 +259,14 @@ func (c *Copies) sources(group uint32) (links []*link, all bool) {
 			continue
 		}
 		l := c.linkTo(&members[i])
-		switch standing := l.health.Standing(); {
-		case standing == health.Silent:
+		switch rank := l.health.Rank(); {
+		case rank == health.Silent:
 			all = false
 		case !members[i].Held().Has(group):
 			others = append(others, l)
-		case standing == health.Quiet || !members[i].Kept().Has(group):
+		case rank == health.Quiet || !members[i].Kept().Has(group):
 			late = append(late, l)
-		case standing == health.Lagging:
+		case rank == health.Lagging:
 			lagging = append(lagging, l)
 		default:
 			prompt = append(prompt, l)

@@ -78,7 +78,7 @@ func (a *API) routes() []route {
 		{"POST " + x + "/lookups", site, a.lookups},
 		{"POST " + x + "/assignments", site, a.assignments},
 		{"POST " + x + "/models", site, a.models},
-		{"GET " + x + "/site", site, a.standing},
+		{"GET " + x + "/site", site, a.siteStatus},
 		{"GET " + x + "/revisions/{revision}/receipts", site, a.revisionReceipts},
 		{"PUT " + x + "/revisions/{revision}/validation", site, a.scoreModel},
 		{"PUT " + x + "/triage", []wire.Role{wire.RoleSite, wire.RoleReader}, a.scoreTriage},

@@ -23,10 +23,10 @@ func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if p.frame.Revision != revision {
 		return wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0 and revision %d", revision)
 	}
-	standing, err := a.node.Score(c, p.set, p.shape, p.frame)
+	siteStatus, err := a.node.Score(c, p.set, p.shape, p.frame)
 	// Classes may have been appended that the model knows nothing of.
-	standing.Weights = standing.Weights[:min(len(standing.Weights), p.classes)]
-	return reply(w, standing, err)
+	siteStatus.Weights = siteStatus.Weights[:min(len(siteStatus.Weights), p.classes)]
+	return reply(w, siteStatus, err)
 }
 
 // predictions are a model's for the present validation set.

@@ -7,9 +7,9 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-func (a *API) standing(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	standing, err := a.node.Standing(c)
-	return reply(w, standing, err)
+func (a *API) siteStatus(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	siteStatus, err := a.node.SiteStatus(c)
+	return reply(w, siteStatus, err)
 }
 
 func (a *API) lost(w http.ResponseWriter, _ *http.Request, c node.Caller) error {

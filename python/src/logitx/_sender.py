@@ -65,11 +65,11 @@ class Sender:
         """The models whose scores were set aside. They are offered again once any upload may go."""
         self._backlog = Backlog(spool.database)
         self._must_ask_about_losses = self._backlog.has_receipts()
-        """True until the first attempt to learn the site's standing has ended, if there are receipts to lose."""
+        """True until the first attempt to learn the site's status has ended, if there are receipts to lose."""
         self._blocked = BlockedShards()
         self._lanes = Lanes(link, self.wake, self._blocked)
-        self._standing: dict[str, Any] = {}
-        self._standing_at = -math.inf
+        self._status: dict[str, Any] = {}
+        self._status_at = -math.inf
         self._trimmed_at = -math.inf
         self._warned_at = -math.inf
         self._gathers_until = -math.inf
@@ -126,20 +126,20 @@ class Sender:
             self._spool.reconsider()
             self._trimmed_at = time.monotonic()
         models = self._backlog.models()
-        age_s = time.monotonic() - self._standing_at
+        age_s = time.monotonic() - self._status_at
         # The question would wait for the same node as the lanes do, and keep this thread from acting on their news.
         refresh = age_s > (_BUSY_STANDING_S if models else _IDLE_STANDING_S)
         if refresh and self._lanes.checking:
             return False
         if refresh or not all(m["fixed"] for m in models):
-            self._learn_standing(idle=not models)
+            self._learn_status(idle=not models)
             return True
         self._declare_again()
         if losses := self._backlog.unhandled_losses():
             if self._lanes.open:  # an answer that is still to come would be taken for that of the new revision
                 return False
             self._backlog.send_again(self._link.ask("GET", "/lost").json()["receipts"], losses)
-            self._standing_at = -math.inf  # it may be minutes old, and decides whether they are stale
+            self._status_at = -math.inf  # it may be minutes old, and decides whether they are stale
             return True
         # While a lane is open, an upload in doubt may simply be on its way.
         if not self._lanes.open and any(self._look_up(model) for model in models):
@@ -168,7 +168,7 @@ class Sender:
         self._link.pace.cut(timed_out=False)
         self._settle(replaced.uploads, replaced.lines)
 
-    def _learn_standing(self, *, idle: bool) -> None:
+    def _learn_status(self, *, idle: bool) -> None:
         if unfixed := self._backlog.unfixed(revisions.AT_ONCE):
             if self._backlog.to_declare_again(revisions.AT_ONCE):  # after a restore, those must keep their places
                 self._spool.observe(self._link.ask("GET", "/site").json())
@@ -180,7 +180,7 @@ class Sender:
         if _is_level_0(standing):
             self._backlog.give_up_other_items()
         self._spool.remember("fault", None)
-        self._standing, self._standing_at, self.fault = standing, time.monotonic(), None
+        self._status, self._status_at, self.fault = standing, time.monotonic(), None
         self._must_ask_about_losses = False
         told = parse_standing(standing)
         self._adviser.log_warnings(told)
@@ -189,7 +189,7 @@ class Sender:
             self._adviser.log_weights(told, [weight.positives for weight in told.weights])
 
     def _number(self, unfixed: list[sqlite3.Row]) -> Any:
-        """Has the cluster settle their revisions. Its answer is also a standing."""
+        """Has the cluster settle their revisions. Its answer also has the site's status."""
         models = [_declaration(m, m["revision"]) for m in unfixed]
         asked = {"above": self._backlog.highest_fixed(), "models": models}
         answer = self._link.ask("POST", "/models", params={"parent": "above"}, json=asked).json()
@@ -208,7 +208,7 @@ class Sender:
         self._spool.remember("declared_in", incarnations)
 
     def _is_hopeless(self, model: sqlite3.Row) -> bool:
-        s = self._standing
+        s = self._status
         return s["withdrawn"] or not s["oldest_accepted"] <= model["generation"] <= s["generation"]
 
     def _look_up(self, model: sqlite3.Row) -> bool:
@@ -219,7 +219,7 @@ class Sender:
             return False
         lines = self._link.ask("POST", "/lookups", **lookups(uploads)).json()["answers"]
         if self._settle(uploads, lines) and hopeless:
-            self._standing_at = -math.inf  # it has changed
+            self._status_at = -math.inf  # it has changed
         return True
 
     def _settle(self, uploads: list[Upload], lines: list[dict[str, Any]]) -> list[Upload]:
@@ -262,7 +262,7 @@ class Sender:
         source = self._backlog.to_score_for(model["id"])
         if source is None or self._is_hopeless(source):
             return False
-        generation = self._standing["generation"]
+        generation = self._status["generation"]
         self._inherited_in = {earlier: when for earlier, when in self._inherited_in.items() if when >= generation}
         if source["id"] in self._inherited_in or source["id"] in self._barred:
             return False
@@ -308,11 +308,11 @@ class Sender:
             self._backlog.scored(model["id"])
             return
         # If some of its uploads are still waiting in a later generation, the model is offered again then.
-        self._inherited_in[model["id"]] = max(standing.generation, self._standing["generation"])
+        self._inherited_in[model["id"]] = max(standing.generation, self._status["generation"])
         self._adviser.log_inherited(revision, standing)
 
     def _recover(self, error: Exception) -> None:
-        """Lets the open lanes end, then pauses. The next step asks for the standing and looks up what is in doubt."""
+        """Lets the open lanes end, then pauses. The next step asks for the status and looks up what is in doubt."""
         errors = [error]
         if isinstance(error, SilenceError):  # the other lanes lead to the same node
             self._lanes = Lanes(self._link, self.wake, self._blocked)
@@ -332,7 +332,7 @@ class Sender:
         if self._closed.is_set():
             return
         self._link.pace.cut(timed_out=any(isinstance(e, SilenceError) for e in errors))
-        self._standing_at = -math.inf
+        self._status_at = -math.inf
         self._failures += 1
         if isinstance(error, OverQuotaError) and time.monotonic() - self._warned_at > _QUOTA_WARNING_S:
             self._warned_at = time.monotonic()

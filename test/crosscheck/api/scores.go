@@ -7,24 +7,24 @@ import (
 	"strings"
 )
 
-// A Standing is what a site is told of a model.
-type Standing struct {
+// A ModelStatus is what a site is told of a model.
+type ModelStatus struct {
 	ScoredRevision int `json:"scored_revision"`
 	ScoresLeft     int `json:"scores_left"`
 }
 
 // Score sends a model's predictions for the validation set of the given name.
-func (c *Client) Score(node int, exchange, set string, f Frame) (standing Standing, err error) {
+func (c *Client) Score(node int, exchange, set string, f Frame) (modelStatus ModelStatus, err error) {
 	path := Path(exchange, "/revisions/%d/validation?set=%s", f.Revision, set)
 	response, err := c.Do(node, "PUT", path, bytes.NewReader(f.Plain()), "Content-Type", "application/vnd.logitx.uploads")
 	if err != nil {
-		return standing, err
+		return modelStatus, err
 	}
 	data, err := readAll(response)
-	if err == nil && json.Unmarshal(data, &standing) != nil {
+	if err == nil && json.Unmarshal(data, &modelStatus) != nil {
 		err = fmt.Errorf("%w: %.200s", ErrGarbled, data)
 	}
-	return standing, err
+	return modelStatus, err
 }
 
 // Calibrations fetches the binary form. Each that the node has is given as its scales and then its offsets.

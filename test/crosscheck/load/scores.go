@@ -18,8 +18,8 @@ func (l *Load) score(exchange, node int, u record.Upload) {
 	x := l.Record.Exchanges[exchange]
 	model := record.Upload{Site: u.Site, Revision: u.Revision, Generation: u.Generation}
 	op := &record.Op{Kind: record.Score, Exchange: exchange, Node: node, Start: record.Now(), Upload: model}
-	standing, err := l.sites[exchange][u.Site].Score(node, x.Name, "initial", x.Predictions(model))
-	op.Given = standing.ScoredRevision
+	modelStatus, err := l.sites[exchange][u.Site].Score(node, x.Name, "initial", x.Predictions(model))
+	op.Given = modelStatus.ScoredRevision
 	l.finish(op, err)
 }
 

@@ -75,17 +75,17 @@ func (k *Keepsake) look() map[string]any {
 	answers["the exchange"], answers["the manifest"] = ask(t.reader, "GET", "", nil), ask(t.reader, "GET", "/manifest", nil)
 	answers["a version"] = ask(t.admin, "GET", "/shards/0?list=true", nil)
 	answers["a reader's version"] = ask(t.reader, "GET", "/shards/0?list=true", nil)
-	standing := ask(t.b, "GET", "/site", nil)
+	siteStatus := ask(t.b, "GET", "/site", nil)
 	// Each Check adds one live upload, and a restore can take those away again. So the site's figures must follow the shards.
 	live := float64(k.liveUploads(turn))
-	usedBytes, _ := standing["used_bytes"].(float64)
-	receipts, _ := standing["receipts"].(float64)
+	usedBytes, _ := siteStatus["used_bytes"].(float64)
+	receipts, _ := siteStatus["receipts"].(float64)
 	answers["a site's bytes for each upload"] = usedBytes / live
 	answers["a site's receipts for each upload"] = receipts / live
 	for _, changing := range []string{"addresses", "ended", "idle_s", "receipts", "used_bytes"} {
-		delete(standing, changing)
+		delete(siteStatus, changing)
 	}
-	answers["a site's standing"] = standing
+	answers["a site's standing"] = siteStatus
 	var plan struct{ Shards []int }
 	t.turn = turn
 	t.want("assignments", t.ask(t.a, "POST", "/assignments", api.Object{}, &plan), "yes")

@@ -9,11 +9,11 @@ const (
 )
 
 func (t *trial) used(site *api.Client) int {
-	var standing struct {
+	var siteStatus struct {
 		UsedBytes int `json:"used_bytes"`
 	}
-	t.want("the site's standing", t.ask(site, "GET", "/site", nil, &standing), "yes")
-	return standing.UsedBytes
+	t.want("the site's standing", t.ask(site, "GET", "/site", nil, &siteStatus), "yes")
+	return siteStatus.UsedBytes
 }
 
 func exactQuota(t *trial) {

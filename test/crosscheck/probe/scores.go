@@ -12,15 +12,15 @@ import (
 
 // predict gives the revision whose score the model has, as in "scored 7", or the reason of a refusal.
 func (t *trial) predict(site *api.Client, set string, f api.Frame) string {
-	var standing api.Standing
+	var modelStatus api.ModelStatus
 	err := t.call(func(node int) (err error) {
-		standing, err = site.Score(node, t.name, set, f)
+		modelStatus, err = site.Score(node, t.name, set, f)
 		return err
 	})
 	if err != nil {
 		return reason(err)
 	}
-	return fmt.Sprint("scored ", standing.ScoredRevision)
+	return fmt.Sprint("scored ", modelStatus.ScoredRevision)
 }
 
 func (t *trial) calibration(id int) rule.Calibration {

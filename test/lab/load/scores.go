@@ -113,13 +113,13 @@ func (s *site) scoreAt(c *client.Client, m history.Model) func(ctx context.Conte
 	return func(ctx context.Context, node int) error {
 		sent := time.Now()
 		answer, err := exchangeBytes(ctx, c, node, http.MethodPut, path, frame, "Content-Type", wire.MediaUploads)
-		var standing struct {
+		var siteStatus struct {
 			ScoredRevision uint64 `json:"scored_revision"`
 		}
-		if err == nil && json.Unmarshal(answer, &standing) != nil {
+		if err == nil && json.Unmarshal(answer, &siteStatus) != nil {
 			err = &client.Garbled{What: fmt.Sprintf("%s gave %.200q", path, answer)}
 		}
-		l.recorder.Score(s.call(node, sent, time.Now(), err), m, standing.ScoredRevision, err)
+		l.recorder.Score(s.call(node, sent, time.Now(), err), m, siteStatus.ScoredRevision, err)
 		return err
 	}
 }

@@ -11,18 +11,18 @@ import (
 // lowWeight is the quality weight at or below which a site is given advice.
 const lowWeight = scoring.FullQuality / 16
 
-// Standing tells a site the weights of the newest model that it has uploaded or had scored, and why any is low.
-func (e *Exchange) Standing(id uint32) wire.Standing {
-	return e.StandingOf(id, e.DescribeSite(id).HighestRevision)
+// SiteStatus tells a site the weights of the newest model that it has uploaded or had scored, and why any is low.
+func (e *Exchange) SiteStatus(id uint32) wire.SiteStatus {
+	return e.SiteStatusOf(id, e.DescribeSite(id).HighestRevision)
 }
 
-// StandingOf is Standing for any of the site's models.
+// SiteStatusOf is SiteStatus for any of the site's models.
 //
 // Of all that follows from the validation labels, it gives only what the receipts show: the quality weights,
 // which classes a hospital yields, and its mutes. A loss, the reference loss, a calibration or
 // advice that depended on them would each let a site read the labels out faster.
-func (e *Exchange) StandingOf(id uint32, revision uint64) wire.Standing {
-	st := wire.Standing{Site: e.DescribeSite(id), Generation: e.Clock(), ValidationSet: e.Validation.Name, ScoresLeft: e.scoresLeft(id)}
+func (e *Exchange) SiteStatusOf(id uint32, revision uint64) wire.SiteStatus {
+	st := wire.SiteStatus{Site: e.DescribeSite(id), Generation: e.Clock(), ValidationSet: e.Validation.Name, ScoresLeft: e.scoresLeft(id)}
 	if given := e.Sites[id].Models.newest(); given.Revision > st.HighestRevision {
 		st.HighestRevision, st.ModelGeneration = given.Revision, given.Generation
 	}
