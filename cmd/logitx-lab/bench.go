@@ -92,7 +92,7 @@ The nodes keep their data under TMPDIR, and it is removed afterwards. The exit s
 				return err
 			}
 			o.Running = &credentials
-			o.Ended = client.LearnEnded(cmd.Context(), *running, credentials)
+			o.Revoked = client.LearnRevoked(cmd.Context(), *running, credentials)
 		}
 		if *profiles != "" {
 			stop, err := profileInto(*profiles)

@@ -42,7 +42,7 @@ One with an empty disk goes by its file, so for admin.json the nodes' files besi
 		if isUser(next) {
 			return nil
 		}
-		renewed, err := client.New(next, client.Options{Ended: c.Ended()})
+		renewed, err := client.New(next, client.Options{Revoked: c.Revoked()})
 		if err != nil {
 			return err
 		}
@@ -69,7 +69,7 @@ func rotateAdmin(ctx context.Context, c *client.Client, path string, next wire.C
 	}
 	// Once the operation has taken effect, a repeat of it is refused. Only the new token can tell.
 	refused := c.RotateAdmin(ctx, wire.HashToken(next.Token))
-	if err := tryToken(ctx, pending, c.Ended()); err != nil {
+	if err := tryToken(ctx, pending, c.Revoked()); err != nil {
 		return next, cmp.Or(refused, err)
 	}
 	return next, os.Rename(pending, path)

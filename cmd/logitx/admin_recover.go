@@ -59,7 +59,7 @@ func recoverAdmin(ctx context.Context, signer *config.Signer, path string) (wire
 		return hash, err
 	}
 	defer os.Remove(pending)
-	c, err := client.New(fresh, client.Options{Ended: client.LearnEnded(ctx, path, fresh)})
+	c, err := client.New(fresh, client.Options{Revoked: client.LearnRevoked(ctx, path, fresh)})
 	if err != nil {
 		return hash, err
 	}

@@ -31,12 +31,12 @@ func credentialsFile(cmd *cobra.Command) string {
 }
 
 // tryToken is nil if the cluster accepts the credentials in a file.
-func tryToken(ctx context.Context, path string, ended *client.Ended) error {
+func tryToken(ctx context.Context, path string, revoked *client.Revoked) error {
 	credentials, err := config.LoadCredentials(path)
 	if err != nil {
 		return err
 	}
-	c, err := client.New(credentials, client.Options{Ended: ended})
+	c, err := client.New(credentials, client.Options{Revoked: revoked})
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *clie
 		if err != nil {
 			return err
 		}
-		c, err := client.New(credentials, client.Options{Ended: client.LearnEnded(cmd.Context(), credentialsFile(cmd), credentials)})
+		c, err := client.New(credentials, client.Options{Revoked: client.LearnRevoked(cmd.Context(), credentialsFile(cmd), credentials)})
 		if err != nil {
 			return err
 		}

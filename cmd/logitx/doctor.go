@@ -29,7 +29,7 @@ It takes anyone's credentials, changes nothing in the cluster, and prints no sec
 			return err
 		}
 		reports, err := doctor.Examine(cmd.Context(), credentials, doctor.Options{
-			Proxy: http.ProxyFromEnvironment, Timeout: *timeout, Ended: client.LearnEnded(cmd.Context(), credentialsFile(cmd), credentials),
+			Proxy: http.ProxyFromEnvironment, Timeout: *timeout, Revoked: client.LearnRevoked(cmd.Context(), credentialsFile(cmd), credentials),
 		})
 		if err != nil {
 			return err

@@ -46,7 +46,7 @@ FILE has the only copy of the token. If the command is interrupted, repeat it: i
 		if err := r.add(ctx, c, *exchange, []wire.Enrolment{*e}, func(string) string { return *out }); err != nil {
 			return err
 		}
-		if err := tryToken(ctx, *out, c.Ended()); wire.AsRefusal(err) != nil {
+		if err := tryToken(ctx, *out, c.Revoked()); wire.AsRefusal(err) != nil {
 			return fmt.Errorf("%s %s was enrolled earlier, and has been revoked\nNext: \"logitx %[1]s rotate\" gives it a new token", r.name, e.Name)
 		}
 		cmd.Printf("%s %s is enrolled in %s; its credentials are in %s\n", r.name, e.Name, *exchange, *out)
@@ -176,7 +176,7 @@ func rotateFile(ctx context.Context, c *client.Client, path string, fresh wire.C
 		discardIfRefused(refused, pending)
 		return refused
 	}
-	if err := tryToken(ctx, pending, c.Ended()); wire.AsRefusal(err) != nil || err != nil && refused != nil {
+	if err := tryToken(ctx, pending, c.Revoked()); wire.AsRefusal(err) != nil || err != nil && refused != nil {
 		discardIfRefused(err, pending)
 		return cmp.Or(refused, errors.New("the token of an earlier attempt has since been revoked\nNext: repeat the command"))
 	}

@@ -65,7 +65,7 @@ func epochOf(s wire.Status) uint64 {
 	return epoch
 }
 
-// believe returns as much of a node's answer to the change of a name as may be signed, and has this client refuse the ended machines.
+// believe returns as much of a node's answer to the change of a name as may be signed, and has this client refuse the revoked machines.
 // It names the removed nodes that it has left out.
 func believe(cmd *cobra.Command, c *client.Client, dir string, before wire.Status, name string, answer wire.Retirements) (wire.Retirements, error) {
 	asked := config.AskedRetirements(dir, before.Cluster, name, answer.Retired)
@@ -79,11 +79,11 @@ func believe(cmd *cobra.Command, c *client.Client, dir string, before wire.Statu
 	if err := checkSuccessions(answer); err != nil {
 		return answer, err
 	}
-	c.Ended().Learn(before.Cluster, asked)
+	c.Revoked().Learn(before.Cluster, asked)
 	return answer, nil
 }
 
-// warnIfStale names the other members whose files in dir have ended. Copying such a file out would cut its member off.
+// warnIfStale names the other members whose files in dir have been revoked. Copying such a file out would cut its member off.
 func warnIfStale(cmd *cobra.Command, dir string, before wire.Status, name string, answer wire.Retirements) (stale bool) {
 	for _, other := range slices.Sorted(maps.Keys(answer.Retired)) {
 		path := config.NodeFile(dir, other)
@@ -98,7 +98,7 @@ func warnIfStale(cmd *cobra.Command, dir string, before wire.Status, name string
 	return stale
 }
 
-// recordChange writes the ended machines into the authority's file, and then into the nodes' files and their certificates.
+// recordChange writes the revoked machines into the authority's file, and then into the nodes' files and their certificates.
 func recordChange(cmd *cobra.Command, dir, cluster string, after wire.Retirements) error {
 	if err := config.NoteRetirements(dir, cluster, after.Retired); err != nil {
 		return err
@@ -144,7 +144,7 @@ func interruptedOverride(err error, dir string, file *config.Node, noted uint32)
 // It notes the incarnation last, so that a repeat can tell whether anything is left to do.
 func recordOverride(cmd *cobra.Command, c *client.Client, dir string, file *config.Node, address string, incarnation uint32) error {
 	survivor := client.Survivor{Cluster: file.Cluster, Name: file.Name, Succession: file.Succession, GivenUpBelow: wire.FirstSuccessionIn(incarnation)}
-	if err := c.Ended().Overridden(survivor); err != nil { // the credentials may lie where nothing can be written
+	if err := c.Revoked().Overridden(survivor); err != nil { // the credentials may lie where nothing can be written
 		cmd.PrintErrf("logitx: cannot forget the removals that the override may have given up: %v\n", err)
 	}
 	if err := readdress(cmd, nil, address); err != nil {
@@ -164,8 +164,8 @@ func recordOverride(cmd *cobra.Command, c *client.Client, dir string, file *conf
 	return config.NoteIncarnation(config.AuthorityFile(dir), incarnation)
 }
 
-// refuseUnended is for an answer that only a node which lies can give, such as the very machine that is to be ended.
-func refuseUnended(name string) error {
+// refuseUnrevoked is for an answer that only a node which lies can give, such as the very machine that is to be revoked.
+func refuseUnrevoked(name string) error {
 	return fmt.Errorf("the node that answered has not ended the file of %s, so the change may not have been made. No file has been written\n"+
 		"Next: repeat the command with credentials that lead only to nodes which you trust", name)
 }

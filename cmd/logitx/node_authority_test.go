@@ -58,8 +58,8 @@ func TestNoChangeOfNodesIsMadeWithoutTheAuthority(t *testing.T) {
 	d.run("node remove node3 --dir safe --timeout 2m")
 	d.run("renew --dir safe safe/node1.json")
 	// A number from the clock has the second above the epoch.
-	if ended := must(config.Load(d.file("safe/node1.json"))).SignedRetirements()["node3"]; ended == 0 || ended >= 1<<wire.EpochBits {
-		t.Errorf("node1 tells clients that the certificates of node3 below %d have ended", ended)
+	if revoked := must(config.Load(d.file("safe/node1.json"))).SignedRetirements()["node3"]; revoked == 0 || revoked >= 1<<wire.EpochBits {
+		t.Errorf("node1 tells clients that the certificates of node3 below %d have ended", revoked)
 	}
 }
 

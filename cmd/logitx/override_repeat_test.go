@@ -37,8 +37,8 @@ func TestARepeatedOverrideReinstatesItsSurvivorThoughTheHistoryIsNoted(t *testin
 
 	d.write("node1.json", refusing) // as if interrupted after the survivor's file
 	d.run("node override node3 --confirm", "only the files are written")
-	if ended := must(config.Load(d.file("node1.json"))).SignedRetirements()["node3"]; ended != 0 {
-		t.Errorf("node1 tells clients that the certificates of node3 below %d have ended", ended)
+	if revoked := must(config.Load(d.file("node1.json"))).SignedRetirements()["node3"]; revoked != 0 {
+		t.Errorf("node1 tells clients that the certificates of node3 below %d have ended", revoked)
 	}
 	d.fails("node override node3 --confirm", "nothing to override")
 }

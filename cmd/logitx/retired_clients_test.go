@@ -141,8 +141,8 @@ func TestAMachineThatLiesToItsRemovalHasNoMemberEnded(t *testing.T) {
 	if signed := pki.Retired(must(file.PublicCertificate()).Leaf); !maps.Equal(signed, asked) || !maps.Equal(file.Retired, asked) {
 		t.Errorf("node1 tells clients of %v, and refuses %v", signed, file.Retired)
 	}
-	if ended := d.read("admin.json.ended"); strings.Contains(ended, "node1") {
-		t.Errorf("the administrator refuses a member: %s", ended)
+	if revoked := d.read("admin.json.ended"); strings.Contains(revoked, "node1") {
+		t.Errorf("the administrator refuses a member: %s", revoked)
 	}
 }
 
@@ -250,9 +250,9 @@ func TestClientsAcceptTheSurvivorOfAnOverrideThatGaveUpItsRemoval(t *testing.T) 
 	hearsOfTheRemoval := func(credentials string) {
 		await(t, "a command to hear of the removal", func() bool {
 			_, _, _ = d.try("exchange list --timeout 1s --credentials " + credentials)
-			var ended struct{ Below map[string]map[string]uint64 }
+			var revoked struct{ Below map[string]map[string]uint64 }
 			data, _ := os.ReadFile(d.file("%s.ended", credentials))
-			return json.Unmarshal(data, &ended) == nil && len(ended.Below) > 0
+			return json.Unmarshal(data, &revoked) == nil && len(revoked.Below) > 0
 		})
 	}
 	hearsOfTheRemoval("all.json")

@@ -52,7 +52,7 @@ FILE has the only copy of the token. If the command is interrupted, repeat it: i
 			}
 			return err
 		}
-		if err := tryToken(ctx, *out, c.Ended()); wire.IsRefusal(err, wire.BadToken) {
+		if err := tryToken(ctx, *out, c.Revoked()); wire.IsRefusal(err, wire.BadToken) {
 			return fmt.Errorf("user %s was added, but its token has expired or been revoked\nNext: \"logitx user rotate\" gives it a new one", user.Name)
 		}
 		cmd.Printf("user %s has the role %s; its credentials are in %s\n", user.Name, user.Role, *out)

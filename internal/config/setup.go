@@ -32,7 +32,7 @@ type authority struct {
 	pki.Authority
 }
 
-// noteSuccession records that a node's certificate has been signed. Its file may be gone by the time that it is to be ended.
+// noteSuccession records that a node's certificate has been signed. Its file may be gone by the time that it is to be revoked.
 func noteSuccession(dir, name string, succession uint64) error {
 	a, err := readAuthority(dir)
 	if err != nil || succession <= a.Successions[name] {
@@ -158,8 +158,8 @@ func AddNode(dir string, self Address, others []Address, edits ...func(*Node)) (
 	}
 	others = slices.DeleteFunc(slices.Clone(others), func(o Address) bool { return o.Name == self.Name })
 	// Clients may have been told a higher number than the cluster now has, if an override has given a removal up.
-	notEnded := func(n *Node) { n.Succession = max(n.Succession, a.Retired[n.Name]) }
-	n, err := a.node(self.Name, append(others, self), append(slices.Clip(edits), notEnded))
+	notRevoked := func(n *Node) { n.Succession = max(n.Succession, a.Retired[n.Name]) }
+	n, err := a.node(self.Name, append(others, self), append(slices.Clip(edits), notRevoked))
 	if err != nil {
 		return "", err
 	}
@@ -279,7 +279,7 @@ func Renew(dir, path string) (*Node, error) {
 }
 
 // AskedRetirements takes a node's answer to the operator's change of one name. It keeps the retirement of that name, and those
-// that dir already knows of. The node may be the very machine that is being removed, and could otherwise have the members ended.
+// that dir already knows of. The node may be the very machine that is being removed, and could otherwise have the members revoked.
 func AskedRetirements(dir, cluster, name string, answer map[string]uint64) map[string]uint64 {
 	asked := knownRetirements(dir, cluster)
 	raise(asked, map[string]uint64{name: answer[name]})
@@ -305,7 +305,7 @@ func raise(retired, by map[string]uint64) {
 	}
 }
 
-// inBoth ends the certificates that each of two lists ends.
+// inBoth revokes the certificates that each of two lists revokes.
 func inBoth(a, b map[string]uint64) map[string]uint64 {
 	both := map[string]uint64{}
 	for name := range a {
@@ -356,8 +356,9 @@ func CertifyRetirements(dir, cluster string) error {
 }
 
 // Reinstate gives up the removal of a machine at which the operator has overridden, if dir knows of one. It is safe to repeat.
-// Its file is written into dir, in place of any successor's, with a public certificate that the removal has not ended. The other files stop refusing it.
-// Its peer certificate stays ended, so a cluster that has removed it and is still serving does not give way to it.
+// Its file is written into dir, in place of any successor's, with a public certificate that the removal has not revoked.
+// The other files stop refusing it.
+// Its peer certificate stays revoked, so a cluster that has removed it and is still serving does not give way to it.
 func Reinstate(dir string, survivor *Node) (changed bool, _ error) {
 	a, err := authorityOf(dir, survivor.Cluster)
 	retired := knownRetirements(dir, survivor.Cluster)[survivor.Name]

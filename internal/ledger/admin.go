@@ -21,7 +21,7 @@ const (
 	Add = roster.Add
 	// Remove takes a node out, dead or alive, unless too few healthy ones would remain.
 	Remove = roster.Remove
-	// Replace gives a member's name to a new machine, at the same address or another, and ends the old one's certificate.
+	// Replace gives a member's name to a new machine, at the same address or another, and revokes the old one's certificate.
 	Replace = roster.Replace
 	// SetZones makes each node of a cluster without zones the first of a zone. It needs level 1.
 	SetZones = roster.SetZones

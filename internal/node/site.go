@@ -8,7 +8,7 @@ import (
 // SiteStatus is what the cluster knows of the calling site.
 func (n *Node) SiteStatus(c Caller) (siteStatus wire.SiteStatus, err error) {
 	err = n.Read(c, func(e *exchange.Exchange) error { siteStatus = e.SiteStatus(c.ID); return nil })
-	siteStatus.Addresses, siteStatus.Ended = n.addresses(), n.ended()
+	siteStatus.Addresses, siteStatus.Revoked = n.addresses(), n.revoked()
 	return siteStatus, err
 }
 

@@ -57,7 +57,7 @@ type Placement struct {
 	// Replace gives the name of an existing node to a new machine.
 	Replace bool `json:"replace,omitempty"`
 	// Succession is that of the old machine's certificate, if the caller has its file.
-	// A replacement ends it, whichever incarnation has issued it.
+	// A replacement revokes it, whichever incarnation has issued it.
 	Succession uint64 `json:"succession,omitzero"`
 	// Epoch, unless 0, is that of the membership which the caller has seen. It travels in the query, which level 0 ignores.
 	Epoch uint64 `json:"-"`

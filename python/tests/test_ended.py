@@ -59,7 +59,7 @@ def read(cluster: Cluster, node: str) -> Any:
 def ask(reader: logitx.Reader, address: str) -> None:
     """Asks one machine which have been removed."""
     response = reader._link._request(address, "GET", "/shards", 60, {}, Quiet())
-    reader._link._ended.learn(response.json()["ended"]["retired"], response)
+    reader._link._revoked.learn(response.json()["ended"]["retired"], response)
 
 
 def address_of(cluster: Cluster, node: str) -> str:

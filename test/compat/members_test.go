@@ -21,15 +21,15 @@ func TestAMixedClusterReplacesANodeAndKeepsTheOldReleasesRemovals(t *testing.T) 
 	}
 	replace := func(program string, at int, dataDir string) {
 		t.Helper()
-		ended := c.config(3).Succession
+		revoked := c.config(3).Succession
 		c.stop(3, crash)
 		require(t, os.RemoveAll(c.config(3).MarkerDir))
 		for path, content := range stale {
 			require(t, os.WriteFile(path, content, 0o600))
 		}
 		c.run(program, "node", "replace", "node3", c.hosts[2], "--dir", ".", "--data-dir", filepath.Join(c.dir, dataDir), "--credentials", c.adminAt(at))
-		if now := c.config(3).Succession; now <= ended || c.config(1).SignedRetirements()["node3"] != now {
-			t.Fatalf("the new file has the succession %d, and does not end the one with %d", now, ended)
+		if now := c.config(3).Succession; now <= revoked || c.config(1).SignedRetirements()["node3"] != now {
+			t.Fatalf("the new file has the succession %d, and does not end the one with %d", now, revoked)
 		}
 		c.start(3, program)
 		c.awaitHealth()
@@ -40,13 +40,13 @@ func TestAMixedClusterReplacesANodeAndKeepsTheOldReleasesRemovals(t *testing.T) 
 	replace(c.new, 2, "fourth")
 
 	c.run(c.old, "node", "remove", "node9")
-	ended := c.config(1).Retired["node9"]
+	revoked := c.config(1).Retired["node9"]
 	c.install(1, c.new, restart)
 	c.run(c.new, "upgrade", "finalize")
 	c.expectRefusal("signature of this cluster's authority", c.old, "node", "remove", "node3")
 	replace(c.new, 1, "fifth")
 	c.run(c.new, "node", "add", "node9", "127.0.0.1:1,127.0.0.1:2", "--dir", ".")
-	if given := c.config(9).Succession; ended == 0 || given != ended {
-		t.Errorf("the earlier release ended the certificates of node9 below %d, and its next machine has %d", ended, given)
+	if given := c.config(9).Succession; revoked == 0 || given != revoked {
+		t.Errorf("the earlier release ended the certificates of node9 below %d, and its next machine has %d", revoked, given)
 	}
 }

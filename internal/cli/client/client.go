@@ -32,8 +32,8 @@ type Options struct {
 	// ConnsPerNode bounds the calls under way at one node; the default is 32. Without a bound, the calls that pile up
 	// in an outage would each open a connection, whose handshake a node has to get through just as it comes back.
 	ConnsPerNode int
-	// Ended has the machines that are to be refused, and is told of more. It may be nil.
-	Ended *Ended
+	// Revoked has the machines that are to be refused, and is told of more. It may be nil.
+	Revoked *Revoked
 }
 
 // Client speaks to a cluster under one set of credentials. It is safe for concurrent use.
@@ -42,7 +42,7 @@ type Client struct {
 	http        *http.Client
 	patience    time.Duration
 	tls         *tls.Config
-	ended       *Ended
+	revoked     *Revoked
 	signer      *config.Signer
 	seen        atomic.Pointer[wire.Seen]
 	tickets     []ticket // by node
@@ -67,7 +67,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Ended.Enforce(tlsConfig)
+	options.Revoked.Enforce(tlsConfig)
 	conns := cmp.Or(options.ConnsPerNode, 32)
 	transport := &http.Transport{
 		DialContext: options.Dial, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: 30 * time.Second,
@@ -92,7 +92,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 	if c.dial == nil {
 		c.dial = new(net.Dialer).DialContext
 	}
-	c.ended = options.Ended
+	c.revoked = options.Revoked
 	for range c.Nodes() {
 		c.reading = append(c.reading, make(chan struct{}, conns))
 	}
@@ -121,7 +121,7 @@ func (c *Client) Distrusts(ctx context.Context, address string) error {
 	if refused, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return refused.Err
 	}
-	if refused, ok := errors.AsType[endedError](err); ok {
+	if refused, ok := errors.AsType[revokedError](err); ok {
 		return refused
 	}
 	return nil

@@ -54,8 +54,8 @@ type Options struct {
 	Proxy func(*http.Request) (*url.URL, error)
 	// Timeout bounds each request.
 	Timeout time.Duration
-	// Ended may be nil.
-	Ended *client.Ended
+	// Revoked may be nil.
+	Revoked *client.Revoked
 }
 
 // Examine tries every address of the credentials at once. It changes nothing in the cluster.
@@ -64,7 +64,7 @@ func Examine(ctx context.Context, credentials wire.Credentials, o Options) ([]Re
 	if err != nil {
 		return nil, fmt.Errorf("the credentials file is damaged: %w", err)
 	}
-	o.Ended.Enforce(tlsConfig)
+	o.Revoked.Enforce(tlsConfig)
 	reports := make([]Report, len(credentials.Addresses))
 	var visits sync.WaitGroup
 	var measuring sync.Mutex

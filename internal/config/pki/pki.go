@@ -115,18 +115,18 @@ func (a Authority) Public(cluster, node string, succession uint64, retired map[s
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(retired)) {
-		c.URIs = append(c.URIs, &url.URL{Scheme: "urn", Opaque: fmt.Sprintf("%s%s:%d", endedPrefix, name, retired[name])})
+		c.URIs = append(c.URIs, &url.URL{Scheme: "urn", Opaque: fmt.Sprintf("%s%s:%d", revokedPrefix, name, retired[name])})
 	}
 	return a.issue(c, nil)
 }
 
-const endedPrefix = "logitx:ended:"
+const revokedPrefix = "logitx:ended:"
 
 // Retired gives the retirements that Public has put into a certificate.
 func Retired(c *x509.Certificate) map[string]uint64 {
 	retired := map[string]uint64{}
 	for _, uri := range c.URIs {
-		if entry, ok := strings.CutPrefix(uri.Opaque, endedPrefix); ok {
+		if entry, ok := strings.CutPrefix(uri.Opaque, revokedPrefix); ok {
 			name, number, _ := strings.Cut(entry, ":")
 			retired[name], _ = strconv.ParseUint(number, 10, 64)
 		}

@@ -3,7 +3,7 @@ package roster
 import "testing"
 
 // checkFileEnds has a node whose clock is a day ahead take a change, which an override by a right clock then gives up.
-// The machine that the change brought in is then ended again, by a caller that has its file, or else only the authority's serial.
+// The machine that the change brought in is then revoked again, by a caller that has its file, or else only the authority's serial.
 func checkFileEnds(t *testing.T, hasFile bool) {
 	const now, day = 30_000_000, 86400
 	apply := func(m *Membership, c Change) *Membership {
@@ -32,7 +32,7 @@ func checkFileEnds(t *testing.T, hasFile bool) {
 		end := Change{Verb: h.verb, Node: Member{Name: "c", Peer: "c3"}, EvenIfUnknown: true, Second: now + 3700}
 		overridden := h.disk.Override("a", Remains{Incarnation: now + 3600}, Position{}, 1)
 		if hasFile {
-			end.Ends = certificate
+			end.Revokes = certificate
 		} else {
 			end = end.Against(overridden, certificate)
 		}

@@ -16,7 +16,7 @@ const incarnationService = "ledger/history/1"
 // A machine that takes longer counts as switched off. Only tests change it.
 var OutsiderLimit = 2 * time.Second
 
-// AskOutsider hands the receiver the notice of a machine that is no member, if it answers and its certificate has not ended.
+// AskOutsider hands the receiver the notice of a machine that is no member, if it answers and its certificate has not been revoked.
 //
 // The operator may have given it a new certificate only a moment ago. It reads its file when it is asked, but has
 // shown a certificate by then. So it is asked twice, and nothing of its first answer is believed.

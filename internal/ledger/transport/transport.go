@@ -46,7 +46,7 @@ type Receiver interface {
 	// Correction takes a report of a machine that has been removed or replaced, and believes none of it.
 	// It returns what to tell that machine, unless it knows already.
 	Correction(report replica.Message) (replica.Message, bool)
-	// Notice returns what to tell a machine that asks which incarnation this node has. shutOut says that its certificate has ended.
+	// Notice returns what to tell a machine that asks which incarnation this node has. shutOut says that its certificate has been revoked.
 	Notice(shutOut bool) (replica.Message, bool)
 }
 

@@ -10,7 +10,7 @@ import (
 
 var errRetired = errors.New("its certificate is of a machine that has been removed or replaced")
 
-// Retire says which certificates have ended: for each name, those whose succession is below the number.
+// Retire says which certificates have been revoked: for each name, those whose succession is below the number.
 // Nothing more passes on a connection with such a machine, whoever opened it and whenever. The map must not be modified.
 func (n *Network) Retire(retirements map[string]uint64) { n.retirements.Store(&retirements) }
 
@@ -26,7 +26,7 @@ func (n *Network) GreetRetired(ctx context.Context, raw net.Conn, node, service 
 	return n.greet(ctx, raw, node, service, func(*conn, string) {})
 }
 
-// SelfIsRetired says whether this node's own certificate has ended.
+// SelfIsRetired says whether this node's own certificate has been revoked.
 func (n *Network) SelfIsRetired() bool {
 	if n.tls.GetCertificate == nil {
 		return false

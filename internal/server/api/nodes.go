@@ -30,7 +30,7 @@ func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) e
 		return wire.Refuse(wire.Malformed, "%.300s", err)
 	}
 	if p.Replace {
-		change.Verb, change.Ends = ledger.Replace, p.Succession
+		change.Verb, change.Revokes = ledger.Replace, p.Succession
 	}
 	return a.changeNodes(w, r, c, change)
 }
@@ -41,7 +41,7 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	}
 	change := ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: r.PathValue("name")}, EvenIfUnknown: true}
 	var err error
-	if change.Ends, err = numberIn(r, "succession"); err != nil {
+	if change.Revokes, err = numberIn(r, "succession"); err != nil {
 		return err
 	}
 	return a.changeNodes(w, r, c, change)
@@ -95,7 +95,7 @@ func (a *API) changeNodes(w http.ResponseWriter, r *http.Request, c node.Caller,
 	if err != nil {
 		return err
 	}
-	if limit := wire.SuccessionLimit(a.node.WallClock()); max(change.Ends, serial) >= limit {
+	if limit := wire.SuccessionLimit(a.node.WallClock()); max(change.Revokes, serial) >= limit {
 		return wire.Refuse(wire.Malformed, "a succession must be below %d, a limit that rises with the node's clock", limit)
 	}
 	if err := a.node.ChangeNodes(c, change, serial); err != nil {

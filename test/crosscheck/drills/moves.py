@@ -23,7 +23,7 @@ def public_key_pair(rig, node):
     return json.loads(rig.installed[node].read_text())["public"]
 
 
-def has_ended(rig, node, ended, witness):
+def is_revoked(rig, node, revoked, witness):
     """Follows `Ended` in docs/openapi.yaml."""
     own, other = (
         x509.load_pem_x509_certificate(public_key_pair(rig, n)["certificate"].encode()) for n in (node, witness)
@@ -32,21 +32,21 @@ def has_ended(rig, node, ended, witness):
     def field(certificate, oid):
         return certificate.subject.get_attributes_for_oid(oid)[0].value
 
-    retired = {f"logitx {member}": serial for member, serial in ended.get("retired", {}).items()}
+    retired = {f"logitx {member}": serial for member, serial in revoked.get("retired", {}).items()}
     ours = field(own, x509.NameOID.ORGANIZATION_NAME) == field(other, x509.NameOID.ORGANIZATION_NAME)
     return ours and int(field(own, x509.NameOID.SERIAL_NUMBER)) < retired.get(field(own, x509.NameOID.COMMON_NAME), 0)
 
 
-def check_ended(rig, token, gone, when):
+def check_revoked(rig, token, gone, when):
     said, wrong = set(), []
     for node in rig.processes:
         for method, route, body in (("GET", "site", None), ("GET", "shards", None), ("POST", "models", "{}")):
             status, answer = rig.request(
                 node, method, f"{X}/{route}", body, token, {"Content-Type": "application/json"}
             )
-            ended = answer.get("ended", {})
+            revoked = answer.get("ended", {})
             said.add(json.dumps(answer.get("ended"), sort_keys=True))
-            found = [n for n in [*gone, *rig.processes] if has_ended(rig, n, ended, node)]
+            found = [n for n in [*gone, *rig.processes] if is_revoked(rig, n, revoked, node)]
             addresses = {f"https://127.0.0.1:{rig.ports[n]}" for n in rig.processes}
             if status != 200 or found != gone or set(answer["addresses"]) != addresses:
                 wrong.append((node, route, status, found, answer.get("addresses")))
@@ -125,7 +125,7 @@ def moved(rig):
     rig.command("reader", "add", "reader", "--exchange", "x", "--out", reader)
     first_admin = shutil.copy(rig.folder / "admin.json", rig.folder / "first-admin.json")
     token, gone = token_of(visitor), []
-    check_ended(rig, token, gone, "at first")
+    check_revoked(rig, token, gone, "at first")
     for old in rig.nodes:
         staying = [node for node in rig.processes if node != old]
         if old % 2:
@@ -142,7 +142,7 @@ def moved(rig):
         if old in rig.processes:
             rig.stop([old])
         gone.append(old)
-        check_ended(rig, token, gone, f"once {name(old)} has moved")
+        check_revoked(rig, token, gone, f"once {name(old)} has moved")
         rig.expect(uploads(visitor) and refreshes(reader), "Y8 a site and a reader that call between the moves go on")
         before = len(crowd.receipts())
         rig.expect_within(20, "Y8 sites that stay open go on", lambda before=before: len(crowd.receipts()) > before + 9)
@@ -152,7 +152,7 @@ def moved(rig):
     rig.stop(members)
     rig.start(members)
     await_health(rig)
-    check_ended(rig, token, gone, "after a restart")
+    check_revoked(rig, token, gone, "after a restart")
     rob(rig, [visitor, *crowd.files], reader, gone)
     deceive(rig, absent[0], gone[:1])
     deceive(rig, absent[1], gone[:2])
@@ -204,7 +204,7 @@ def rob(rig, sites, reader, gone):
 
 
 def deceive(rig, absent, thieves):
-    """A site that has missed it all reaches only removed machines, which name the members and call them ended."""
+    """A site that has missed it all reaches only removed machines, which name the members and call them revoked."""
     lie = {"retired": {name(node): 2**53 - 1 for node in rig.nodes}}
     with ExitStack() as stack:
         heard = [stack.enter_context(thief(rig, old, old, lie, thieves)) for old in thieves]

@@ -28,8 +28,8 @@ type Options struct {
 	Scale float64
 	// Running holds an administrator's credentials for a cluster that is already running, and is only driven.
 	Running *wire.Credentials
-	// Ended has the machines that have been removed from that cluster. They get no token.
-	Ended *client.Ended
+	// Revoked has the machines that have been removed from that cluster. They get no token.
+	Revoked *client.Revoked
 	// Load names the exchange, and this machine's share of the clients. By default the name is new and the share is all.
 	Load load.Options
 	// Configure may change the options of the run's own cluster.
@@ -71,7 +71,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (result *Result, 
 	} else if len(w.NodeEvents()) > 0 {
 		r.note("the node events were left out: a running cluster's nodes are not this command's to break")
 	}
-	if r.admin, err = client.New(*credentials, client.Options{Ended: o.Ended}); err != nil {
+	if r.admin, err = client.New(*credentials, client.Options{Revoked: o.Revoked}); err != nil {
 		return nil, err
 	}
 	defer r.admin.Close()

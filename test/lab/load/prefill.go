@@ -95,7 +95,7 @@ func (s *site) prefill(ctx context.Context, shards []uint32) error {
 
 // direct runs a short task under the site's name, but not over its link.
 func (s *site) direct(ctx context.Context, task func(context.Context, *client.Client) error) error {
-	c, err := client.New(s.client.Credentials(), client.Options{Ended: s.client.Ended()})
+	c, err := client.New(s.client.Credentials(), client.Options{Revoked: s.client.Revoked()})
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ var errStalled = fmt.Errorf("no upload got a final answer for %v", patienceUntim
 
 // sendUntimed gets the final answers to uploads, outside the timed part and not over the site's link.
 func (s *site) sendUntimed(ctx context.Context, uploads []history.Upload, node int) ([]*wire.Answer, error) {
-	c, err := client.New(s.client.Credentials(), client.Options{Ended: s.client.Ended()})
+	c, err := client.New(s.client.Credentials(), client.Options{Revoked: s.client.Revoked()})
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func (l *Load) settings() wire.Settings {
 
 // newClient spares the cluster the same question from every client.
 func (l *Load) newClient(credentials wire.Credentials, o client.Options) (*client.Client, error) {
-	o.Ended = l.admin.Ended()
+	o.Revoked = l.admin.Revoked()
 	c, err := client.New(credentials, o)
 	if err == nil {
 		c.ShareLayout(l.admin)

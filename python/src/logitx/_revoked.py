@@ -19,14 +19,14 @@ log = logging.getLogger("logitx")
 
 
 Claims = dict[str, dict[str, dict[str, int]]]
-"""By cluster and by who said so: for each name, the number below which its certificates have ended.
+"""By cluster and by who said so: for each name, the number below which its certificates are revoked.
 
 A node is given as "NAME SUCCESSION".
 A restored cluster has the same authority and names, and counts its machines afresh.
 """
 
 _AUTHORITY = "authority"  # no node may have this name
-_ENDED_URI = "urn:logitx:ended:"
+_REVOKED_URI = "urn:logitx:ended:"
 
 
 class _ClosedByItsLastUser(ssl.SSLSocket):
@@ -64,7 +64,7 @@ class _ClosedByItsLastUser(ssl.SSLSocket):
                 super().close()
 
 
-class Ended:
+class Revoked:
     """Any thread may use it.
 
     It takes the authority's word, which a node's certificate has once the operator has copied out its file. Until then
@@ -160,7 +160,9 @@ def _certificate(response: httpx.Response) -> Any:
 
 def _signed_retirements(certificate: Any) -> dict[str, int]:
     names = certificate.get("subjectAltName", ())
-    entries = [v.removeprefix(_ENDED_URI).partition(":") for k, v in names if k == "URI" and v.startswith(_ENDED_URI)]
+    entries = [
+        v.removeprefix(_REVOKED_URI).partition(":") for k, v in names if k == "URI" and v.startswith(_REVOKED_URI)
+    ]
     return {name: int(number) for name, _, number in entries if number.isdecimal()}
 
 

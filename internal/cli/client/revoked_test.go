@@ -26,11 +26,11 @@ func TestWhichCertificatesHaveEnded(t *testing.T) {
 		return tls.ConnectionState{PeerCertificates: []*x509.Certificate{c.Leaf}}
 	}
 	path := filepath.Join(t.TempDir(), "ended")
-	if err := LoadEnded(path).check(shows(authority.Public("one", "a", 0, map[string]uint64{"b": 7, "c": 7}, "host"))); err != nil {
+	if err := LoadRevoked(path).check(shows(authority.Public("one", "a", 0, map[string]uint64{"b": 7, "c": 7}, "host"))); err != nil {
 		t.Fatal(err)
 	}
-	ended := LoadEnded(path)
-	ended.Excuse("c", 3)
+	revoked := LoadRevoked(path)
+	revoked.Excuse("c", 3)
 	for what, c := range map[string]struct {
 		state   tls.ConnectionState
 		refused bool
@@ -42,7 +42,7 @@ func TestWhichCertificatesHaveEnded(t *testing.T) {
 		"the one chosen for an override":    {shows(authority.Public("one", "c", 3, nil, "host")), false},
 		"the machine that it replaced":      {shows(authority.Public("one", "c", 2, nil, "host")), true},
 	} {
-		if err := ended.check(c.state); (err != nil) != c.refused {
+		if err := revoked.check(c.state); (err != nil) != c.refused {
 			t.Errorf("%s: got %v", what, err)
 		}
 	}
@@ -50,16 +50,16 @@ func TestWhichCertificatesHaveEnded(t *testing.T) {
 
 func TestOnlyALaterRemovalCountsAgainstTheSurvivorOfAnOverride(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "ended")
-	if err := LoadEnded(path).Overridden(Survivor{Cluster: "one", Name: "a", Succession: 3, GivenUpBelow: 10}); err != nil {
+	if err := LoadRevoked(path).Overridden(Survivor{Cluster: "one", Name: "a", Succession: 3, GivenUpBelow: 10}); err != nil {
 		t.Fatal(err)
 	}
-	ended := LoadEnded(path)
-	ended.Learn("one", map[string]uint64{"a": 7, "b": 7})
-	if ended.refuses("one", "a", 3) || !ended.refuses("one", "a", 2) || !ended.refuses("one", "b", 3) {
+	revoked := LoadRevoked(path)
+	revoked.Learn("one", map[string]uint64{"a": 7, "b": 7})
+	if revoked.refuses("one", "a", 3) || !revoked.refuses("one", "a", 2) || !revoked.refuses("one", "b", 3) {
 		t.Error("the survivor, and nobody else, must be accepted")
 	}
-	ended.Learn("one", map[string]uint64{"a": 11})
-	if !ended.refuses("one", "a", 3) {
+	revoked.Learn("one", map[string]uint64{"a": 11})
+	if !revoked.refuses("one", "a", 3) {
 		t.Error("a later removal does not count")
 	}
 }
@@ -95,9 +95,9 @@ func TestTheNodesAreAskedOfRemovalsBeforeAnyGetsTheToken(t *testing.T) {
 		defer server.Close()
 		credentials.Addresses = append(credentials.Addresses, server.URL)
 	}
-	ended := LoadEnded(filepath.Join(t.TempDir(), "ended"))
-	ended.Ask(t.Context(), credentials)
-	c, err := New(credentials, Options{Ended: ended})
+	revoked := LoadRevoked(filepath.Join(t.TempDir(), "ended"))
+	revoked.Ask(t.Context(), credentials)
+	c, err := New(credentials, Options{Revoked: revoked})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -121,9 +121,9 @@ func TestAMemberThatShowsAnEndedCertificateIsDistrusted(t *testing.T) {
 	server.TLS = &tls.Config{Certificates: []tls.Certificate{*shown}}
 	server.StartTLS()
 	defer server.Close()
-	ended := LoadEnded(filepath.Join(t.TempDir(), "ended"))
-	ended.Learn("one", map[string]uint64{"a": 7})
-	c, err := New(wire.Credentials{Addresses: []string{server.URL}, CA: authority.Certificate}, Options{Ended: ended})
+	revoked := LoadRevoked(filepath.Join(t.TempDir(), "ended"))
+	revoked.Learn("one", map[string]uint64{"a": 7})
+	c, err := New(wire.Credentials{Addresses: []string{server.URL}, CA: authority.Certificate}, Options{Revoked: revoked})
 	if err != nil {
 		t.Fatal(err)
 	}

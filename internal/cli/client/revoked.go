@@ -20,18 +20,18 @@ import (
 // since those that have answered may all be removed machines.
 var askLimit, stragglerLimit = 2 * time.Second, 500 * time.Millisecond
 
-// Ended knows which machines have been removed or replaced. It takes the authority's word, which is in the
+// Revoked knows which machines have been removed or replaced. It takes the authority's word, which is in the
 // certificates that the nodes show, and keeps that in a file. It is safe for concurrent use.
-type Ended struct {
+type Revoked struct {
 	path string
 	mu   sync.Mutex
-	kept endedFile
+	kept revokedFile
 	// excused has, by name, the succession from which certificates are accepted all the same.
 	excused map[string]uint64
 }
 
-type endedFile struct {
-	// Below has, by cluster and name, the succession below which certificates have ended. A restored cluster counts afresh.
+type revokedFile struct {
+	// Below has, by cluster and name, the succession below which certificates have been revoked. A restored cluster counts afresh.
 	Below    map[string]map[string]uint64 `json:"below"`
 	Survivor Survivor                     `json:"survivor,omitzero"`
 }
@@ -47,7 +47,7 @@ type Survivor struct {
 
 // Overridden forgets the retirements from before the override, which may have given them up. The hosts that it has left behind may still
 // list the survivor's, so from now on only a later one counts against it.
-func (e *Ended) Overridden(s Survivor) error {
+func (e *Revoked) Overridden(s Survivor) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	maps.DeleteFunc(e.kept.Below[s.Cluster], func(_ string, below uint64) bool { return below < s.GivenUpBelow })
@@ -55,14 +55,14 @@ func (e *Ended) Overridden(s Survivor) error {
 	return config.WriteJSON(e.path, e.kept)
 }
 
-// Excuse accepts one machine and its successors, even if they have ended. It is for the node at which the operator overrides.
-func (e *Ended) Excuse(node string, succession uint64) {
+// Excuse accepts one machine and its successors, even if they have been revoked. It is for the node at which the operator overrides.
+func (e *Revoked) Excuse(node string, succession uint64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.excused = map[string]uint64{node: succession}
 }
 
-func (e *Ended) refuses(cluster, node string, succession uint64) bool {
+func (e *Revoked) refuses(cluster, node string, succession uint64) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	below := e.kept.Below[cluster][node]
@@ -73,36 +73,36 @@ func (e *Ended) refuses(cluster, node string, succession uint64) bool {
 	return succession < below && (!excused || succession < from)
 }
 
-// LoadEnded starts from nothing if the file is missing or damaged.
-func LoadEnded(path string) *Ended {
-	e := &Ended{path: path}
+// LoadRevoked starts from nothing if the file is missing or damaged.
+func LoadRevoked(path string) *Revoked {
+	e := &Revoked{path: path}
 	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &e.kept) != nil || e.kept.Below == nil {
-		e.kept = endedFile{Below: map[string]map[string]uint64{}}
+		e.kept = revokedFile{Below: map[string]map[string]uint64{}}
 	}
 	return e
 }
 
-// Ended is what the client was made with.
-func (c *Client) Ended() *Ended { return c.ended }
+// Revoked is what the client was made with.
+func (c *Client) Revoked() *Revoked { return c.revoked }
 
-// Enforce makes a handshake with such a machine fail, which is before the token is sent. A nil Ended does nothing.
-func (e *Ended) Enforce(config *tls.Config) {
+// Enforce makes a handshake with such a machine fail, which is before the token is sent. A nil Revoked does nothing.
+func (e *Revoked) Enforce(config *tls.Config) {
 	if e != nil {
 		config.VerifyConnection = e.check
 	}
 }
 
-// An endedError is why a handshake with such a machine has failed.
-type endedError struct{ error }
+// A revokedError is why a handshake with such a machine has failed.
+type revokedError struct{ error }
 
-func (e *Ended) check(state tls.ConnectionState) error {
+func (e *Revoked) check(state tls.ConnectionState) error {
 	certificate := state.PeerCertificates[0]
 	cluster, node := pki.Machine(certificate)
 	if cluster == "" {
 		return nil
 	}
 	if e.refuses(cluster, node, pki.Succession(certificate)) {
-		return endedError{fmt.Errorf("it has the certificate of a %s that the cluster has removed or replaced. "+
+		return revokedError{fmt.Errorf("it has the certificate of a %s that the cluster has removed or replaced. "+
 			"If an override has gone on from that machine, copy out its file as the override left it, "+
 			"or else stop the nodes that it left behind and delete %s", node, e.path)}
 	}
@@ -111,7 +111,7 @@ func (e *Ended) check(state tls.ConnectionState) error {
 }
 
 // Learn notes retirements. An administrator may note those that its own change of nodes has brought about.
-func (e *Ended) Learn(cluster string, retired map[string]uint64) {
+func (e *Revoked) Learn(cluster string, retired map[string]uint64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	changed := false
@@ -129,11 +129,11 @@ func (e *Ended) Learn(cluster string, retired map[string]uint64) {
 }
 
 // Ask looks at the certificates of the nodes, with no token, so that a removed machine is known before any is sent.
-func (e *Ended) Ask(ctx context.Context, credentials wire.Credentials) {
+func (e *Revoked) Ask(ctx context.Context, credentials wire.Credentials) {
 	if len(credentials.Addresses) < 2 { // no node tells against itself
 		return
 	}
-	c, err := New(credentials, Options{Ended: e})
+	c, err := New(credentials, Options{Revoked: e})
 	if err != nil {
 		return // the caller's own client will say why
 	}
@@ -161,12 +161,12 @@ func (e *Ended) Ask(ctx context.Context, credentials wire.Credentials) {
 	}
 }
 
-// EndedFile is where commands keep the certificates that they have found to be ended.
-func EndedFile(credentialsFile string) string { return credentialsFile + ".ended" }
+// RevokedFile is where commands keep the certificates that they have found to be revoked.
+func RevokedFile(credentialsFile string) string { return credentialsFile + ".ended" }
 
-// LearnEnded gives what earlier commands and the nodes' certificates say of removed machines. No token is sent for that.
-func LearnEnded(ctx context.Context, file string, credentials wire.Credentials) *Ended {
-	ended := LoadEnded(EndedFile(file))
-	ended.Ask(ctx, credentials)
-	return ended
+// LearnRevoked gives what earlier commands and the nodes' certificates say of removed machines. No token is sent for that.
+func LearnRevoked(ctx context.Context, file string, credentials wire.Credentials) *Revoked {
+	revoked := LoadRevoked(RevokedFile(file))
+	revoked.Ask(ctx, credentials)
+	return revoked
 }
