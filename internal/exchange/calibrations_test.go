@@ -19,7 +19,7 @@ func TestAVersionKeepsItsCalibrationsForAsLongAsItCanBeRead(t *testing.T) {
 		random, h := rand.New(rand.NewPCG(seed, 0)), newHarness(t)
 		settings := wire.Settings{
 			Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1, StalenessBound: new(uint32(3)), ParticipationPercent: new(uint32(0)),
-			GenerationPeriod: wire.Duration(time.Second), Horizon: wire.Duration(4 * time.Second),
+			GenerationPeriod: wire.Duration(time.Second), ReceiptRetention: wire.Duration(4 * time.Second),
 		}
 		h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}}))
 		enrol := &exchange.Enrol{Role: wire.RoleSite}

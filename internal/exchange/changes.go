@@ -77,7 +77,7 @@ func NewArchived(bucket uint32, r Row) Archived { return Archived{bucket, r, uin
 // Intact must be asked before each use. A node compares its archive with the state's sums only every few hours.
 func (a *Archived) Intact() bool { return a.Checksum == uint32(a.Hash()) }
 
-// Forgotten says that an exchange's archive before FirstBucket is past the horizon.
+// Forgotten says that an exchange's archive before FirstBucket is past the receipt retention.
 type Forgotten struct{ Exchange, FirstBucket uint32 }
 
 // ExpiredSlots counts those that Expired stands for.

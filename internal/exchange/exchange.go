@@ -66,7 +66,7 @@ type Config struct {
 	// StaleBelow was the oldest generation accepted when the staleness bound was last changed. What was stale then stays so.
 	// After a restore it can be ahead of the generation.
 	StaleBelow uint32 `json:",omitempty"`
-	// These are empty until the horizon, or the window, is changed: see retention.go.
+	// These are empty until the receipt retention, or the window, is changed: see retention.go.
 	Buckets        []BucketRun   `json:"Eras,omitempty" hash:"Eras"`
 	FirstWindow    wire.Duration `json:"FirstWindow,omitzero" hash:"FirstWindow"`
 	ClosedBeforeMs uint64        `json:",omitempty"`
@@ -181,11 +181,11 @@ func WithDefaults(s wire.Settings) wire.Settings {
 	if s.PositivesCap == 0 {
 		s.PositivesCap = maxPositives
 	}
-	if s.Horizon == 0 {
-		s.Horizon = max(wire.Duration(7*24*time.Hour), cmp.Or(s.Window, s.GenerationPeriod))
+	if s.ReceiptRetention == 0 {
+		s.ReceiptRetention = max(wire.Duration(7*24*time.Hour), cmp.Or(s.Window, s.GenerationPeriod))
 	}
 	if s.Window == 0 {
-		s.Window = min(s.GenerationPeriod, s.Horizon)
+		s.Window = min(s.GenerationPeriod, s.ReceiptRetention)
 	}
 	if s.SiteQuotaBytes == 0 {
 		s.SiteQuotaBytes = defaultQuotaBytes(s)
@@ -215,9 +215,9 @@ func checkConfig(n wire.Settings) *wire.Refusal {
 		problem = "an exchange has 1 to 1,048,576 shards"
 	case n.ItemsPerShard == 0 || uint64(n.ItemsPerShard)*uint64(classes) > maxValues:
 		problem = "a shard has 1 to 1,048,576 values (items times classes)"
-	case min(n.GenerationPeriod, n.Horizon, n.Window) < wire.Duration(time.Millisecond):
+	case min(n.GenerationPeriod, n.ReceiptRetention, n.Window) < wire.Duration(time.Millisecond):
 		problem = "the generation period, horizon and window are at least 1ms"
-	case n.Window > n.Horizon:
+	case n.Window > n.ReceiptRetention:
 		problem = "the window is at most the horizon, since content is found by its receipt"
 	case *n.StalenessBound > maxBound || *n.HalfLife > maxBound:
 		problem = "the staleness bound and half-life are at most 1,048,576 generations"

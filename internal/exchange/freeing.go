@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// A slot whose receipt ended more than the horizon ago only makes the difference between an exact answer and "too old to
+// A slot whose receipt ended longer ago than the receipt retention only makes the difference between an exact answer and "too old to
 // tell". Sites whose assignments rotate leave more and more of those. So from level 1 a large cluster frees them, and each
 // site and each shard keeps a summary of its freed slots: enough never to give a wrong answer, nor to accept an upload twice.
 
@@ -60,7 +60,7 @@ func (e *Exchange) freeSomeSlots() {
 	}
 }
 
-// isNeeded is false once the receipt and all its forerunners are past the horizon, and its model is past the staleness bound.
+// isNeeded is false once the receipt and all its forerunners are past the receipt retention, and its model is past the staleness bound.
 // A lost one stays, because its site has yet to make up for it.
 func (e *Exchange) isNeeded(r *Receipt) bool {
 	endedInBucket := e.bucketAt((uint64(r.EndedAtS) + 1) * 1000)

@@ -26,7 +26,7 @@ func newRotatingScript() *flipScript {
 	s.Apply(Command{Genesis: &Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.Level1}})
 	s.adminOp(AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{
 		Name: "x", Classes: []string{"a", "b"}, Shards: rotatingShards, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
-		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), Horizon: wire.Duration(4 * time.Second),
+		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), ReceiptRetention: wire.Duration(4 * time.Second),
 	}}})
 	for site := range rotatingSites {
 		s.enrol(wire.RoleSite, fmt.Sprint("site-", site), wire.Clinic, "")

@@ -240,7 +240,7 @@ func TestNoCommandSealsAValueInWhichABitHasFlipped(t *testing.T) {
 			return Command{RecordQuality: &RecordQuality{After: s.Exchanges[0].QualityRecords, Sites: findings}}
 		},
 		"the end of an era": func(s *State) Command {
-			s.ClockMs = bucketMs(s.Exchanges[0].Horizon) - 1
+			s.ClockMs = bucketMs(s.Exchanges[0].ReceiptRetention) - 1
 			s.updateMetaChecksum()
 			return Command{Tick: &Tick{FromMs: s.ClockMs, StepMs: 1}}
 		},

@@ -13,7 +13,7 @@ import (
 
 // changesConfig is true of the changes that need level 1.
 func changesConfig(c *wire.ExchangeChange) bool {
-	return c.StalenessBound != nil || c.HalfLife != nil || c.GenerationPeriod != 0 || c.Horizon != 0 || c.Window != 0 ||
+	return c.StalenessBound != nil || c.HalfLife != nil || c.GenerationPeriod != 0 || c.ReceiptRetention != 0 || c.Window != 0 ||
 		c.Shards != 0 || len(c.AddClasses) > 0 || c.Manifest != nil
 }
 
@@ -26,7 +26,7 @@ func (e *Exchange) settingsAfter(c *wire.ExchangeChange) wire.Settings {
 	}
 	s.HalfLife = cmp.Or(c.HalfLife, s.HalfLife)
 	s.GenerationPeriod = cmp.Or(c.GenerationPeriod, s.GenerationPeriod)
-	s.Horizon = cmp.Or(c.Horizon, s.Horizon)
+	s.ReceiptRetention = cmp.Or(c.ReceiptRetention, s.ReceiptRetention)
 	s.Window = cmp.Or(c.Window, s.Window)
 	s.Shards = cmp.Or(c.Shards, s.Shards)
 	isKnown := func(class string) bool { return slices.Contains(e.Classes, class) }
@@ -84,8 +84,8 @@ func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
 		}
 	}
 	note(s.GenerationPeriod != e.GenerationPeriod, "set the generation's period to %v", time.Duration(s.GenerationPeriod))
-	if note(s.Horizon != e.Horizon, "set the horizon to %v", time.Duration(s.Horizon)) {
-		next.Buckets = e.bucketsWith(s.Horizon)
+	if note(s.ReceiptRetention != e.ReceiptRetention, "set the horizon to %v", time.Duration(s.ReceiptRetention)) {
+		next.Buckets = e.bucketsWith(s.ReceiptRetention)
 	}
 	if note(s.Window != e.Window, "set the window to %v", time.Duration(s.Window)) {
 		next.FirstWindow = e.firstWindow()

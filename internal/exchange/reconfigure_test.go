@@ -96,8 +96,8 @@ func TestALowerBoundAppliesAtOnceAndAHigherOneRevivesNothing(t *testing.T) {
 
 func TestNewRetentionTimesHoldForWhatIsStillKept(t *testing.T) {
 	m := newChangeable(t)
-	set := func(horizon, window time.Duration) {
-		m.must(changing(wire.ExchangeChange{Horizon: wire.Duration(horizon), Window: wire.Duration(window)}))
+	set := func(receiptRetention, window time.Duration) {
+		m.must(changing(wire.ExchangeChange{ReceiptRetention: wire.Duration(receiptRetention), Window: wire.Duration(window)}))
 		m.restart()
 	}
 	want := func(number uint64, kept string) {

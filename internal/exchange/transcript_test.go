@@ -61,7 +61,7 @@ func (s *script) run() string {
 		s.current = name
 		n := wire.NewExchange{Settings: wire.Settings{
 			Name: name, Classes: arg(s, "classes", []string{"a", "b"}), Shards: s.number("shards", 2), ItemsPerShard: 4,
-			GenerationPeriod: s.duration("period", time.Second), Horizon: s.duration("horizon", time.Hour),
+			GenerationPeriod: s.duration("period", time.Second), ReceiptRetention: s.duration("horizon", time.Hour),
 			StalenessBound: new(s.number("bound", 2)), ParticipationPercent: new(s.number("participation", 0)),
 			Window: s.duration("window", 0), SiteQuotaBytes: arg(s, "quota", uint64(0)),
 		}}

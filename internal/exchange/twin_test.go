@@ -97,12 +97,12 @@ func TestAgainstNaiveTwin(t *testing.T) {
 }
 
 func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
-	const sites, shards, horizonMs = 4, 3, 6000
+	const sites, shards, receiptRetentionMs = 4, 3, 6000
 	h, twins, withdrawn := newHarness(t), make([]twin, shards), make([]bool, sites)
 	c := twinClock{generation: 1, bound: rng.Uint32N(4)}
 	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{
 		Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: 1, StalenessBound: &c.bound, ParticipationPercent: new(uint32(0)),
-		GenerationPeriod: wire.Duration(time.Second), Horizon: wire.Duration(horizonMs * time.Millisecond),
+		GenerationPeriod: wire.Duration(time.Second), ReceiptRetention: wire.Duration(receiptRetentionMs * time.Millisecond),
 	}}}))
 	for site := range sites {
 		list := []wire.Enrolment{{Name: fmt.Sprint(site), TokenHash: digestOf(site)}}
@@ -142,7 +142,7 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 			if v.Refusal != nil {
 				got = string(v.Refusal.Reason)
 			}
-			if seen[got]++; got != want && (got != "too_old" || supersededMs == 0 || supersededMs+horizonMs > c.nowMs) {
+			if seen[got]++; got != want && (got != "too_old" || supersededMs == 0 || supersededMs+receiptRetentionMs > c.nowMs) {
 				t.Fatalf("op %d: %+v got %s, want %s", op, u, got, want)
 			}
 		case roll < 97:
@@ -173,7 +173,7 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 					t.Fatalf("op %d: version %d does not exist, but got %v", op, number, refusal)
 				}
 			case refusal != nil:
-				if seen["forgotten list"]++; refusal.Reason != wire.TooOld || number == len(versions) || versions[number].atMs+horizonMs > c.nowMs {
+				if seen["forgotten list"]++; refusal.Reason != wire.TooOld || number == len(versions) || versions[number].atMs+receiptRetentionMs > c.nowMs {
 					t.Fatalf("op %d: version %d: %v", op, number, refusal)
 				}
 			default:

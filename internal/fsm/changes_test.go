@@ -91,8 +91,8 @@ func (rs *randomScript) nextOrChange(s *exchange.State) exchange.Command {
 		{StalenessBound: new(rs.random.Uint32N(4))},
 		{StalenessBound: new(30 + rs.random.Uint32N(30))},
 		{GenerationPeriod: upTo(wire.Duration(3 * time.Second))},
-		{Horizon: e.Window + upTo(wire.Duration(20*time.Second))},
-		{Window: upTo(e.Horizon)},
+		{ReceiptRetention: e.Window + upTo(wire.Duration(20*time.Second))},
+		{Window: upTo(e.ReceiptRetention)},
 		{AddClasses: []string{fmt.Sprint("class", len(e.Classes))}},
 		{Shards: e.Shards + 1},
 	}

@@ -95,7 +95,7 @@ func TestAnArchivedRowInWhoseKeyABitHasFlippedIsNotPassedOver(t *testing.T) {
 		return exchange.Upload{Revision: revision, Generation: 1, Digest: wire.Digest{byte(revision)}, Positives: []byte{1}}
 	}
 	for hidden := range revisions - 1 {
-		r := newRig(t, alone(), wire.Settings{Shards: 1, Horizon: wire.Duration(time.Hour)})
+		r := newRig(t, alone(), wire.Settings{Shards: 1, ReceiptRetention: wire.Duration(time.Hour)})
 		for revision := range uint64(revisions) {
 			r.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{uploadOf(revision + 1)}}})
 		}

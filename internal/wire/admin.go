@@ -17,8 +17,8 @@ type Settings struct {
 	// Unless it is 0, they must also be three, or half of the sites that have live uploads.
 	ParticipationPercent *uint32 `json:"participation_percent,omitempty"`
 	PositivesCap         uint32  `json:"positives_cap,omitempty"`
-	// Horizon is how long ended receipts and earlier lists are kept.
-	Horizon Duration `json:"horizon,omitzero" hash:"Horizon"`
+	// ReceiptRetention is how long ended receipts and earlier lists are kept.
+	ReceiptRetention Duration `json:"horizon,omitzero" hash:"Horizon"`
 	// Window is how long the content of an ended receipt is kept.
 	Window Duration `json:"window,omitzero" hash:"Window"`
 	// SiteQuotaBytes is the quota of each site that has none of its own.
@@ -38,7 +38,7 @@ type ExchangeChange struct {
 	StalenessBound   *uint32  `json:"staleness_bound,omitempty"`
 	HalfLife         *uint32  `json:"half_life,omitempty"`
 	GenerationPeriod Duration `json:"generation_period,omitzero"`
-	Horizon          Duration `json:"horizon,omitzero" hash:"Horizon"`
+	ReceiptRetention Duration `json:"horizon,omitzero" hash:"Horizon"`
 	Window           Duration `json:"window,omitzero" hash:"Window"`
 	// AddClasses are appended, except those that the exchange has.
 	AddClasses []string `json:"add_classes,omitempty"`

@@ -91,7 +91,7 @@ func (c *comparison) missingReceipts() ([]Receipt, error) {
 				ours, err = past.Version(c.archive, number)
 			}
 		}
-		if wire.IsFinal(err) { // the version is past the horizon, or there is no earlier one
+		if wire.IsFinal(err) { // the version is past the receipt retention, or there is no earlier one
 			break
 		}
 		if err != nil {

@@ -38,7 +38,7 @@ func newBusyState() *busyState {
 	}
 	create := &wire.NewExchange{Settings: wire.Settings{
 		Name: "x", Classes: []string{"a"}, Shards: busyShards, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
-		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), Horizon: wire.Duration(8 * time.Second),
+		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), ReceiptRetention: wire.Duration(8 * time.Second),
 	}}
 	for i, a := range []exchange.AdminOp{{Create: create}, {Enrol: enrol}} {
 		a.By, _ = s.Principal(wire.HashToken("admin"))

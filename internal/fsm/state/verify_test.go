@@ -20,7 +20,7 @@ import (
 
 func TestTheArchiveIsVerifiedAgainstItsHashes(t *testing.T) {
 	s, n := open(t, newFS()), newNetwork()
-	n.Exchanges[0].Horizon = wire.Duration(4 * time.Second) // so that archive buckets are forgotten
+	n.Exchanges[0].ReceiptRetention = wire.Duration(4 * time.Second) // so that archive buckets are forgotten
 	for second := range uint64(10) {
 		n.playSecond(2000)
 		check(s.Save(n.TakeChanges(), Position{Index: second + 1}))

@@ -27,7 +27,7 @@ func (h *history) mayBeOverQuota(op *record.Op) bool {
 				needed += payloadBytes
 			}
 			// A receipt enters the archive when the site's next one on its shard is issued.
-			if i+1 < len(list) && !h.surelyPast(r.Shard, list[i+1].version, h.x.HorizonS+max(h.x.HorizonS/4, 1), op.Start) {
+			if i+1 < len(list) && !h.surelyPast(r.Shard, list[i+1].version, h.x.ReceiptRetentionS+max(h.x.ReceiptRetentionS/4, 1), op.Start) {
 				needed += rowBytes
 			}
 		}

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	realTime     = "P2 no reader sees less than was seen before it asked"
-	lastsWindow  = "P2 labels and content last for the window"
-	lastsHorizon = "P1 receipts, fates and lists last for the horizon"
+	realTime              = "P2 no reader sees less than was seen before it asked"
+	lastsWindow           = "P2 labels and content last for the window"
+	lastsReceiptRetention = "P1 receipts, fates and lists last for the horizon"
 )
 
 func (h *history) checkReads() {
@@ -49,7 +49,7 @@ func (h *history) checkVersion(op *record.Op) bool {
 	case "", record.NotModified:
 	case "too_old":
 		if op.Form == "none" {
-			h.expect(op.Kind == record.Earlier && s.past(op.Version+1, h.x.HorizonS, op.End), lastsHorizon, op, "")
+			h.expect(op.Kind == record.Earlier && s.past(op.Version+1, h.x.ReceiptRetentionS, op.End), lastsReceiptRetention, op, "")
 		} else {
 			gone := s.past(op.Version+1, h.x.WindowS, op.End) || h.listsReleased(op.Shard, op.Version, op.End)
 			h.expect(op.Kind == record.Earlier && gone, lastsWindow, op, "")
@@ -99,7 +99,7 @@ func (h *history) checkReceipt(op *record.Op) {
 	case op.Kind == record.Content && op.Reason == "too_old":
 		h.expect(s.past(r.end, h.x.WindowS, op.End) || h.mayBeReleased(r, op.End), lastsWindow, op, "it ended in version %d", r.end)
 	case op.Reason == "too_old":
-		h.expect(s.past(r.end, h.x.HorizonS, op.End), lastsHorizon, op, "it ended in version %d", r.end)
+		h.expect(s.past(r.end, h.x.ReceiptRetentionS, op.End), lastsReceiptRetention, op, "it ended in version %d", r.end)
 	case op.Kind == record.Content:
 		h.expect(op.Reason == "" && op.Digest == r.digest, "P1 the content is what was sent", op, "")
 	default:
@@ -122,7 +122,7 @@ func (h *history) checkLabels(ops []*record.Op) {
 	for i, op := range ops {
 		if want[i] == "" {
 			// An exchange that forgets may have done so before anybody asked.
-			h.expect(h.x.HorizonS < longHorizonS, lastsWithList, op, "its list or a calibration of it was never given")
+			h.expect(h.x.ReceiptRetentionS < longReceiptRetentionS, lastsWithList, op, "its list or a calibration of it was never given")
 			continue
 		}
 		h.expect(op.Labels == want[i], "P2 labels follow from the list, bit for bit", op, "")

@@ -16,8 +16,8 @@ const (
 	fitsItsScore  = "P2 a receipt has the calibration of the score that was due to it"
 	hasPositives  = "P2 a receipt has the positives that were sent, but for caps and what a blind hospital yields"
 
-	// longHorizonS is longer than any run.
-	longHorizonS = 86400
+	// longReceiptRetentionS is longer than any run.
+	longReceiptRetentionS = 86400
 	// These are from "Scores" in docs/reference/api.md.
 	scoresPerGeneration, scoresKept = 3, 8
 )
@@ -228,7 +228,7 @@ func (h *history) checkCalibrationsKept() {
 			first[op.Calibration] = op
 		case op.Kind == record.Calibration && op.Reason == "" && named != nil && named.End < op.Start:
 			r := h.receipts[identityOf(named.Upload)]
-			h.expect(op.Map != nil || r == nil || op.End > r.sent+h.x.HorizonS, lastsWithList, op, "")
+			h.expect(op.Map != nil || r == nil || op.End > r.sent+h.x.ReceiptRetentionS, lastsWithList, op, "")
 		}
 	}
 }

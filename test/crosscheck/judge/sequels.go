@@ -46,7 +46,7 @@ func (v *Verdict) sequels(ops []*record.Op) (all []*sequel) {
 
 func (s *sequel) check(exchange int, old *history) {
 	ops := s.ops[exchange]
-	if exchange == record.Brief { // all else has passed its horizon
+	if exchange == record.Brief { // all else is past its retention
 		before := slices.DeleteFunc(slices.Clone(old.ops), func(op *record.Op) bool { return op.End > s.From })
 		(&history{Verdict: s.Verdict, x: old.x, ops: append(before, ops...)}).checkModels()
 		return

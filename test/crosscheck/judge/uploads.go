@@ -33,11 +33,11 @@ func (h *history) checkUploads() {
 			h.expect(op.Version == r.version && op.ID == h.x.ReceiptID(op.Upload, r.entry.Version) && op.Digest == r.digest,
 				"P1 an upload always gets the same receipt", op, "first version %d", r.version)
 		case op.Reason == "too_old" && r != nil:
-			h.expect(h.shards[r.Shard].past(r.end, h.x.HorizonS, op.End), lastsHorizon, op, "it ended in version %d", r.end)
+			h.expect(h.shards[r.Shard].past(r.end, h.x.ReceiptRetentionS, op.End), lastsReceiptRetention, op, "it ended in version %d", r.end)
 		case op.Reason == "too_old":
 			h.expect(slices.ContainsFunc(voices[[2]int{op.Site, op.Shard}], func(later *receipt) bool {
-				return later.Revision > op.Revision && later.sent+h.x.HorizonS < op.End
-			}), lastsHorizon, op, "no later revision is that old")
+				return later.Revision > op.Revision && later.sent+h.x.ReceiptRetentionS < op.End
+			}), lastsReceiptRetention, op, "no later revision is that old")
 		case r != nil && r.Upload == op.Upload:
 			h.expect(!h.existed(r, op.Start), "P1 a receipt is never denied", op, "it has version %d", r.version)
 			// A refusal as withdrawn is not final, but holds until the withdrawal is undone.

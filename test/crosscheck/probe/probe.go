@@ -22,7 +22,7 @@ import (
 var probes = map[string]func(*trial){
 	"the bound is exact, and one site is enough":            exactBound,
 	"an idle network ages nobody":                           idleNetwork,
-	"past the horizon a retry is too old, never refused":    pastHorizon,
+	"past the horizon a retry is too old, never refused":    pastReceiptRetention,
 	"past the horizon a refused upload stays out":           refusedStaysOut,
 	"lists and labels last from when a version ends":        lasting,
 	"a withdrawn receipt never returns":                     withdrawal,

@@ -37,7 +37,7 @@ func idleNetwork(t *trial) {
 
 var forgetful = api.Object{"generation_period": "200ms", "staleness_bound": 1, "horizon": "1s", "window": "500ms"}
 
-func pastHorizon(t *trial) {
+func pastReceiptRetention(t *trial) {
 	t.create(forgetful)
 	replaced, expired, lone := frame(0, 1, 1), frame(0, 2, 1), frame(1, 2, 1)
 	t.want("the first uploads", t.post(t.a, replaced.Plain(), expired.Plain(), lone.Plain()), "0:1:a 0:2:a 1:1:a")
@@ -105,12 +105,12 @@ func withdrawalAmongStale(t *trial) {
 	t.want("the other site's fate", t.receiptStatus(t.a, "0:1:a"), "expired 3")
 }
 
-// The version is the newest for longer than the horizon, which must not count against it.
+// The version is the newest for longer than the receipt retention, which must not count against it.
 func lasting(t *trial) {
-	const horizon, window = 3 * time.Second, 2 * time.Second
-	t.create(api.Object{"horizon": horizon.String(), "window": window.String()})
+	const receiptRetention, window = 3 * time.Second, 2 * time.Second
+	t.create(api.Object{"horizon": receiptRetention.String(), "window": window.String()})
 	t.send(t.a, frame(0, 1, 1))
-	time.Sleep(horizon + time.Second)
+	time.Sleep(receiptRetention + time.Second)
 	replaced := time.Now()
 	t.send(t.a, frame(0, 2, 1))
 	check := func(what string, limit time.Duration, got, want string) {
@@ -118,14 +118,14 @@ func lasting(t *trial) {
 			t.want(fmt.Sprint(what, " after ", time.Since(replaced)), got, want)
 		}
 	}
-	for ; time.Since(replaced) < horizon && t.failures == nil; time.Sleep(20 * time.Millisecond) {
+	for ; time.Since(replaced) < receiptRetention && t.failures == nil; time.Sleep(20 * time.Millisecond) {
 		check("the labels", window, t.ask(t.reader, "GET", "/shards/0/versions/1?labels=exact", nil, nil), "yes")
 		check("the content", window, reason(t.call(func(node int) error {
 			_, err := t.a.Get(node, api.Path(t.name, "/receipts/%s:0:1:a/content", t.name))
 			return err
 		})), "yes")
-		check("the list", horizon, t.ask(t.reader, "GET", "/shards/0/versions/1", nil, nil), "yes")
-		check("a retry", horizon, t.send(t.a, frame(0, 1, 1)), "0:1:a")
-		check("the fate", horizon, t.receiptStatus(t.a, "0:1:a"), "replaced 2")
+		check("the list", receiptRetention, t.ask(t.reader, "GET", "/shards/0/versions/1", nil, nil), "yes")
+		check("a retry", receiptRetention, t.send(t.a, frame(0, 1, 1)), "0:1:a")
+		check("the fate", receiptRetention, t.receiptStatus(t.a, "0:1:a"), "replaced 2")
 	}
 }

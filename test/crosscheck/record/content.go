@@ -15,7 +15,7 @@ import (
 const (
 	Busy  = 0 // takes the heavy load
 	Pulse = 1 // takes a light, steady one at every node, by which the time limits are measured
-	Brief = 2 // has a horizon of seconds, so that it forgets while the faults go on
+	Brief = 2 // has a receipt retention of seconds, so that it forgets while the faults go on
 )
 
 // An Exchange has the settings that the judge needs.
@@ -25,7 +25,7 @@ type Exchange struct {
 	Bound, HalfLife               int
 	PeriodS                       float64
 	WindowS                       float64 `json:"WindowS"`
-	HorizonS                      float64 `json:"HorizonS"`
+	ReceiptRetentionS             float64 `json:"HorizonS"`
 	QuotaBytes                    int     // of each site
 	Hospitals                     int     // at most; they are the first sites with even numbers, and none of those is ever withdrawn
 	ValidationItems               int

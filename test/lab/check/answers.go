@@ -59,10 +59,10 @@ func (s *shard) checkRefusal(u *upload, a *history.Attempt) bool {
 	case wire.Withdrawn:
 		justified, lacking = s.mayBeWithdrawn(u.Site, a.Done), "nobody had withdrawn the site"
 	case wire.TooOld:
-		// An upload that never counted is past the horizon if it would have been forgotten had it counted.
+		// An upload that never counted is past the receipt retention if it would have been forgotten had it counted.
 		justified = s.mayBeForgotten(u, a.Done) || u.version == 0 && u.anyPeer(func(p *upload) bool {
 			return p.Revision == u.Revision && s.mayBeForgotten(p, a.Done) ||
-				p.Revision > u.Revision && p.mayCount() && p.first.Sent <= a.Done-s.horizon.shortest+clockStep+s.Slack
+				p.Revision > u.Revision && p.mayCount() && p.first.Sent <= a.Done-s.receiptRetention.shortest+clockStep+s.Slack
 		})
 		broken, lacking = ruleTooOld, "it cannot have ended, or been overtaken, a horizon earlier"
 	}
@@ -72,9 +72,9 @@ func (s *shard) checkRefusal(u *upload, a *history.Attempt) bool {
 	return justified
 }
 
-// mayBeForgotten says whether u can have counted, and then ended, a horizon before t.
+// mayBeForgotten says whether u can have counted, and then ended, a whole receipt retention before t.
 func (s *shard) mayBeForgotten(u *upload, t time.Duration) bool {
-	t += clockStep - s.horizon.shortest
+	t += clockStep - s.receiptRetention.shortest
 	sent := func(p *upload) bool { return p.mayCount() && p.first.Sent <= t+s.Slack }
 	if !sent(u) || u.version != 0 && !s.mayBeSucceeded(u.lastListed, t) {
 		return false

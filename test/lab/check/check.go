@@ -92,14 +92,14 @@ func Until(ctx context.Context, r *history.Record) (Result, error) {
 // run is what holds for all shards of a record. It does not change once the shards are being checked.
 type run struct {
 	*history.Record
-	shape                   wire.Shape
-	changes                 []change
-	positivesCap            byte // as a code
-	period, horizon, window duration
-	clock                   *generations
-	outages                 *outages
-	roster                  *roster
-	scores                  *scores
+	shape                            wire.Shape
+	changes                          []change
+	positivesCap                     byte // as a code
+	period, receiptRetention, window duration
+	clock                            *generations
+	outages                          *outages
+	roster                           *roster
+	scores                           *scores
 	// withdrawals holds each site's withdrawals.
 	withdrawals map[uint32][]history.Call
 	// mutes holds each site's mutes.
@@ -116,7 +116,7 @@ type run struct {
 
 func newRun(r *history.Record) (*run, error) {
 	x := r.Exchange
-	if x.StalenessBound == nil || x.HalfLife == nil || x.GenerationPeriod <= 0 || x.Horizon <= 0 {
+	if x.StalenessBound == nil || x.HalfLife == nil || x.GenerationPeriod <= 0 || x.ReceiptRetention <= 0 {
 		return nil, errors.New("the record's exchange lacks its staleness bound, half-life, period or horizon")
 	}
 	c := &run{
@@ -124,8 +124,8 @@ func newRun(r *history.Record) (*run, error) {
 		withdrawals: map[uint32][]history.Call{}, metQuota: hasQuotaRefusals(r), majorityLosses: majorityLosses(r),
 	}
 	c.period = c.durationOf(x.GenerationPeriod, func(ch *history.Change) wire.Duration { return ch.GenerationPeriod })
-	c.horizon = c.durationOf(x.Horizon, func(ch *history.Change) wire.Duration { return ch.Horizon })
-	c.window = c.durationOf(min(x.Window, x.Horizon), func(ch *history.Change) wire.Duration { return ch.Window })
+	c.receiptRetention = c.durationOf(x.ReceiptRetention, func(ch *history.Change) wire.Duration { return ch.ReceiptRetention })
+	c.window = c.durationOf(min(x.Window, x.ReceiptRetention), func(ch *history.Change) wire.Duration { return ch.Window })
 	c.clock = newGenerations(r, c.period.shortest)
 	for x.PositivesCap != 0 && wire.Positives(c.positivesCap) > x.PositivesCap {
 		c.positivesCap--

@@ -179,7 +179,7 @@ func TestMisses(t *testing.T) {
 
 // A node that has forgotten what a revision replaced cannot tell whether one just below it ever counted.
 func TestTooOldForWhatNeverCounted(t *testing.T) {
-	for after, want := range map[time.Duration]int{4 * time.Second: 1, 7 * time.Second: 0} { // the horizon is 6 s
+	for after, want := range map[time.Duration]int{4 * time.Second: 1, 7 * time.Second: 0} { // the receipt retention is 6 s
 		c := newClients(0, "")
 		rec, later := c.recorders[0], history.Upload{Revision: 3, Generation: 1}
 		rec.Upload(history.Call{}, later, c.submit(later, false), nil)

@@ -126,7 +126,7 @@ func (s *shard) checkCalibrationsKept() {
 				continue
 			}
 			for _, call := range s.scores.leftOut[id] {
-				if read.Done+s.Slack < call.Sent && call.Done+s.Slack < read.Sent+s.horizon.shortest-clockStep {
+				if read.Done+s.Slack < call.Sent && call.Done+s.Slack < read.Sent+s.receiptRetention.shortest-clockStep {
 					s.violate(ruleCalibrationKept, "calibration %d was left out %v, though version %d named it %v", id, when(call), read.Number, when(read.Call))
 				}
 			}

@@ -50,7 +50,7 @@ func (m *model) pastBound(generation uint32) bool {
 }
 
 func (m *model) forgotten(r *modelReceipt) bool {
-	return r.endVersion != 0 && m.now-r.ended > time.Duration(m.Exchange.Horizon)
+	return r.endVersion != 0 && m.now-r.ended > time.Duration(m.Exchange.ReceiptRetention)
 }
 
 func (m *model) live(shard uint32) []*modelReceipt {
@@ -247,7 +247,7 @@ func (m *model) read(shard uint32, asked uint64, form wire.LabelForm, list bool)
 		}
 	}
 	if form == wire.NoLabels {
-		kept = m.Exchange.Horizon
+		kept = m.Exchange.ReceiptRetention
 	}
 	switch {
 	case number == 0 || number > uint64(len(versions)) || m.buggy("has no version"):

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/history"
 )
 
-// clockStep is how much earlier than its horizon something may be forgotten, since a cluster's clock moves in steps.
+// clockStep is how long before the end of its retention something may be forgotten, since a cluster's clock moves in steps.
 const clockStep = time.Second
 
 // checkRealTime checks that whatever was asked after a version had been seen, by anyone, got that version or a later one.
@@ -61,7 +61,7 @@ func (s *shard) checkRead(r *history.Read) {
 	case reason == wire.TooOld && r.Asked != 0:
 		kept := s.window.shortest
 		if r.HasList {
-			kept = s.horizon.shortest
+			kept = s.receiptRetention.shortest
 		}
 		released := !r.HasList && s.mayBeSucceeded(r.Asked, r.Done) && (s.mayListWithdrawn(r.Asked, r.Done) || s.listsLost(r.Asked))
 		if !released && !s.mayBeSucceeded(r.Asked, r.Done-kept+clockStep) {

@@ -144,7 +144,7 @@ func (c *run) mostNeeded(site *siteCosts, r quotaRefusal) uint64 {
 		uploads++
 	}
 	payloads := uploads - replacedBefore(c.window.longest)
-	rows := uploads - sentBy(site.firstsSent) - replacedBefore(c.horizon.longest+max(c.horizon.longest/4, time.Second))
+	rows := uploads - sentBy(site.firstsSent) - replacedBefore(c.receiptRetention.longest+max(c.receiptRetention.longest/4, time.Second))
 	return uint64(max(payloads, 0)*payloadBytes + max(rows, 0)*rowBytes)
 }
 

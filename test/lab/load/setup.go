@@ -67,7 +67,7 @@ func (l *Load) settings() wire.Settings {
 	x := l.w.Exchange
 	s := wire.Settings{
 		Name: l.Exchange, Shards: uint32(x.Shards), ItemsPerShard: uint32(x.ItemsPerShard),
-		GenerationPeriod: wire.Duration(x.Generation), StalenessBound: new(uint32(x.StalenessBound)), Horizon: wire.Duration(x.Horizon),
+		GenerationPeriod: wire.Duration(x.Generation), StalenessBound: new(uint32(x.StalenessBound)), ReceiptRetention: wire.Duration(x.Horizon),
 		SiteQuotaBytes: uint64(cmp.Or(x.SiteQuotaBytes, ampleQuotaBytes)),
 	}
 	for c := range x.Classes {

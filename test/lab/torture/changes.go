@@ -33,12 +33,12 @@ func changingSchedule(seed uint64) Schedule {
 		return s
 	}
 	x := s.Workload.Exchange
-	horizon := oneOf(d, 4*time.Second, 9*time.Second, time.Hour)
+	receiptRetention := oneOf(d, 4*time.Second, 9*time.Second, time.Hour)
 	changes := []wire.ExchangeChange{
 		{StalenessBound: new(oneOf[uint32](d, 1, 2, 3))},
 		{StalenessBound: new(oneOf[uint32](d, 8, 20, 56))},
 		{GenerationPeriod: wire.Duration(oneOf(d, x.Generation/2, 2*x.Generation))},
-		{Horizon: wire.Duration(horizon), Window: wire.Duration(oneOf(d, time.Second/2, horizon))},
+		{ReceiptRetention: wire.Duration(receiptRetention), Window: wire.Duration(oneOf(d, time.Second/2, receiptRetention))},
 		{AddClasses: []string{"later1", "later2"}[:1+d.IntN(2)]},
 		{Shards: uint32(x.Shards + oneOf(d, 1, 300))},
 	}

@@ -160,7 +160,7 @@ func (d dice) between(least, most time.Duration) time.Duration {
 
 // workload is light, so that many can run at once, and has few shards, so that uploads meet.
 func (d dice) workload(nodes int) *workload.Workload {
-	// Short lives reach expiry, the horizon and the reclaiming of space. Long ones leave time for a lost payload to be missed.
+	// Short lives reach expiry, the receipt retention and the reclaiming of space. Long ones leave time for a lost payload to be missed.
 	x := oneOf(d,
 		workload.Exchange{Generation: 500 * time.Millisecond, StalenessBound: 4, Horizon: 4 * time.Second},
 		workload.Exchange{Generation: time.Second, StalenessBound: 6, Horizon: 10 * time.Second},

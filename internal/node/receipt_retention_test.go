@@ -12,7 +12,7 @@ import (
 // The state drops a calibration in the step that forgets its rows. The store deletes those only when it next saves.
 func TestNoListCanBeReadWhoseCalibrationHasBeenDropped(t *testing.T) {
 	c := &crowd{testNode: startCluster(t, 1)[0], shape: oneValue, shards: 1}
-	settings := wire.Settings{Name: crowdExchange, Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1, Horizon: wire.Duration(time.Second)}
+	settings := wire.Settings{Name: crowdExchange, Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1, ReceiptRetention: wire.Duration(time.Second)}
 	c.administer("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings}})
 	c.administer(crowdExchange, exchange.AdminOp{Enrol: &exchange.Enrol{Role: wire.RoleSite, List: []wire.Enrolment{{Name: "a", TokenHash: wire.HashToken("a")}}}})
 	c.sites = []exchange.Principal{c.principal("a")}
