@@ -69,7 +69,7 @@ func TestExchanges(t *testing.T) {
 	want := wire.Settings{
 		Name: "xray", Classes: []string{"a", "b", "c"}, Shards: 51, ItemsPerShard: 500, SingleLabel: true,
 		StalenessBound: new(uint32), HalfLife: new(uint32), ParticipationPercent: new(uint32), PositivesCap: 64,
-		GenerationPeriod: wire.Duration(90 * time.Second), ReceiptRetention: wire.Duration(48 * time.Hour), Window: wire.Duration(time.Hour),
+		GenerationPeriod: wire.Duration(90 * time.Second), ReceiptRetention: wire.Duration(48 * time.Hour), PayloadRetention: wire.Duration(time.Hour),
 		SiteQuotaBytes: 1_500_000_000,
 	}
 	if diff := cmp.Diff(want, x.Settings); diff != "" || x.ValidationItems != 4 {
@@ -80,7 +80,7 @@ func TestExchanges(t *testing.T) {
 	want = wire.Settings{
 		Name: "ecg", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1,
 		StalenessBound: new(uint32(16)), HalfLife: new(uint32(4)), ParticipationPercent: new(uint32(5)), PositivesCap: 1024,
-		GenerationPeriod: wire.Duration(30 * time.Minute), ReceiptRetention: wire.Duration(168 * time.Hour), Window: wire.Duration(30 * time.Minute),
+		GenerationPeriod: wire.Duration(30 * time.Minute), ReceiptRetention: wire.Duration(168 * time.Hour), PayloadRetention: wire.Duration(30 * time.Minute),
 		SiteQuotaBytes: 25_000_000 + 24*(6+160) + 3000*(84+2),
 	}
 	if diff := cmp.Diff(want, x.Settings); diff != "" {

@@ -55,7 +55,7 @@ func exchangeCreateCommand() *cobra.Command {
 	participation := optionalNumber(cmd, "participation", "the percentage of sites that must upload before a generation can end (default 5)")
 	f.Uint32Var(&x.PositivesCap, "positives-cap", 0, "a limit on the cap of every site, which starts at 64 positive cases for a hospital and 8 for a clinic: a power of two up to 1024 (default 1024)")
 	duration(&x.ReceiptRetention, "horizon", "how long ended receipts and earlier versions' lists are kept (default 168h, or the window if longer)")
-	duration(&x.Window, "window", "how long earlier versions' labels can still be had; at most the horizon (default one generation)")
+	duration(&x.PayloadRetention, "window", "how long earlier versions' labels can still be had; at most the horizon (default one generation)")
 	f.Var((*sizeFlag)(&x.SiteQuotaBytes), "site-quota", "the most that each node keeps for one site (default 25MB, and about 0.5MB for each shard of 500 x 14)")
 	validation := newValidationFlags(cmd)
 	asJSON := jsonFlag(cmd)
@@ -65,7 +65,7 @@ func exchangeCreateCommand() *cobra.Command {
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		x.Name, x.StalenessBound, x.HalfLife, x.ParticipationPercent = args[0], bound(), halfLife(), participation()
 		zero := firstZero(cmd, map[string]bool{
-			"generation": x.GenerationPeriod == 0, "horizon": x.ReceiptRetention == 0, "window": x.Window == 0, "positives-cap": x.PositivesCap == 0,
+			"generation": x.GenerationPeriod == 0, "horizon": x.ReceiptRetention == 0, "window": x.PayloadRetention == 0, "positives-cap": x.PositivesCap == 0,
 		})
 		if zero != "" { // the cluster would take it for the default
 			return fmt.Errorf("--%s cannot be 0\nNext: give a small value, or leave it out for the default", zero)
@@ -179,7 +179,7 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 		{"half-life", *x.HalfLife},
 		{"positives cap", x.PositivesCap},
 		{"horizon", time.Duration(x.ReceiptRetention)},
-		{"window", time.Duration(x.Window)},
+		{"window", time.Duration(x.PayloadRetention)},
 		{"site quota", console.FormatBytes(int64(x.SiteQuotaBytes))},
 		{"validation items", x.ValidationItems},
 	}

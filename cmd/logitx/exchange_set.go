@@ -40,7 +40,7 @@ refused, and those that were accepted count until they are stale.`,
 	halfLife := optionalNumber(cmd, "half-life", "the generations in which an upload's weight halves, from the next generation on; 0 for no decay")
 	f.DurationVar((*time.Duration)(&change.GenerationPeriod), "generation", 0, "the least length of a generation")
 	f.DurationVar((*time.Duration)(&change.ReceiptRetention), "horizon", 0, "how long ended receipts and earlier versions' lists are kept")
-	f.DurationVar((*time.Duration)(&change.Window), "window", 0, "how long earlier versions' labels can still be had; at most the horizon")
+	f.DurationVar((*time.Duration)(&change.PayloadRetention), "window", 0, "how long earlier versions' labels can still be had; at most the horizon")
 	f.StringSliceVar(&change.AddClasses, "add-class", nil, "append the classes with these `NAMES`, for good")
 	f.Uint32Var(&change.Shards, "shards", 0, "append shards up to this many in all, for good; if the exchange is pinned, see \"logitx manifest append\"")
 	f.Var((*sizeFlag)(&change.SiteQuotaBytes), "site-quota", "the quota of every site that has none of its own")
@@ -53,7 +53,7 @@ refused, and those that were accepted count until they are stale.`,
 	asJSON := jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		zero := firstZero(cmd, map[string]bool{
-			"generation": change.GenerationPeriod == 0, "horizon": change.ReceiptRetention == 0, "window": change.Window == 0, "shards": change.Shards == 0,
+			"generation": change.GenerationPeriod == 0, "horizon": change.ReceiptRetention == 0, "window": change.PayloadRetention == 0, "shards": change.Shards == 0,
 		})
 		if zero != "" {
 			return fmt.Errorf("--%s cannot be 0", zero)

@@ -29,7 +29,7 @@ administrator's or an auditor's credentials.
 "logitx verify DIR" recomputes it. Without --uploads that works only while the cluster still has them.`,
 	}
 	name := cmd.Flags().String("exchange", "", "the exchange's `NAME` (default a reader's own)")
-	// With the uploads, an export can be recomputed after the cluster's window has passed. It is off because it holds each site's
+	// With the uploads, an export can be recomputed after the cluster's payload retention has passed. It is off because it holds each site's
 	// own predictions and takes longer: 3.0 s against 1.1 s for 4,000 shards. Turn it on for an export that must stay checkable. See
 	// journal/backups-and-exports.md.
 	uploads := cmd.Flags().Bool("uploads", false, "keep the sites' uploads too; for administrators only")

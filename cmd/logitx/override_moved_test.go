@@ -14,7 +14,7 @@ import (
 )
 
 // startInZones starts one node for each letter of zones, at the first of the addresses. It enrols one site in an exchange
-// whose window is short, so that copies which were handed over are soon due to be deleted.
+// whose payload retention is short, so that copies which were handed over are soon due to be deleted.
 func (d desk) startInZones(addresses []config.Address, zones string) (nodes map[int]*local.Process, site *client.Client) {
 	hosts := ""
 	for i, zone := range zones {
@@ -34,7 +34,7 @@ func (d desk) startInZones(addresses []config.Address, zones string) (nodes map[
 	return nodes, d.client("site.json")
 }
 
-// A node that has handed shards over keeps their payloads for one more window, with nothing to hold them.
+// A node that has handed shards over keeps their payloads for one more period of payload retention, with nothing to hold them.
 func TestAnOverrideKeepsTheHandedOverCopiesThatItsPlanCounted(t *testing.T) {
 	d := newDesk(t)
 	addresses := must(local.Addresses(4))

@@ -113,7 +113,7 @@ on full disks, or when the uploads must not be kept. Earlier versions that list 
 labels can no longer be had. A site that is withdrawn already can be erased too.`,
 	}
 	undo := cmd.Flags().Bool("undo", false, "admit new uploads again")
-	// Erasing frees the site's space and ends the reading of its values at once, a window earlier than otherwise. That gain was not
+	// Erasing frees the site's space and ends the reading of its values at once, and not after the payload retention. That gain was not
 	// measured. It is off because versions that list the site can then no longer be recomputed. Turn it on for full disks, or for
 	// privacy. See journal/bugs/KNOWN-C9-withdrawal-erases.md.
 	erase := cmd.Flags().Bool("erase", false, "let go of the content of its uploads now, and not after the window")

@@ -66,10 +66,10 @@ type Config struct {
 	// StaleBelow was the oldest generation accepted when the staleness bound was last changed. What was stale then stays so.
 	// After a restore it can be ahead of the generation.
 	StaleBelow uint32 `json:",omitempty"`
-	// These are empty until the receipt retention, or the window, is changed: see retention.go.
-	Buckets        []BucketRun   `json:"Eras,omitempty" hash:"Eras"`
-	FirstWindow    wire.Duration `json:"FirstWindow,omitzero" hash:"FirstWindow"`
-	ClosedBeforeMs uint64        `json:",omitempty"`
+	// These are empty until the receipt retention, or the payload retention, is changed: see retention.go.
+	Buckets               []BucketRun   `json:"Eras,omitempty" hash:"Eras"`
+	FirstPayloadRetention wire.Duration `json:"FirstWindow,omitzero" hash:"FirstWindow"`
+	ClosedBeforeMs        uint64        `json:",omitempty"`
 	// VersionFloor is the highest version of any deleted exchange of this name.
 	VersionFloor uint64 `json:",omitempty"`
 	Deleted      bool   `json:",omitempty"`
@@ -182,10 +182,10 @@ func WithDefaults(s wire.Settings) wire.Settings {
 		s.PositivesCap = maxPositives
 	}
 	if s.ReceiptRetention == 0 {
-		s.ReceiptRetention = max(wire.Duration(7*24*time.Hour), cmp.Or(s.Window, s.GenerationPeriod))
+		s.ReceiptRetention = max(wire.Duration(7*24*time.Hour), cmp.Or(s.PayloadRetention, s.GenerationPeriod))
 	}
-	if s.Window == 0 {
-		s.Window = min(s.GenerationPeriod, s.ReceiptRetention)
+	if s.PayloadRetention == 0 {
+		s.PayloadRetention = min(s.GenerationPeriod, s.ReceiptRetention)
 	}
 	if s.SiteQuotaBytes == 0 {
 		s.SiteQuotaBytes = defaultQuotaBytes(s)
@@ -215,9 +215,9 @@ func checkConfig(n wire.Settings) *wire.Refusal {
 		problem = "an exchange has 1 to 1,048,576 shards"
 	case n.ItemsPerShard == 0 || uint64(n.ItemsPerShard)*uint64(classes) > maxValues:
 		problem = "a shard has 1 to 1,048,576 values (items times classes)"
-	case min(n.GenerationPeriod, n.ReceiptRetention, n.Window) < wire.Duration(time.Millisecond):
+	case min(n.GenerationPeriod, n.ReceiptRetention, n.PayloadRetention) < wire.Duration(time.Millisecond):
 		problem = "the generation period, horizon and window are at least 1ms"
-	case n.Window > n.ReceiptRetention:
+	case n.PayloadRetention > n.ReceiptRetention:
 		problem = "the window is at most the horizon, since content is found by its receipt"
 	case *n.StalenessBound > maxBound || *n.HalfLife > maxBound:
 		problem = "the staleness bound and half-life are at most 1,048,576 generations"

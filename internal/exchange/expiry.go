@@ -8,7 +8,7 @@ import (
 
 // One step of the clock can end millions of receipts, and every node pauses for it at the same entry. So the work is shared
 // among the processors. The state does not depend on how: a worker changes only its own shard, each payload has its place in
-// the window worked out beforehand, and all the rest is sums.
+// the payload retention worked out beforehand, and all the rest is sums.
 
 // fewestInParallel is the number of items from which a step is worth sharing. Tests change it.
 var fewestInParallel = 1 << 16

@@ -69,7 +69,7 @@ func newFlipScript() *flipScript {
 	s.Apply(Command{Genesis: &Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.Level1}})
 	s.adminOp(AdminOp{Request: 7, Create: &wire.NewExchange{ValidationLabels: []byte{0, 1, 1, 0}, Settings: wire.Settings{
 		Name: "x", Classes: []string{"a", "b"}, Shards: 2, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
-		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), ReceiptRetention: wire.Duration(4 * time.Second), Window: wire.Duration(2 * time.Second),
+		StalenessBound: new(uint32(1)), ParticipationPercent: new(uint32(0)), ReceiptRetention: wire.Duration(4 * time.Second), PayloadRetention: wire.Duration(2 * time.Second),
 	}}})
 	s.enrol(wire.RoleSite, "ann", wire.Hospital, "")
 	s.enrol(wire.RoleSite, "bob", wire.Hospital, "")

@@ -18,7 +18,7 @@ func hashedState(sites, shards uint32) *State {
 	settings := wire.Settings{
 		Name: "x", Classes: []string{"a", "b"}, Shards: shards, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
 		StalenessBound: new(uint32(2)), HalfLife: new(uint32(4)), ParticipationPercent: new(uint32(0)), PositivesCap: 1024,
-		ReceiptRetention: wire.Duration(time.Hour), Window: wire.Duration(time.Minute), SiteQuotaBytes: 1 << 30,
+		ReceiptRetention: wire.Duration(time.Hour), PayloadRetention: wire.Duration(time.Minute), SiteQuotaBytes: 1 << 30,
 	}
 	enrol := &Enrol{Role: wire.RoleSite}
 	for site := range sites {

@@ -9,18 +9,18 @@ import (
 
 func TestAHistoryThatUndoesNothingKeepsTheContentOfReplacedReceipts(t *testing.T) {
 	s := hashedState(1, 1)
-	pastWindow := func() bool {
+	pastPayloadRetention := func() bool {
 		trail, _ := s.Exchanges[0].Trail(0, 0)
 		replaced := Receipt{Status: Replaced, Version: 1, End: 2, EndedAtS: trail.Row.AcceptedAtS, AcceptedAtS: trail.Row.AcceptedAtS}
-		return s.Exchanges[0].PastWindow()(&trail, &replaced)
+		return s.Exchanges[0].PastPayloadRetention()(&trail, &replaced)
 	}
 	s.Apply(Command{BeginIncarnation: &BeginIncarnation{After: 0, Incarnation: 7}})
 	s.Apply(Command{BeginIncarnation: &BeginIncarnation{After: 0, Incarnation: 8}}) // another node's request for the same
-	if s.Incarnation != 7 || pastWindow() {
-		t.Errorf("the history is %d, and the content is given up: %v", s.Incarnation, pastWindow())
+	if s.Incarnation != 7 || pastPayloadRetention() {
+		t.Errorf("the history is %d, and the content is given up: %v", s.Incarnation, pastPayloadRetention())
 	}
 	s.Found(Genesis{Incarnation: 9})
-	if !pastWindow() {
+	if !pastPayloadRetention() {
 		t.Error("the content is offered after a restore, whose backup lacks it")
 	}
 }
@@ -46,7 +46,7 @@ func TestACommandInDoubtIsNumberedBetweenTheTwoHistories(t *testing.T) {
 	}
 	past, _ := s.Exchanges[0].Past(0)
 	replaced := Receipt{Status: Replaced, Version: first, End: second, AcceptedAtS: s.clockS(), EndedAtS: s.clockS()}
-	if !past.pastWindow(&past.trails[0], &replaced) {
+	if !past.pastPayloadRetention(&past.trails[0], &replaced) {
 		t.Error("the content of the first is offered, though the override has let it go")
 	}
 }
@@ -69,7 +69,7 @@ func TestOnlyARestoreEndsTheWindow(t *testing.T) {
 		s.Found(Genesis{Incarnation: 9, Provisional: c.restore})
 		replaced := before.Receipt
 		replaced.Status, replaced.End, replaced.EndedAtS = Replaced, replaced.Version+1, s.clockS()
-		offered, retained := !e.PastWindow()(&before, &replaced), e.Retains(0, AppendEnded(nil, &replaced))
+		offered, retained := !e.PastPayloadRetention()(&before, &replaced), e.Retains(0, AppendEnded(nil, &replaced))
 		if offered != c.keeps || retained != c.keeps {
 			t.Errorf("after %s the replaced content is offered: %v, and retained: %v", name, offered, retained)
 		}

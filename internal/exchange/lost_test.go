@@ -77,7 +77,7 @@ func TestEveryUseOfALostPayloadEnds(t *testing.T) {
 	if v, _ := r.version(e, 0, 0); v.Number != 4 || len(v.List) != 1 || v.List[0].Site != "s2" {
 		t.Errorf("the newest version is %+v", v)
 	}
-	if v, _ := r.version(e, 0, 3); len(v.List) != 3 || !v.PastWindow {
+	if v, _ := r.version(e, 0, 3); len(v.List) != 3 || !v.PastPayloadRetention {
 		t.Errorf("the version before is %+v", v)
 	}
 	if e.SiteStatus(0).LostReceipts != 2 || len(e.LostSlots(0)) != 2 || r.state.LostReceipts != 3 {

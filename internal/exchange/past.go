@@ -5,9 +5,9 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// PastWindow returns a test of whether the content of a receipt on a trail is lost, or may by now have been collected.
+// PastPayloadRetention returns a test of whether the content of a receipt on a trail is lost, or may by now have been collected.
 // A backup leaves out the content of those that had ended, and an erasure releases that of its site.
-func (e *Exchange) PastWindow() func(*Trail, *Receipt) bool {
+func (e *Exchange) PastPayloadRetention() func(*Trail, *Receipt) bool {
 	closedBeforeMs, floor := e.closedBeforeMs(), e.state.contentFloor()
 	return func(t *Trail, r *Receipt) bool {
 		return r.Status == Lost || r.Status != Live && (e.keptUntilMs(r) < closedBeforeMs || r.End <= floor || r.AcceptedAtS < t.releasedBeforeS)
@@ -16,9 +16,9 @@ func (e *Exchange) PastWindow() func(*Trail, *Receipt) bool {
 
 // Past is a copy of a shard's slots, from which its earlier versions can be rebuilt.
 type Past struct {
-	shard      uint32
-	trails     []Trail
-	pastWindow func(*Trail, *Receipt) bool
+	shard                uint32
+	trails               []Trail
+	pastPayloadRetention func(*Trail, *Receipt) bool
 	// untrimmedBelow is as in Meta.
 	untrimmedBelow uint64
 	freed          FreedOfShard
@@ -33,7 +33,7 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 	if refusal := e.CheckShard(shard); refusal != nil {
 		return nil, refusal
 	}
-	p := &Past{shard: shard, pastWindow: e.PastWindow(), untrimmedBelow: e.state.UntrimmedBelow, trails: make([]Trail, 0, len(e.shards[shard].seats))}
+	p := &Past{shard: shard, pastPayloadRetention: e.PastPayloadRetention(), untrimmedBelow: e.state.UntrimmedBelow, trails: make([]Trail, 0, len(e.shards[shard].seats))}
 	for i := range e.slots(&e.shards[shard]) {
 		p.trails = append(p.trails, e.trailOf(e.row(shard, i)))
 	}
@@ -102,7 +102,7 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 		for _, m := range later {
 			v.List[len(v.List)-1].Positives[m.Class] = m.Positives
 		}
-		v.PastWindow = v.PastWindow || p.pastWindow(&p.trails[i], &r.Receipt)
+		v.PastPayloadRetention = v.PastPayloadRetention || p.pastPayloadRetention(&p.trails[i], &r.Receipt)
 		v.Ended = AppendEnded(v.Ended, &r.Receipt)
 	}
 	if p.storedChecksum != trailsLayout.Of(p.freed.checksum(), &p.trails) {

@@ -173,7 +173,7 @@ func (e *Exchange) refuseOverQuota(u *Upload) *wire.Refusal {
 	refusal := wire.Refuse(wire.OverQuota,
 		"site %s has used %d bytes of its quota of %d, and an upload needs %d; shard %d is accepted again in %v at the latest",
 		e.testedName(u.Site), used, quota, e.uploadCharge(), u.Shard, guaranteedIn)
-	wait := min(guaranteedIn, time.Duration(e.Window), longestQuotaWait)
+	wait := min(guaranteedIn, time.Duration(e.PayloadRetention), longestQuotaWait)
 	refusal.RetryAfterMs = max(wait, shortestQuotaWait).Milliseconds()
 	return refusal.With("used_bytes", used).With("archive_bytes", inArchive).With("quota_bytes", quota).
 		With("upload_bytes", e.uploadCharge()).With("accepted_in_s", uint64(guaranteedIn.Seconds()))

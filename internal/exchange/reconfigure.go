@@ -13,7 +13,7 @@ import (
 
 // changesConfig is true of the changes that need level 1.
 func changesConfig(c *wire.ExchangeChange) bool {
-	return c.StalenessBound != nil || c.HalfLife != nil || c.GenerationPeriod != 0 || c.ReceiptRetention != 0 || c.Window != 0 ||
+	return c.StalenessBound != nil || c.HalfLife != nil || c.GenerationPeriod != 0 || c.ReceiptRetention != 0 || c.PayloadRetention != 0 ||
 		c.Shards != 0 || len(c.AddClasses) > 0 || c.Manifest != nil
 }
 
@@ -27,7 +27,7 @@ func (e *Exchange) settingsAfter(c *wire.ExchangeChange) wire.Settings {
 	s.HalfLife = cmp.Or(c.HalfLife, s.HalfLife)
 	s.GenerationPeriod = cmp.Or(c.GenerationPeriod, s.GenerationPeriod)
 	s.ReceiptRetention = cmp.Or(c.ReceiptRetention, s.ReceiptRetention)
-	s.Window = cmp.Or(c.Window, s.Window)
+	s.PayloadRetention = cmp.Or(c.PayloadRetention, s.PayloadRetention)
 	s.Shards = cmp.Or(c.Shards, s.Shards)
 	isKnown := func(class string) bool { return slices.Contains(e.Classes, class) }
 	s.Classes = slices.Concat(e.Classes, slices.DeleteFunc(slices.Clone(c.AddClasses), isKnown))
@@ -87,8 +87,8 @@ func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
 	if note(s.ReceiptRetention != e.ReceiptRetention, "set the horizon to %v", time.Duration(s.ReceiptRetention)) {
 		next.Buckets = e.bucketsWith(s.ReceiptRetention)
 	}
-	if note(s.Window != e.Window, "set the window to %v", time.Duration(s.Window)) {
-		next.FirstWindow = e.firstWindow()
+	if note(s.PayloadRetention != e.PayloadRetention, "set the window to %v", time.Duration(s.PayloadRetention)) {
+		next.FirstPayloadRetention = e.firstPayloadRetention()
 		next.ClosedBeforeMs = e.closedBeforeMs()
 	}
 	newClasses := s.Classes[len(e.Classes):]

@@ -57,7 +57,7 @@ func TestChangesThatAreRefused(t *testing.T) {
 		"a manifest and no shards":  {Manifest: &wire.ManifestExtension{Digest: digestOf("second"), Extends: digestOf("first")}},
 		"a class twice":             {AddClasses: []string{"c", "c"}},
 		"a class with no name":      {AddClasses: []string{""}},
-		"a window past the horizon": {Window: wire.Duration(1000 * time.Hour)},
+		"a window past the horizon": {PayloadRetention: wire.Duration(1000 * time.Hour)},
 		"a negative period":         {GenerationPeriod: -1},
 		"too short a half-life":     {StalenessBound: new(uint32(17)), HalfLife: new(uint32(2))},
 	} {
@@ -96,14 +96,14 @@ func TestALowerBoundAppliesAtOnceAndAHigherOneRevivesNothing(t *testing.T) {
 
 func TestNewRetentionTimesHoldForWhatIsStillKept(t *testing.T) {
 	m := newChangeable(t)
-	set := func(receiptRetention, window time.Duration) {
-		m.must(changing(wire.ExchangeChange{ReceiptRetention: wire.Duration(receiptRetention), Window: wire.Duration(window)}))
+	set := func(receiptRetention, payloadRetention time.Duration) {
+		m.must(changing(wire.ExchangeChange{ReceiptRetention: wire.Duration(receiptRetention), PayloadRetention: wire.Duration(payloadRetention)}))
 		m.restart()
 	}
 	want := func(number uint64, kept string) {
 		t.Helper()
 		got := "nothing"
-		if v, refusal := m.version(m.e(), 0, number); refusal == nil && v.PastWindow {
+		if v, refusal := m.version(m.e(), 0, number); refusal == nil && v.PastPayloadRetention {
 			got = "its list"
 		} else if refusal == nil {
 			got = "its content"

@@ -16,7 +16,7 @@ func startTwenty(t *testing.T) (h *harness, upload func(site uint32, generation 
 	h = newHarness(t)
 	settings := wire.Settings{
 		Name: "x", Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1,
-		GenerationPeriod: wire.Duration(time.Second), StalenessBound: new(uint32(1)), Window: wire.Duration(time.Hour),
+		GenerationPeriod: wire.Duration(time.Second), StalenessBound: new(uint32(1)), PayloadRetention: wire.Duration(time.Hour),
 	}
 	h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: settings}}))
 	var revision uint64

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The receipt retention and the window can change without any saved row getting another key.
+// The receipt retention and the payload retention can change without any saved row getting another key.
 
 // BucketRun says that from FromMs on the ledger's clock, the buckets count up from First and each last EachMs.
 type BucketRun struct {
@@ -44,16 +44,18 @@ func (e *Exchange) bucketsWith(receiptRetention wire.Duration) []BucketRun {
 	return append(runs, BucketRun{FromMs: e.state.ClockMs + 1, EachMs: bucketMs(receiptRetention), First: uint64(e.bucket()) + 1})
 }
 
-// firstWindow is the one that the exchange was created with. A Window's UntilMs is always reckoned with it.
-func (c *Config) firstWindow() wire.Duration { return cmp.Or(c.FirstWindow, c.Window) }
+// firstPayloadRetention is the one that the exchange was created with. A Window's UntilMs is always reckoned with it.
+func (c *Config) firstPayloadRetention() wire.Duration {
+	return cmp.Or(c.FirstPayloadRetention, c.PayloadRetention)
+}
 
 // closesAtMs gives the time on the ledger's clock at which the Window with this UntilMs closes.
 func (c *Config) closesAtMs(untilMs uint64) uint64 {
-	return untilMs - ms(c.firstWindow()) + ms(c.Window)
+	return untilMs - ms(c.firstPayloadRetention()) + ms(c.PayloadRetention)
 }
 
-// closedBeforeMs is the UntilMs below which every Window has closed. A longer window opens none again.
+// closedBeforeMs is the UntilMs below which every Window has closed. A longer payload retention opens none again.
 func (e *Exchange) closedBeforeMs() uint64 {
-	now := e.state.ClockMs + ms(e.firstWindow())
-	return max(now-min(now, ms(e.Window)), e.ClosedBeforeMs)
+	now := e.state.ClockMs + ms(e.firstPayloadRetention())
+	return max(now-min(now, ms(e.PayloadRetention)), e.ClosedBeforeMs)
 }

@@ -37,7 +37,7 @@ func (e *Exchange) settingsAsChange() *wire.ExchangeChange {
 		return c
 	}
 	c.StalenessBound, c.HalfLife, c.GenerationPeriod = e.StalenessBound, e.HalfLife, e.GenerationPeriod
-	c.ReceiptRetention, c.Window, c.AddClasses, c.Shards = e.ReceiptRetention, e.Window, e.Classes, e.Shards
+	c.ReceiptRetention, c.PayloadRetention, c.AddClasses, c.Shards = e.ReceiptRetention, e.PayloadRetention, e.Classes, e.Shards
 	if e.ExtendedManifest != (wire.Digest{}) {
 		c.Manifest = &wire.ManifestExtension{Digest: e.ExtendedManifest, Extends: e.Manifest}
 		if e.SmallCopy != (wire.SmallCopy{}) { // an earlier one lacks the appended items

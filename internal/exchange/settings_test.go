@@ -137,13 +137,13 @@ func TestACreationCanBeRepeatedAfterTheValidationSetWasReplaced(t *testing.T) {
 // Content is found by its receipt, so it cannot be had for longer than that is remembered.
 func TestNoExchangeHasAWindowBeyondItsHorizon(t *testing.T) {
 	const day = wire.Duration(24 * time.Hour)
-	for _, given := range []wire.Settings{{GenerationPeriod: 14 * day}, {Window: 14 * day}, {GenerationPeriod: 2 * day, ReceiptRetention: day}, {Window: 2 * day, ReceiptRetention: day}} {
+	for _, given := range []wire.Settings{{GenerationPeriod: 14 * day}, {PayloadRetention: 14 * day}, {GenerationPeriod: 2 * day, ReceiptRetention: day}, {PayloadRetention: 2 * day, ReceiptRetention: day}} {
 		h := newHarness(t)
 		given.Name, given.Classes, given.Shards, given.ItemsPerShard = "x", []string{"a"}, 1, 1
 		refusal := h.apply(h.adminOp("", exchange.AdminOp{Create: &wire.NewExchange{Settings: given}})).Refusal
-		if contrary := given.Window != 0 && given.ReceiptRetention != 0; contrary != (refusal != nil) {
+		if contrary := given.PayloadRetention != 0 && given.ReceiptRetention != 0; contrary != (refusal != nil) {
 			t.Errorf("%+v got %v", given, refusal)
-		} else if refusal == nil && h.state.Exchanges[0].Window > h.state.Exchanges[0].ReceiptRetention {
+		} else if refusal == nil && h.state.Exchanges[0].PayloadRetention > h.state.Exchanges[0].ReceiptRetention {
 			t.Errorf("%+v became %+v", given, h.state.Exchanges[0].Settings)
 		}
 	}

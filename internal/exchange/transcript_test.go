@@ -63,7 +63,7 @@ func (s *script) run() string {
 			Name: name, Classes: arg(s, "classes", []string{"a", "b"}), Shards: s.number("shards", 2), ItemsPerShard: 4,
 			GenerationPeriod: s.duration("period", time.Second), ReceiptRetention: s.duration("horizon", time.Hour),
 			StalenessBound: new(s.number("bound", 2)), ParticipationPercent: new(s.number("participation", 0)),
-			Window: s.duration("window", 0), SiteQuotaBytes: arg(s, "quota", uint64(0)),
+			PayloadRetention: s.duration("window", 0), SiteQuotaBytes: arg(s, "quota", uint64(0)),
 		}}
 		if s.d.HasArg("validation") {
 			n.ValidationLabels = []byte{0, 1, 1, 0}
@@ -240,7 +240,7 @@ func (s *script) readLine(e *exchange.Exchange, shard uint32) string {
 			out += fmt.Sprintf("(calibration %d: %d%+d)", r.Calibration, scale, offset)
 		}
 	}
-	if v.PastWindow {
+	if v.PastPayloadRetention {
 		out += " (list only)"
 	}
 	return out

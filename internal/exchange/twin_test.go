@@ -187,7 +187,7 @@ func runTwin(t *testing.T, rng *rand.Rand, seen map[string]int) {
 				if slices.ContainsFunc(got.List, func(r wire.Listed) bool { return r.Generation+c.bound < got.Generation }) {
 					t.Fatalf("op %d: version %d lists an upload that is past the bound: %+v", op, number, got)
 				}
-				if !got.PastWindow && slices.ContainsFunc(got.Digests, func(d wire.Digest) bool { return h.uses[d] == 0 }) {
+				if !got.PastPayloadRetention && slices.ContainsFunc(got.Digests, func(d wire.Digest) bool { return h.uses[d] == 0 }) {
 					t.Fatalf("op %d: version %d is within its window, but a payload of it is not in use", op, number)
 				}
 				if earlier {

@@ -23,8 +23,8 @@ type Version struct {
 	ChangedIn []uint64
 	// Calibrations is in that order too, with nil for the identity. It is empty until FindCalibrations fills it.
 	Calibrations []*wire.Calibration
-	// PastWindow means that the content of some receipt may have been collected.
-	PastWindow bool
+	// PastPayloadRetention means that the content of some receipt may have been collected.
+	PastPayloadRetention bool
 	// Ended has those of the receipts that have ended since. Only a version that was rebuilt from the past has any.
 	Ended []Ended
 

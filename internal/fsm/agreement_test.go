@@ -251,7 +251,7 @@ func (rs *randomScript) newExchange(number int) *wire.NewExchange {
 		Name: fmt.Sprint("x", number), Classes: []string{"a"}, Shards: scriptShards, ItemsPerShard: 1,
 		StalenessBound:   new(rs.random.Uint32N(4)),
 		GenerationPeriod: wire.Duration(2 * time.Second),
-		Window:           wire.Duration(time.Duration(1+rs.random.IntN(5000)) * time.Millisecond),
+		PayloadRetention: wire.Duration(time.Duration(1+rs.random.IntN(5000)) * time.Millisecond),
 		ReceiptRetention: wire.Duration(12 * time.Second),
 	}
 	return &wire.NewExchange{Settings: settings, ValidationLabels: []byte{0, 1}}

@@ -29,7 +29,7 @@ func TestChangesOfAnExchangeChangeNoVersionAndSurviveSaving(t *testing.T) {
 			seen := publications{oldestAccepted: map[uint32]uint32{}, met: met}
 			for range commandsPerSeed {
 				command := script.nextOrChange(steady.state)
-				if command.OpenInquiry != nil && seed%2 == 0 { // a loss releases payloads that are within the window
+				if command.OpenInquiry != nil && seed%2 == 0 { // a loss releases payloads that are within the payload retention
 					continue
 				}
 				if diff := cmp.Diff(steady.apply(command), restless.apply(command)); diff != "" {
@@ -91,8 +91,8 @@ func (rs *randomScript) nextOrChange(s *exchange.State) exchange.Command {
 		{StalenessBound: new(rs.random.Uint32N(4))},
 		{StalenessBound: new(30 + rs.random.Uint32N(30))},
 		{GenerationPeriod: upTo(wire.Duration(3 * time.Second))},
-		{ReceiptRetention: e.Window + upTo(wire.Duration(20*time.Second))},
-		{Window: upTo(e.ReceiptRetention)},
+		{ReceiptRetention: e.PayloadRetention + upTo(wire.Duration(20*time.Second))},
+		{PayloadRetention: upTo(e.ReceiptRetention)},
 		{AddClasses: []string{fmt.Sprint("class", len(e.Classes))}},
 		{Shards: e.Shards + 1},
 	}
@@ -157,12 +157,12 @@ func (p *publications) requireOneUnchanged(t *testing.T, r *rig, random *rand.Ra
 	if diff := cmp.Diff(was, publishedOf(e, must(v, err))); diff != "" {
 		t.Fatalf("at entry %d a version has changed:\n%s", r.index, diff)
 	}
-	if !v.PastWindow && r.state.LastInquiry == 0 && !e.Retains(was.Shard, v.Ended) {
+	if !v.PastPayloadRetention && r.state.LastInquiry == 0 && !e.Retains(was.Shard, v.Ended) {
 		t.Fatalf("at entry %d a version is within the window, and its payloads have been released", r.index)
 	}
 	note := func(situation string, holds bool) { p.met[situation] = p.met[situation] || holds }
 	note("fewer classes", v.Classes < len(e.Classes))
 	note("another half-life", was.HalfLife != *e.HalfLife)
-	note("kept content", e.FirstWindow != 0 && !v.PastWindow && len(v.Ended) > 0)
-	note("released content", e.FirstWindow != 0 && v.PastWindow)
+	note("kept content", e.FirstPayloadRetention != 0 && !v.PastPayloadRetention && len(v.Ended) > 0)
+	note("released content", e.FirstPayloadRetention != 0 && v.PastPayloadRetention)
 }

@@ -80,7 +80,7 @@ func TestASnapshotsPayloadsAreNeededByEarlierEntries(t *testing.T) {
 	leader.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
 		{Revision: 1, Generation: 1, Digest: content.Digest(), Positives: []byte{1}},
 	}}})
-	// Its receipt is replaced, and stays within its window.
+	// Its receipt is replaced, and stays within its payload retention.
 	later := wire.NewContent(1, []byte{1}, []byte{8})
 	leader.apply(exchange.Command{Record: &exchange.Record{Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
 		{Revision: 2, Generation: 1, Digest: later.Digest(), Positives: []byte{1}},

@@ -16,7 +16,7 @@ import (
 // maxUncounted makes Apply wait when the log is replayed faster than uses can be counted.
 const maxUncounted = 4 << 20
 
-// readSlackMs lets a read that began just inside the window finish. One that is slower still is refused, and retried.
+// readSlackMs lets a read that began just inside the payload retention finish. One that is slower still is refused, and retried.
 const readSlackMs = 1000
 
 // timeToPinAgain is how long peers have to renew the pins that a restart has lost.
@@ -177,7 +177,7 @@ func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Members
 	q.members = members
 	held := members.HeldBy(q.self)
 	q.counted.Store(0)
-	// The state lists what is within its window, so the rest is kept only for the reads that are under way.
+	// The state lists what is within its payload retention, so the rest is kept only for the reads that are under way.
 	q.payloads.Recount(keepUntil(st.ClockMs), func(func(wire.Digest, uint32, uint64)) {
 		// The state does not say which entry made a use, so any may have. A node asks whether it is
 		// whole up to its readmission, and the snapshot that it is sent is usually of a later index.

@@ -11,12 +11,12 @@ import (
 	"github.com/lanternway/logitx/test/knownbug"
 )
 
-// One exchange with a long window once made a restart keep the dead payloads of all for that long.
+// One exchange with a long payload retention once made a restart keep the dead payloads of all for that long.
 func TestARestartKeepsWhatItsLogNeedsAndNoMore(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	m := newRig(t, alone(), wire.Settings{Shards: 1, Window: wire.Duration(time.Hour)})
+	m := newRig(t, alone(), wire.Settings{Shards: 1, PayloadRetention: wire.Duration(time.Hour)})
 	payloads := m.payloads
 	var revision uint64
 	put := func(value byte, bytes int) wire.Digest {

@@ -16,7 +16,7 @@ const (
 	// pastRowsPerSite keeps the search among a site's rows short.
 	pastRowsPerSite = 16
 	// A copy of a shard's slots gives the right list of any version up to its own. It may be late in knowing that labels
-	// are past their window, or need an upload that has been lost, so it is shared only for slotsSharedFor.
+	// are past their payload retention, or need an upload that has been lost, so it is shared only for slotsSharedFor.
 	slotsSharedFor = 500 * time.Millisecond
 )
 

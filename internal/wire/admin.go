@@ -19,8 +19,8 @@ type Settings struct {
 	PositivesCap         uint32  `json:"positives_cap,omitempty"`
 	// ReceiptRetention is how long ended receipts and earlier lists are kept.
 	ReceiptRetention Duration `json:"horizon,omitzero" hash:"Horizon"`
-	// Window is how long the content of an ended receipt is kept.
-	Window Duration `json:"window,omitzero" hash:"Window"`
+	// PayloadRetention is how long the content of an ended receipt is kept.
+	PayloadRetention Duration `json:"window,omitzero" hash:"Window"`
 	// SiteQuotaBytes is the quota of each site that has none of its own.
 	SiteQuotaBytes uint64 `json:"site_quota_bytes,omitempty"`
 }
@@ -39,7 +39,7 @@ type ExchangeChange struct {
 	HalfLife         *uint32  `json:"half_life,omitempty"`
 	GenerationPeriod Duration `json:"generation_period,omitzero"`
 	ReceiptRetention Duration `json:"horizon,omitzero" hash:"Horizon"`
-	Window           Duration `json:"window,omitzero" hash:"Window"`
+	PayloadRetention Duration `json:"window,omitzero" hash:"Window"`
 	// AddClasses are appended, except those that the exchange has.
 	AddClasses []string `json:"add_classes,omitempty"`
 	// Shards is the new total. For an exchange that is pinned, it comes with a Manifest.
@@ -169,7 +169,7 @@ type Amendment struct {
 	PositivesCap *uint32 `json:"positives_cap,omitempty"`
 	// Withdraw takes the site's uploads out of every shard and refuses new ones; false admits new ones again.
 	Withdraw *bool `json:"withdraw,omitempty"`
-	// Erase, beside a Withdraw that is true, lets go of the content of the site's uploads at once, and not after the window.
+	// Erase, beside a Withdraw that is true, lets go of the content of the site's uploads at once, and not after the payload retention.
 	Erase bool `json:"erase,omitempty"`
 	// QuotaBytes gives the site a quota of its own; 0 gives it the exchange's again.
 	QuotaBytes *uint64 `json:"quota_bytes,omitempty"`

@@ -46,7 +46,7 @@ func TestTheFixturesHaveTheLabelsOfEarlierVersions(t *testing.T) {
 				withLabels++
 			}
 		}
-		if withLabels < 30 { // an override has ended the window of most in the first
+		if withLabels < 30 { // an override has ended the payload retention of most in the first
 			t.Errorf("%s has the labels of %d versions", archive, withLabels)
 		}
 	}

@@ -42,7 +42,7 @@ func loadFlags(flags *flag.FlagSet) *load.Options {
 	flags.IntVar(&o.Classes, "classes", 7, "classes")
 	flags.IntVar(&o.Items, "items", 250, "items in a shard")
 	flags.DurationVar(&o.Period, "generation", time.Second, "the generation's period")
-	flags.DurationVar(&o.Window, "window", 15*time.Second, "how long earlier versions keep their labels")
+	flags.DurationVar(&o.PayloadRetention, "window", 15*time.Second, "how long earlier versions keep their labels")
 	// This makes the nodes pack the uploads, which in the lab raised the rate from 13,900 a second to 19,500. It is off because
 	// random values are the harder case for disks and links. Turn it on to check the packed path, which real predictions take. See
 	// journal/packed-payloads.md.

@@ -26,7 +26,7 @@ func recordOneNode(t *testing.T) *record.Record {
 	admin := node.found("init")
 	_, err := cluster.AwaitHealth(ctx, admin)
 	check(t, err)
-	l, err := load.New(ctx, admin, load.Options{Rate: 200, Sites: 8, Shards: 8, Classes: 3, Items: 5, Period: 250 * time.Millisecond, Window: time.Second,
+	l, err := load.New(ctx, admin, load.Options{Rate: 200, Sites: 8, Shards: 8, Classes: 3, Items: 5, Period: 250 * time.Millisecond, PayloadRetention: time.Second,
 		Backups: t.TempDir()})
 	check(t, err)
 	kept := probe.NewKeepsake(ctx, admin)

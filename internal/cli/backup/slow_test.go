@@ -37,7 +37,7 @@ func TestASlowReaderGetsWhatWasReplacedMeanwhile(t *testing.T) {
 			c := cluster.StartTest(t, cluster.Options{Nodes: 1, SegmentBytes: 1 << 20})
 			admin := must(client.New(c.Admin(), client.Options{}))
 			x := must(admin.CreateExchange(ctx, wire.NewExchange{Settings: wire.Settings{
-				Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: items, Window: wire.Duration(time.Millisecond),
+				Name: "x", Classes: []string{"a"}, Shards: shards, ItemsPerShard: items, PayloadRetention: wire.Duration(time.Millisecond),
 			}}))
 			credentials := admin.NewCredentials(wire.RoleSite, "site", x)
 			must(admin.EnrolSites(ctx, "x", []wire.Enrolment{{Name: "site", TokenHash: wire.HashToken(credentials.Token)}}))

@@ -72,7 +72,7 @@ func (l *lab) exportSlowly() {
 // The disks have room for the live uploads one and a half times, so the replacements fit only if what they replace is freed.
 func TestOneReaderWhoExportsSlowlyDoesNotStopTheUploads(t *testing.T) {
 	options := cluster.Options{Nodes: 3, Plan: []cluster.Fault{{Do: cluster.FullDisk}}, DiskBytes: 100 << 20, SegmentBytes: 256 << 10}
-	l := startLabFor(t, options, wire.Settings{Window: wire.Duration(time.Second)})
+	l := startLabFor(t, options, wire.Settings{PayloadRetention: wire.Duration(time.Second)})
 	if left, why := l.replaceAll(1, time.Minute); left > 0 {
 		t.Fatalf("%d of the first uploads have no receipt: %v", left, why)
 	}

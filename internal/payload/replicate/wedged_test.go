@@ -166,7 +166,7 @@ func TestAfterAPowerCutRepairMayUseTheReserve(t *testing.T) {
 }
 
 func TestAfterAPowerCutTheClockGoesOnWithNoNodeInSync(t *testing.T) {
-	l := startWedged(t, wire.Settings{Window: wire.Duration(3 * time.Second)}, noRoomForRepair, func(l *lab, frames []wire.Frame) {
+	l := startWedged(t, wire.Settings{PayloadRetention: wire.Duration(3 * time.Second)}, noRoomForRepair, func(l *lab, frames []wire.Frame) {
 		for _, old := range frames { // which leaves the old ones needed until their window closes
 			f := l.newFrame()
 			f.Shard, f.Revision = old.Shard, 2
@@ -193,7 +193,7 @@ func TestAfterAPowerCutUploadsExpireWhileSitesKeepTrying(t *testing.T) {
 }
 
 func TestASiteCanBeWithdrawnWithNoNodeInSync(t *testing.T) {
-	l := startWedged(t, wire.Settings{Window: wire.Duration(time.Second)}, noRoomForRepair, awaitEveryNodeSynced)
+	l := startWedged(t, wire.Settings{PayloadRetention: wire.Duration(time.Second)}, noRoomForRepair, awaitEveryNodeSynced)
 	l.awaitStuck()
 	l.withdraw("clinic")
 	l.awaitStatus(3, 0)

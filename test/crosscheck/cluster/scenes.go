@@ -77,7 +77,8 @@ func (s *scene) loosen(from, to []int, only string) {
 	s.keep(s.network.heal())
 }
 
-// slowCommits makes every commit slow, and then quick again, which the ledger's clock must not turn into short windows or generations.
+// slowCommits makes every commit slow, and then quick again,
+// which the ledger's clock must not turn into a short retention or short generations.
 func (s *scene) slowCommits() {
 	s.during(record.Fault{Down: s.all(), NoMajority: true}, func() {
 		for range 3 {

@@ -23,7 +23,7 @@ func (h *history) mayBeOverQuota(op *record.Op) bool {
 	for _, list := range voices {
 		slices.SortFunc(list, func(a, b *receipt) int { return a.Revision - b.Revision })
 		for i, r := range list {
-			if !h.surelyPast(r.Shard, r.end, h.x.WindowS, op.Start) {
+			if !h.surelyPast(r.Shard, r.end, h.x.PayloadRetentionS, op.Start) {
 				needed += payloadBytes
 			}
 			// A receipt enters the archive when the site's next one on its shard is issued.

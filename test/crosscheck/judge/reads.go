@@ -11,7 +11,7 @@ import (
 
 const (
 	realTime              = "P2 no reader sees less than was seen before it asked"
-	lastsWindow           = "P2 labels and content last for the window"
+	lastsPayloadRetention = "P2 labels and content last for the window"
 	lastsReceiptRetention = "P1 receipts, fates and lists last for the horizon"
 )
 
@@ -51,8 +51,8 @@ func (h *history) checkVersion(op *record.Op) bool {
 		if op.Form == "none" {
 			h.expect(op.Kind == record.Earlier && s.past(op.Version+1, h.x.ReceiptRetentionS, op.End), lastsReceiptRetention, op, "")
 		} else {
-			gone := s.past(op.Version+1, h.x.WindowS, op.End) || h.listsReleased(op.Shard, op.Version, op.End)
-			h.expect(op.Kind == record.Earlier && gone, lastsWindow, op, "")
+			gone := s.past(op.Version+1, h.x.PayloadRetentionS, op.End) || h.listsReleased(op.Shard, op.Version, op.End)
+			h.expect(op.Kind == record.Earlier && gone, lastsPayloadRetention, op, "")
 		}
 		return false
 	default:
@@ -97,7 +97,7 @@ func (h *history) checkReceipt(op *record.Op) {
 	case r == nil:
 		h.expect(false, "P1 the content is what was sent", op, "no such upload has a receipt")
 	case op.Kind == record.Content && op.Reason == "too_old":
-		h.expect(s.past(r.end, h.x.WindowS, op.End) || h.mayBeReleased(r, op.End), lastsWindow, op, "it ended in version %d", r.end)
+		h.expect(s.past(r.end, h.x.PayloadRetentionS, op.End) || h.mayBeReleased(r, op.End), lastsPayloadRetention, op, "it ended in version %d", r.end)
 	case op.Reason == "too_old":
 		h.expect(s.past(r.end, h.x.ReceiptRetentionS, op.End), lastsReceiptRetention, op, "it ended in version %d", r.end)
 	case op.Kind == record.Content:

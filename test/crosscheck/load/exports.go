@@ -15,7 +15,7 @@ import (
 func (l *Load) playSlowExports(ctx context.Context) {
 	admin := l.admin.Patient()
 	for n := 0; rest(ctx, 5*l.options.Period); n++ {
-		l.export(admin, n%l.Record.Nodes, "uploads=true", func() { rest(ctx, min(l.options.Window+15*time.Second, 45*time.Second)) })
+		l.export(admin, n%l.Record.Nodes, "uploads=true", func() { rest(ctx, min(l.options.PayloadRetention+15*time.Second, 45*time.Second)) })
 	}
 }
 

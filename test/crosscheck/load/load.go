@@ -20,7 +20,7 @@ type Options struct {
 	Seed                          uint64
 	Rate                          int // new uploads a second, before retries
 	Sites, Shards, Classes, Items int
-	Period, Window                time.Duration
+	Period, PayloadRetention      time.Duration
 	Compressible, Twins           bool
 	Backups                       string // a directory, if any are to be taken
 }
@@ -51,11 +51,11 @@ func New(ctx context.Context, admin *api.Client, o Options) (*Load, error) {
 	l := &Load{options: o, admin: admin, founder: admin, Record: &record.Record{Nodes: nodes, Exchanges: []record.Exchange{
 		record.Busy: {Name: name, Classes: o.Classes, Items: o.Items, Shards: o.Shards, Sites: o.Sites,
 			Hospitals: []int{20, 6, 20, 1}[o.Seed%4], ValidationItems: 120, Compressible: o.Compressible, Twins: o.Twins,
-			Bound: 4, HalfLife: []int{3, 1, 0}[o.Seed%3], PeriodS: o.Period.Seconds(), WindowS: o.Window.Seconds(), ReceiptRetentionS: week},
+			Bound: 4, HalfLife: []int{3, 1, 0}[o.Seed%3], PeriodS: o.Period.Seconds(), PayloadRetentionS: o.PayloadRetention.Seconds(), ReceiptRetentionS: week},
 		record.Pulse: {Name: name + "-pulse", Classes: 2, Items: 8, Shards: 12, Sites: nodes * pulseSites, Twins: o.Twins,
-			Bound: 4, PeriodS: 86400, WindowS: 5, ReceiptRetentionS: week},
+			Bound: 4, PeriodS: 86400, PayloadRetentionS: 5, ReceiptRetentionS: week},
 		record.Brief: {Name: name + "-brief", Classes: 3, Items: 40, Shards: 6, Sites: 6 * briefSites,
-			ValidationItems: 60, Bound: 2, HalfLife: 1, PeriodS: 1, WindowS: 3, ReceiptRetentionS: 20},
+			ValidationItems: 60, Bound: 2, HalfLife: 1, PeriodS: 1, PayloadRetentionS: 3, ReceiptRetentionS: 20},
 	}}}
 	for i := range l.Record.Exchanges {
 		l.Record.Exchanges[i].QuotaBytes = ampleQuotaBytes
@@ -102,7 +102,7 @@ func (l *Load) create(node int, x record.Exchange) error {
 	err := l.admin.JSON(node, "POST", "/v1/exchanges", api.Object{
 		"name": x.Name, "classes": classes, "shards": x.Shards, "items_per_shard": x.Items,
 		"staleness_bound": x.Bound, "half_life": x.HalfLife, "positives_cap": 1 << (record.ExchangeCap - 1),
-		"generation_period": fmt.Sprint(x.PeriodS, "s"), "window": fmt.Sprint(x.WindowS, "s"), "horizon": fmt.Sprint(x.ReceiptRetentionS, "s"),
+		"generation_period": fmt.Sprint(x.PeriodS, "s"), "window": fmt.Sprint(x.PayloadRetentionS, "s"), "horizon": fmt.Sprint(x.ReceiptRetentionS, "s"),
 		"site_quota_bytes": x.QuotaBytes, "validation_labels": x.ValidationLabels(),
 	}, nil)
 	if err == nil {
@@ -141,7 +141,7 @@ func (l *Load) Run(ctx context.Context) {
 	l.work.Go(func() { l.playTokens(ctx) })
 	if l.options.Backups != "" {
 		l.work.Go(func() { l.playBackups(ctx, record.Quick, 0) })
-		l.work.Go(func() { l.playBackups(ctx, record.Slow, l.options.Window+5*time.Second) })
+		l.work.Go(func() { l.playBackups(ctx, record.Slow, l.options.PayloadRetention+5*time.Second) })
 	}
 	<-ctx.Done()
 	l.Record.End = record.Now()

@@ -60,11 +60,11 @@ func receiptBefore(ops []*record.Op, i int) *record.Op {
 	return nil
 }
 
-// playLateReader asks for what is about to be freed, or just has been: versions and uploads that are about a window old.
+// playLateReader asks for what is about to be freed, or just has been: versions and uploads that are about as old as the payload retention.
 func (l *Load) playLateReader(ctx context.Context, node int) {
 	random := l.random(-16 - node*16)
 	for rest(ctx, 20*time.Millisecond) {
-		ops, then := l.Record.Snapshot(), record.Now()-l.options.Window.Seconds()+1.5*random.Float64()-0.5
+		ops, then := l.Record.Snapshot(), record.Now()-l.options.PayloadRetention.Seconds()+1.5*random.Float64()-0.5
 		receipt := receiptBefore(ops, sort.Search(len(ops), func(i int) bool { return ops[i].End > then })-1)
 		if receipt == nil {
 			continue

@@ -107,8 +107,8 @@ func withdrawalAmongStale(t *trial) {
 
 // The version is the newest for longer than the receipt retention, which must not count against it.
 func lasting(t *trial) {
-	const receiptRetention, window = 3 * time.Second, 2 * time.Second
-	t.create(api.Object{"horizon": receiptRetention.String(), "window": window.String()})
+	const receiptRetention, payloadRetention = 3 * time.Second, 2 * time.Second
+	t.create(api.Object{"horizon": receiptRetention.String(), "window": payloadRetention.String()})
 	t.send(t.a, frame(0, 1, 1))
 	time.Sleep(receiptRetention + time.Second)
 	replaced := time.Now()
@@ -119,8 +119,8 @@ func lasting(t *trial) {
 		}
 	}
 	for ; time.Since(replaced) < receiptRetention && t.failures == nil; time.Sleep(20 * time.Millisecond) {
-		check("the labels", window, t.ask(t.reader, "GET", "/shards/0/versions/1?labels=exact", nil, nil), "yes")
-		check("the content", window, reason(t.call(func(node int) error {
+		check("the labels", payloadRetention, t.ask(t.reader, "GET", "/shards/0/versions/1?labels=exact", nil, nil), "yes")
+		check("the content", payloadRetention, reason(t.call(func(node int) error {
 			_, err := t.a.Get(node, api.Path(t.name, "/receipts/%s:0:1:a/content", t.name))
 			return err
 		})), "yes")

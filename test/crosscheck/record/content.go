@@ -24,7 +24,7 @@ type Exchange struct {
 	Classes, Items, Shards, Sites int
 	Bound, HalfLife               int
 	PeriodS                       float64
-	WindowS                       float64 `json:"WindowS"`
+	PayloadRetentionS             float64 `json:"WindowS"`
 	ReceiptRetentionS             float64 `json:"HorizonS"`
 	QuotaBytes                    int     // of each site
 	Hospitals                     int     // at most; they are the first sites with even numbers, and none of those is ever withdrawn

@@ -92,14 +92,14 @@ func Until(ctx context.Context, r *history.Record) (Result, error) {
 // run is what holds for all shards of a record. It does not change once the shards are being checked.
 type run struct {
 	*history.Record
-	shape                            wire.Shape
-	changes                          []change
-	positivesCap                     byte // as a code
-	period, receiptRetention, window duration
-	clock                            *generations
-	outages                          *outages
-	roster                           *roster
-	scores                           *scores
+	shape                                      wire.Shape
+	changes                                    []change
+	positivesCap                               byte // as a code
+	period, receiptRetention, payloadRetention duration
+	clock                                      *generations
+	outages                                    *outages
+	roster                                     *roster
+	scores                                     *scores
 	// withdrawals holds each site's withdrawals.
 	withdrawals map[uint32][]history.Call
 	// mutes holds each site's mutes.
@@ -125,7 +125,7 @@ func newRun(r *history.Record) (*run, error) {
 	}
 	c.period = c.durationOf(x.GenerationPeriod, func(ch *history.Change) wire.Duration { return ch.GenerationPeriod })
 	c.receiptRetention = c.durationOf(x.ReceiptRetention, func(ch *history.Change) wire.Duration { return ch.ReceiptRetention })
-	c.window = c.durationOf(min(x.Window, x.ReceiptRetention), func(ch *history.Change) wire.Duration { return ch.Window })
+	c.payloadRetention = c.durationOf(min(x.PayloadRetention, x.ReceiptRetention), func(ch *history.Change) wire.Duration { return ch.PayloadRetention })
 	c.clock = newGenerations(r, c.period.shortest)
 	for x.PositivesCap != 0 && wire.Positives(c.positivesCap) > x.PositivesCap {
 		c.positivesCap--

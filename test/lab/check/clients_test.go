@@ -19,7 +19,7 @@ func testHeader(seed uint64) history.Header {
 	h := history.Header{Seed: seed, Nodes: 3, Start: time.Unix(1e9, 0), Exchange: wire.Settings{
 		Name: "x", Classes: []string{"a", "b", "c"}, Shards: 4, ItemsPerShard: 3,
 		GenerationPeriod: wire.Duration(time.Second), StalenessBound: new(uint32(3)), HalfLife: new(uint32(seed % 4)),
-		SiteQuotaBytes: 1 << 30, PositivesCap: []uint32{1024, 4, 32}[seed%3], ReceiptRetention: wire.Duration(6 * time.Second), Window: wire.Duration(2 * time.Second),
+		SiteQuotaBytes: 1 << 30, PositivesCap: []uint32{1024, 4, 32}[seed%3], ReceiptRetention: wire.Duration(6 * time.Second), PayloadRetention: wire.Duration(2 * time.Second),
 	}}
 	sites, hospitals := 6, []int{3, 0, 4, 1, 2}[seed%5]
 	h.Realistic = seed%2 == 0

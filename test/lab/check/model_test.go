@@ -240,7 +240,7 @@ func (m *model) receiptStatus(r *modelReceipt) (*wire.ReceiptStatus, error) {
 }
 
 func (m *model) read(shard uint32, asked uint64, form wire.LabelForm, list bool) (*wire.Version, error) {
-	versions, number, kept := m.versions[shard], asked, m.Exchange.Window
+	versions, number, kept := m.versions[shard], asked, m.Exchange.PayloadRetention
 	if asked == 0 {
 		if number = uint64(len(versions)); number > 1 && m.buggy("goes back a version") {
 			number--

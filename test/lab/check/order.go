@@ -59,7 +59,7 @@ func (s *shard) checkRead(r *history.Read) {
 			s.violate(ruleMonotonic, "there was no version %d %v after version %d had been seen %v", max(r.Asked, 1), when(r.Call), seen, by)
 		}
 	case reason == wire.TooOld && r.Asked != 0:
-		kept := s.window.shortest
+		kept := s.payloadRetention.shortest
 		if r.HasList {
 			kept = s.receiptRetention.shortest
 		}

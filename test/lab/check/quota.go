@@ -143,7 +143,7 @@ func (c *run) mostNeeded(site *siteCosts, r quotaRefusal) uint64 {
 	if !r.isCost {
 		uploads++
 	}
-	payloads := uploads - replacedBefore(c.window.longest)
+	payloads := uploads - replacedBefore(c.payloadRetention.longest)
 	rows := uploads - sentBy(site.firstsSent) - replacedBefore(c.receiptRetention.longest+max(c.receiptRetention.longest/4, time.Second))
 	return uint64(max(payloads, 0)*payloadBytes + max(rows, 0)*rowBytes)
 }

@@ -20,7 +20,7 @@ func (m *model) overQuota(u history.Upload) bool {
 		if r.Site != u.Site {
 			continue
 		}
-		if r.endVersion == 0 || m.now-r.ended <= time.Duration(m.Exchange.Window) || m.keepsCharging {
+		if r.endVersion == 0 || m.now-r.ended <= time.Duration(m.Exchange.PayloadRetention) || m.keepsCharging {
 			needed += payloadBytes
 		}
 		if sentBefore[r.Shard] && !m.forgotten(r) {

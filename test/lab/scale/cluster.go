@@ -22,15 +22,15 @@ import (
 )
 
 var (
-	name       = flag.String("exchange", "big", "the exchange's name")
-	items      = flag.Int("items", 1, "how many items a shard has")
-	validation = flag.Int("validation", 0, "how many items the validation set has")
-	window     = flag.Duration("window", 30*time.Minute, "for fill, the exchange's window")
-	rate       = flag.Int("rate", 2000, "for churn, uploads a second")
-	duration   = flag.Duration("for", 20*time.Second, "how long to go on")
-	workers    = flag.Int("workers", 48, "how many requests are under way at once")
-	only       = flag.String("nodes", "", "the numbers of the nodes to ask, such as 12; by default all")
-	nth        = flag.Int("revision", 1, "for score, the models' revision")
+	name             = flag.String("exchange", "big", "the exchange's name")
+	items            = flag.Int("items", 1, "how many items a shard has")
+	validation       = flag.Int("validation", 0, "how many items the validation set has")
+	payloadRetention = flag.Duration("window", 30*time.Minute, "for fill, the exchange's window")
+	rate             = flag.Int("rate", 2000, "for churn, uploads a second")
+	duration         = flag.Duration("for", 20*time.Second, "how long to go on")
+	workers          = flag.Int("workers", 48, "how many requests are under way at once")
+	only             = flag.String("nodes", "", "the numbers of the nodes to ask, such as 12; by default all")
+	nth              = flag.Int("revision", 1, "for score, the models' revision")
 )
 
 // remote is the cluster that LOGITX_CREDENTIALS names. All of its sites share a few connections.
@@ -112,7 +112,7 @@ func fill() {
 	r, ctx := connect(), context.Background()
 	x := wire.NewExchange{Settings: wire.Settings{
 		Name: *name, Classes: classNames(), Shards: uint32(*shards), ItemsPerShard: uint32(*items), SiteQuotaBytes: 1 << 50,
-		GenerationPeriod: wire.Duration(time.Second), Window: wire.Duration(*window), StalenessBound: new(uint32(2)), ParticipationPercent: new(uint32(100)),
+		GenerationPeriod: wire.Duration(time.Second), PayloadRetention: wire.Duration(*payloadRetention), StalenessBound: new(uint32(2)), ParticipationPercent: new(uint32(100)),
 	}}
 	for i := range classes * *validation {
 		x.ValidationLabels = append(x.ValidationLabels, byte(min(i%5, 1)^1))

@@ -38,7 +38,7 @@ func changingSchedule(seed uint64) Schedule {
 		{StalenessBound: new(oneOf[uint32](d, 1, 2, 3))},
 		{StalenessBound: new(oneOf[uint32](d, 8, 20, 56))},
 		{GenerationPeriod: wire.Duration(oneOf(d, x.Generation/2, 2*x.Generation))},
-		{ReceiptRetention: wire.Duration(receiptRetention), Window: wire.Duration(oneOf(d, time.Second/2, receiptRetention))},
+		{ReceiptRetention: wire.Duration(receiptRetention), PayloadRetention: wire.Duration(oneOf(d, time.Second/2, receiptRetention))},
 		{AddClasses: []string{"later1", "later2"}[:1+d.IntN(2)]},
 		{Shards: uint32(x.Shards + oneOf(d, 1, 300))},
 	}
