@@ -41,7 +41,7 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 	keys := cmd.Flags().StringArray("encrypt-to", nil, "encrypt it in the age format, to this public `KEY`; may be repeated")
 	keep := cmd.Flags().Int("keep", 0, "save it in a folder, and keep only the newest `N` backups there")
 	asJSON := jsonFlag(cmd)
-	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {
+	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, timeout time.Duration, args []string) error {
 		recipients, err := backup.ParseRecipients(*keys)
 		if err != nil {
 			return console.Misuse(cmd, err)
@@ -74,14 +74,14 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 		var s backup.Summary
 		if path == console.Stream {
 			cmd.SetOut(cmd.ErrOrStderr())
-			s, err = streamBackup(ctx, cmd, c, patience, *allowMissing, recipients)
+			s, err = streamBackup(ctx, cmd, c, timeout, *allowMissing, recipients)
 		} else {
-			s, err = backup.Save(ctx, c, path, patience, *allowMissing, recipients...)
+			s, err = backup.Save(ctx, c, path, timeout, *allowMissing, recipients...)
 		}
 		if err != nil {
 			return err
 		}
-		reportBackup(ctx, cmd, c, s, patience)
+		reportBackup(ctx, cmd, c, s, timeout)
 		if inSeries {
 			err = backup.Prune(path, *keep)
 		}
@@ -89,7 +89,7 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 	})
 }
 
-func streamBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, patience time.Duration, allowMissing bool, recipients []age.Recipient) (s backup.Summary, _ error) {
+func streamBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, timeout time.Duration, allowMissing bool, recipients []age.Recipient) (s backup.Summary, _ error) {
 	if term.IsTerminal(int(os.Stdout.Fd())) {
 		return s, console.Misuse(cmd, errors.New("standard output is a terminal; send the backup to a file or a program"))
 	}
@@ -97,7 +97,7 @@ func streamBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, pat
 	if err != nil {
 		return s, err
 	}
-	if s, err = backup.Stream(ctx, c, out, patience, allowMissing); err != nil {
+	if s, err = backup.Stream(ctx, c, out, timeout, allowMissing); err != nil {
 		return s, err
 	}
 	if err := out.Close(); err != nil {
@@ -110,8 +110,8 @@ func streamBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, pat
 }
 
 // reportBackup does not fail the command, since the backup is good all the same.
-func reportBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, s backup.Summary, patience time.Duration) {
-	if err := backup.Report(ctx, c, s, patience); err != nil {
+func reportBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, s backup.Summary, timeout time.Duration) {
+	if err := backup.Report(ctx, c, s, timeout); err != nil {
 		cmd.PrintErrf("logitx: the cluster could not be told of this backup, and may say that one is overdue: %v\n", err)
 	}
 }

@@ -59,7 +59,7 @@ func withClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Clie
 }
 
 // withPatientClient is for work that may take hours, and limits only how long it waits for the cluster.
-func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error) *cobra.Command {
+func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, timeout time.Duration, args []string) error) *cobra.Command {
 	load := credentialsFlag(cmd)
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

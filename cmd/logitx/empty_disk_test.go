@@ -53,8 +53,8 @@ func (r *floodRig) expectRefusal(transport *http.Transport) error {
 	const uploadBytes = 7 << 10
 	rest, sender := io.Pipe()
 	defer sender.Close()
-	const patience = time.Minute
-	defer time.AfterFunc(patience, func() { sender.Close() }).Stop()
+	const waitTimeout = time.Minute
+	defer time.AfterFunc(waitTimeout, func() { sender.Close() }).Stop()
 	body := struct {
 		io.Reader
 		io.Closer

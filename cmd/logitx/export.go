@@ -34,10 +34,10 @@ administrator's or an auditor's credentials.
 	// journal/backups-and-exports.md.
 	uploads := cmd.Flags().Bool("uploads", false, "keep the sites' uploads too; for administrators only")
 	asJSON := jsonFlag(cmd)
-	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, args []string) error {
+	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, timeout time.Duration, args []string) error {
 		show := console.Progress(cmd.ErrOrStderr())
 		ctx = client.WithProgress(ctx, client.Progress{Prepared: func(percent int) { show("the node is preparing the export: %d%%", percent) }})
-		source := export.Source{Client: c, Exchange: *name, Patience: patience, Progress: showShards(show)}
+		source := export.Source{Client: c, Exchange: *name, Timeout: timeout, Progress: showShards(show)}
 		if own := c.Credentials().Exchange; own != nil {
 			source.Exchange = cmp.Or(*name, own.Name)
 		} else if *name == "" {

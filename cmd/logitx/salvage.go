@@ -35,14 +35,14 @@ room for both unless it is on the same file system. docs/troubleshooting.md says
 	dataDir := cmd.Flags().String("data-dir", "", "the data `DIR`, if it has been moved from where the node's file says")
 	scratch := cmd.Flags().String("scratch", os.TempDir(), "the `DIR` in which to make the copy")
 	asJSON := jsonFlag(cmd)
-	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, _ []string) error {
+	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, timeout time.Duration, _ []string) error {
 		cfg, err := config.Load(*path)
 		if err != nil {
 			return err
 		}
 		cfg.DataDir = cmp.Or(*dataDir, cfg.DataDir)
 		// The comparison may take long, and waits for a cluster that is away. So first make sure that there is one.
-		probe, cancel := context.WithTimeout(ctx, patience)
+		probe, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if _, err := c.AuditLog(probe); err != nil {
 			return err

@@ -42,8 +42,8 @@ The exit status is 1 if anything differs, or could not be checked.`,
 		}
 		return printReport(cmd, report, *asJSON)
 	}
-	online := withPatientClient(cmd, func(ctx context.Context, c *client.Client, patience time.Duration, _ []string) error {
-		return finish(ctx, export.Source{Client: c, Exchange: *name, Patience: patience})
+	online := withPatientClient(cmd, func(ctx context.Context, c *client.Client, timeout time.Duration, _ []string) error {
+		return finish(ctx, export.Source{Client: c, Exchange: *name, Timeout: timeout})
 	}).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		what := export.Selection{Version: *version}

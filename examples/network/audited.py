@@ -15,7 +15,7 @@ from .thin_lies import Array
 
 CANARY = "canary"
 CANARY_ITEMS = 4
-PATIENCE_S = 300
+TIMEOUT_S = 300
 
 
 class AuditedExchange:
@@ -83,7 +83,7 @@ class AuditedExchange:
             model = canary.new_model(canary.generation(), positives=8 * (np.arange(len(self.classes)) == c))
             canary.submit(model, self.shards, logits=np.full((self.items, len(self.classes)), 16.0))
             self._flush(canary, 1)
-            deadline = time.monotonic() + PATIENCE_S
+            deadline = time.monotonic() + TIMEOUT_S
             while not self.muted(CANARY)[c]:
                 if time.monotonic() > deadline:
                     raise RuntimeError(f"the audit of {self.name} has not muted a crude liar")
@@ -91,7 +91,7 @@ class AuditedExchange:
             self.mute(CANARY, c, undo=True)
 
     def _flush(self, site: logitx.Site, uploads: int) -> None:
-        answers = site.flush(timeout_s=PATIENCE_S)
+        answers = site.flush(timeout_s=TIMEOUT_S)
         if [type(answer) for answer in answers] != [logitx.Receipt] * uploads:
             raise RuntimeError(f"{uploads} uploads to {self.name} got {answers[:3]} and {len(answers[3:])} more")
 

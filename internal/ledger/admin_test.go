@@ -30,7 +30,7 @@ func (n *node) insist(verb roster.Verb, other *node) {
 	c := n.c
 	c.t.Helper()
 	c.until("the change is made", func() bool {
-		ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+		ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 		defer cancel()
 		return n.Change(ctx, ledger.Change{Verb: verb, Node: other.Member}) == nil
 	})

@@ -22,8 +22,8 @@ import (
 	"github.com/lanternway/logitx/test/memdisk"
 )
 
-// patience bounds every wait. It is no measure of speed: the simulation has those.
-const patience = 60 * time.Second
+// waitTimeout bounds every wait. It is no measure of speed: the simulation has those.
+const waitTimeout = 60 * time.Second
 
 // cluster is nodes on real sockets, with disks that lose what was not synced.
 type cluster struct {
@@ -218,7 +218,7 @@ func (n *node) rollBack(backup *vfs.MemFS) {
 
 func (c *cluster) until(what string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			for _, n := range c.running() {
 				c.t.Logf("%s: %+v", n.Name, n.Status())
@@ -273,7 +273,7 @@ func (n *node) write(count int) {
 	n.c.t.Helper()
 	var got atomic.Int32
 	n.c.until(n.Name+" gives receipts", func() bool {
-		ctx, cancel := context.WithTimeout(n.c.t.Context(), patience)
+		ctx, cancel := context.WithTimeout(n.c.t.Context(), waitTimeout)
 		defer cancel()
 		var writers sync.WaitGroup
 		for range count - int(got.Load()) {

@@ -52,7 +52,7 @@ func TestALaggardCatchesUpThoughTheLeadMovesDuringEachSnapshot(t *testing.T) {
 	m.mu.Unlock()
 	laggard.isolated.Store(false)
 
-	deadline := time.Now().Add(3 * patience)
+	deadline := time.Now().Add(3 * waitTimeout)
 	for snapshots := 0; laggard.Ready() != nil; {
 		if time.Now().After(deadline) {
 			t.Fatalf("the node still says: %s", laggard.Status().Why)

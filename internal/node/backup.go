@@ -134,7 +134,7 @@ func (n *Node) whileRecognised(c Caller, resets uint64) func() error {
 func (n *Node) barrierAcrossElections() error {
 	for began := time.Now(); ; time.Sleep(watchEvery) {
 		_, err := n.Barrier()
-		if err == nil || time.Since(began) > patience || errors.Is(context.Cause(n.contact.Load().ctx), ledger.ErrClosed) {
+		if err == nil || time.Since(began) > requestTimeout || errors.Is(context.Cause(n.contact.Load().ctx), ledger.ErrClosed) {
 			return err
 		}
 	}

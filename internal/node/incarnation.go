@@ -74,7 +74,7 @@ func (n *Node) beginIncarnation(ctx context.Context, after, highest uint32, why 
 	if !pace.Sleep(ctx, c.Time.Sub(now)) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	_, _ = n.propose(ctx, n.Ledger.ProposeFollowing, exchange.Command{BeginIncarnation: &c}) // the state says how that went
 	incarnation, _ := n.incarnation()

@@ -53,7 +53,7 @@ func (n *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.C
 	n.cold.noteReads(len(digests), preloaded.Seeks+batch.Seeks)
 	if len(lacking) > 0 {
 		n.releasePermit()
-		ctx, cancel := context.WithTimeout(n.whileInContact(), patience)
+		ctx, cancel := context.WithTimeout(n.whileInContact(), requestTimeout)
 		defer cancel()
 		if err := n.copies.ViewFromPeers(ctx, itemsOf(shard, digests), lacking, batch.Set); err != nil {
 			return err

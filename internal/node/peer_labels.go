@@ -41,7 +41,7 @@ func (n *reader) askBlenders(job *delegate.Job) (*blend.Labels, error) {
 	// If all disks are behind, reading the whole list here would only put them further behind.
 	mustWait, timeout := !n.noDeadline && n.payloads.ReadersQueue(), blenderTimeout
 	if mustWait {
-		timeout = patience
+		timeout = requestTimeout
 	}
 	ctx, cancel := context.WithTimeout(n.whileInContact(), timeout)
 	defer cancel()

@@ -35,7 +35,7 @@ func (n *reader) waitContext() (context.Context, context.CancelFunc) {
 	if n.noDeadline {
 		return context.WithCancel(n.whileInContact())
 	}
-	return context.WithTimeout(n.whileInContact(), patience)
+	return context.WithTimeout(n.whileInContact(), requestTimeout)
 }
 
 // takePermit does nothing if one is held.

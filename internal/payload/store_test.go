@@ -204,7 +204,7 @@ func TestHeldPayloadsAreReadableThroughout(t *testing.T) {
 					t.Error(err)
 				}
 				ledger.Lock()
-				clock += patienceMs
+				clock += sweepIntervalMs
 				s.Hold(items[0].Digest, 0, clock)
 				if kept = append(kept, items[0]); len(kept) > 40 {
 					s.Release(kept[0].Digest, 0)

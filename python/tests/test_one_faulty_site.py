@@ -30,7 +30,7 @@ MOST_LOSS = 0.05
 """Of AUROC in one class. docs/design/security.md gives 0.001 for a crude clinic and 0.006 for a crude hospital."""
 AUDITED_PER_SHARD = 100
 """These networks have few shards, so each needs more than the usual four."""
-PATIENCE_S = 40
+TIMEOUT_S = 40
 """A warning is promised within 10 s, and every site is looked at within 30 s."""
 
 
@@ -109,7 +109,7 @@ class Network:
 
     def loss_once_audited(self, before: Array) -> tuple[float, str]:
         """Gives the audit time to undo a lie."""
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + TIMEOUT_S
         while (found := worst_loss(before, self.aurocs()))[0] >= MOST_LOSS and time.monotonic() < deadline:
             time.sleep(0.5)
         return found
@@ -128,7 +128,7 @@ class Network:
         return next(list(site["warning_kinds"]) for site in self.quality()["sites"] if site["name"] == name)
 
     def comes_to_be(self, name: str, *, named: bool) -> bool:
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + TIMEOUT_S
         while bool(self.warnings(name)) != named:
             if time.monotonic() > deadline:
                 return False
@@ -304,7 +304,7 @@ def test_the_operator_sees_that_one_clinic_has_inverted_a_class(cluster: Cluster
 
     network.upload("clinic-x", in_class(COMMON, with_fault("crude", MODELS[3]), MODELS[3]), scored_as=MODELS[3])
     network.upload("clinic-x", MODELS[3], shards=[0])  # a later model, which is scored
-    time.sleep(PATIENCE_S)
+    time.sleep(TIMEOUT_S)
     loss, words = worst_loss(before, network.aurocs())
     quality = network.quality()
     shown = quality["classes"][COMMON]["validation_auroc"]
@@ -351,7 +351,7 @@ def test_a_fault_is_named_beside_hospitals_that_inherit_their_scores(
 
     network.upload("hospital-0", with_fault(fault, MODELS[0]), scored_as=MODELS[0])
     _, words = worst_loss(before, network.aurocs())
-    assert network.comes_to_be("hospital-0", named=True), f"no warning in {PATIENCE_S} s: {words}"
+    assert network.comes_to_be("hospital-0", named=True), f"no warning in {TIMEOUT_S} s: {words}"
 
 
 TWO_CAMPS = known_bug("LIAR-4: without a validation set, one clinic chooses the camp", symptom="^class 13 fell from")
@@ -424,4 +424,4 @@ def test_a_model_whose_classes_are_swapped_everywhere_is_named(cluster: Cluster,
     network = Network(cluster, tmp_path, HOSPITALS)
     for i, name in enumerate(HOSPITALS):
         network.upload(name, swapped(MODELS[0]) if i == 0 else MODELS[i])
-    assert network.comes_to_be("hospital-0", named=True), f"no warning in {PATIENCE_S} s"
+    assert network.comes_to_be("hospital-0", named=True), f"no warning in {TIMEOUT_S} s"

@@ -66,7 +66,7 @@ def pulsed(file: Path, proxy: Proxy, tmp_path: Path) -> Iterator[Link]:
 def test_a_pulse_is_no_answer_but_ends_a_silence_and_brings_advice(
     pulsed: Link, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(Pace, "patience_s", lambda _: 3600.0)
+    monkeypatch.setattr(Pace, "timeout_s", lambda _: 3600.0)
     advice, quiet = list[bool](), Quiet()
     monkeypatch.setattr(pulsed.choice, "hear", lambda _, slow: advice.append(slow))
     assert list(pulsed.upload(pulsed.choice.node, b"", {}, quiet)) == [{"index": 0}]
@@ -82,7 +82,7 @@ def test_pulses_do_not_hold_a_site_beyond_its_time_out(pulsed: Link, monkeypatch
             self.now += 2000.0
             return self.now
 
-    monkeypatch.setattr(Pace, "patience_s", lambda _: 3600.0)
+    monkeypatch.setattr(Pace, "timeout_s", lambda _: 3600.0)
     monkeypatch.setattr(_link, "time", Clock())
     with pytest.raises(SilenceError):
         list(pulsed.upload(pulsed.choice.node, b"", {}, Quiet()))

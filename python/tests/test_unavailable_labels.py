@@ -20,7 +20,7 @@ from logitx._pace import Pace
 
 @pytest.fixture(autouse=True)
 def _no_hurry(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Pace, "patience_s", lambda _: 60.0)
+    monkeypatch.setattr(Pace, "timeout_s", lambda _: 60.0)
     monkeypatch.setattr(_reader, "_SINGLY_S", 600.0)
 
 

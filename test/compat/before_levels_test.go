@@ -35,7 +35,7 @@ func TestABackupFromBeforeLevelsIsRestoredWhole(t *testing.T) {
 
 	// A later version is trimmed, and an export of both kinds verifies without the cluster.
 	saved := filepath.Join(dir, "export")
-	must(export.Source{Client: n.admin, Exchange: "thin", Patience: timeout}.Save(bounded(t), saved, true))
+	must(export.Source{Client: n.admin, Exchange: "thin", Timeout: timeout}.Save(bounded(t), saved, true))
 	expectExportVerified(t, saved)
 	require(t, n.admin.AmendSite(bounded(t), "thin", "clinic-4", wire.Amendment{Withdraw: new(true)}))
 	n.stop()
@@ -44,7 +44,7 @@ func TestABackupFromBeforeLevelsIsRestoredWhole(t *testing.T) {
 	n.expect(t, old, func(path string, a answer) bool {
 		return published(path, a) && strings.Contains(path, "/thin/")
 	})
-	later := must(export.Source{Client: n.admin, Exchange: "thin", Patience: timeout}.Save(bounded(t), saved+"-later", true))
+	later := must(export.Source{Client: n.admin, Exchange: "thin", Timeout: timeout}.Save(bounded(t), saved+"-later", true))
 	for shard := range uint32(len(later.Versions)) {
 		if v := must(n.admin.Version(bounded(t), "thin", client.Query{Shard: shard})); v.Rule != wire.RuleOfLevel0 {
 			t.Errorf("version %d of shard %d has rule %d", v.Number, shard, v.Rule)

@@ -142,7 +142,7 @@ func (n *node) expectAuditEntries(t *testing.T, old recorded) {
 // expectVerified recomputes the newest versions from their uploads.
 func (n *node) expectVerified(t *testing.T) {
 	t.Helper()
-	report, err := export.Source{Client: n.admin, Patience: timeout}.Verify(bounded(t), export.Selection{})
+	report, err := export.Source{Client: n.admin, Timeout: timeout}.Verify(bounded(t), export.Selection{})
 	if err != nil || len(report.Problems)+len(report.TooOld) > 0 || report.Uploads == 0 {
 		t.Errorf("%+v, %v", report, err)
 	}

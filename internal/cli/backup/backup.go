@@ -69,8 +69,8 @@ func CheckFile(path string, identities ...age.Identity) (Summary, error) {
 }
 
 // Save writes a backup to a new file that only its owner can read. That appears checked and synced, or not at all.
-// patience is how long the cluster may be silent or refuse. With recipients, no plaintext reaches the disk.
-func Save(ctx context.Context, c *client.Client, path string, patience time.Duration, allowMissing bool, recipients ...age.Recipient) (s Summary, err error) {
+// timeout is how long the cluster may be silent or refuse. With recipients, no plaintext reaches the disk.
+func Save(ctx context.Context, c *client.Client, path string, timeout time.Duration, allowMissing bool, recipients ...age.Recipient) (s Summary, err error) {
 	if _, err := os.Lstat(path); err == nil {
 		return s, fmt.Errorf("%s exists already, and a backup never replaces a file", path)
 	}
@@ -86,7 +86,7 @@ func Save(ctx context.Context, c *client.Client, path string, patience time.Dura
 	defer os.Remove(f.Name())
 	defer f.Close()
 	var out io.WriteCloser
-	s, err = fetch(ctx, c, patience, allowMissing, func() (_ io.Writer, err error) {
+	s, err = fetch(ctx, c, timeout, allowMissing, func() (_ io.Writer, err error) {
 		if err := f.Truncate(0); err != nil {
 			return nil, err
 		}
@@ -103,12 +103,12 @@ func Save(ctx context.Context, c *client.Client, path string, patience time.Dura
 }
 
 // fetch checks a backup as it passes it on. It calls begin for each try.
-func fetch(ctx context.Context, c *client.Client, patience time.Duration, allowMissing bool, begin func() (io.Writer, error)) (s Summary, err error) {
+func fetch(ctx context.Context, c *client.Client, timeout time.Duration, allowMissing bool, begin func() (io.Writer, error)) (s Summary, err error) {
 	path := "/v1/backup"
 	if allowMissing {
 		path += "?allow_missing=true"
 	}
-	err = c.Download(ctx, path, patience, func(body io.Reader) error {
+	err = c.Download(ctx, path, timeout, func(body io.Reader) error {
 		w, err := begin()
 		if err == nil {
 			s, err = Check(io.TeeReader(body, w))

@@ -10,11 +10,11 @@ import (
 )
 
 // Report tells the cluster that a backup has been saved, so that it can say when the next is overdue.
-func Report(ctx context.Context, c *client.Client, s Summary, patience time.Duration) error {
+func Report(ctx context.Context, c *client.Client, s Summary, timeout time.Duration) error {
 	if s.Level < wire.Level1 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return c.Call(ctx, http.MethodPut, "/v1/backup/saved", wire.SavedBackup{Time: s.Time, Checksum: s.Checksum}, nil)
 }

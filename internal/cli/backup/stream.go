@@ -12,9 +12,9 @@ import (
 
 // Stream writes a backup to w, which cannot take anything back. Its end, with the checksum, follows only once all of it has been
 // checked, so whatever a failure leaves there is not taken for a whole backup.
-func Stream(ctx context.Context, c *client.Client, w io.Writer, patience time.Duration, allowMissing bool) (Summary, error) {
+func Stream(ctx context.Context, c *client.Client, w io.Writer, timeout time.Duration, allowMissing bool) (Summary, error) {
 	out := &laggingWriter{to: w}
-	s, err := fetch(ctx, c, patience, allowMissing, func() (io.Writer, error) {
+	s, err := fetch(ctx, c, timeout, allowMissing, func() (io.Writer, error) {
 		if out.begun {
 			return nil, errors.New("the backup broke off, and a stream cannot begin again\nNext: repeat the command")
 		}

@@ -113,7 +113,7 @@ func (c *Client) StatusAt(ctx context.Context, node int) (s wire.Status, err err
 }
 
 // Status asks every node once, and prefers the view of one that is serving, since a node that is cut off
-// knows only of itself. With one view in hand it waits for a better one no longer than its patience.
+// knows only of itself. With one view in hand it waits for a better one no longer than hedgeAfter.
 func (c *Client) Status(ctx context.Context) (wire.Status, error) {
 	type view struct {
 		node   int
@@ -139,7 +139,7 @@ func (c *Client) Status(ctx context.Context) (wire.Status, error) {
 			return v.status, nil
 		case best == nil:
 			best = &v.status
-			defer time.AfterFunc(c.patience, cancel).Stop()
+			defer time.AfterFunc(c.hedgeAfter, cancel).Stop()
 		case !best.Readable && (v.status.Readable || reachable(v.status) > reachable(*best)):
 			best = &v.status
 		}

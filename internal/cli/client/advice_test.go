@@ -107,7 +107,7 @@ func TestOnALongPathAFewUploadsGoAgainWithoutALookup(t *testing.T) {
 func TestCallsAvoidANodeThatSaysItIsSlow(t *testing.T) {
 	t.Parallel()
 	c := (&fakeCluster{saysSlow: func(node int) bool { return node == 0 }}).start(t)
-	c.patience = time.Hour
+	c.hedgeAfter = time.Hour
 	c.preferred.Store(0)
 	if err := c.Call(t.Context(), http.MethodGet, "/generation", nil, nil); err != nil {
 		t.Fatal(err)

@@ -27,8 +27,8 @@ import (
 type Options struct {
 	// Dial opens the TCP connections, for example over a simulated link. With it, no proxy is used.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
-	// Patience is how long a node may be silent before another is asked too. The default is a second.
-	Patience time.Duration
+	// HedgeAfter is how long a node may be silent before another is asked too. The default is a second.
+	HedgeAfter time.Duration
 	// ConnsPerNode bounds the calls under way at one node; the default is 32. Without a bound, the calls that pile up
 	// in an outage would each open a connection, whose handshake a node has to get through just as it comes back.
 	ConnsPerNode int
@@ -40,7 +40,7 @@ type Options struct {
 type Client struct {
 	credentials wire.Credentials
 	http        *http.Client
-	patience    time.Duration
+	hedgeAfter  time.Duration
 	tls         *tls.Config
 	revoked     *Revoked
 	signer      *config.Signer
@@ -80,7 +80,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 		transport.DialContext = pacedDial(options.Dial)
 	}
 	c := &Client{
-		credentials: credentials, patience: cmp.Or(options.Patience, time.Second),
+		credentials: credentials, hedgeAfter: cmp.Or(options.HedgeAfter, time.Second),
 		tls: tlsConfig.Clone(), tickets: make([]ticket, len(credentials.Addresses)),
 		dial: options.Dial, shunned: make([]atomic.Pointer[time.Time], len(credentials.Addresses)),
 		slowUntil: make([]atomic.Pointer[time.Time], len(credentials.Addresses)),

@@ -48,13 +48,13 @@ func progressOf(ctx context.Context) Progress {
 
 // Download passes a long answer to read, which starts afresh at a node that serves whenever the answer breaks off.
 // There is no limit on the time that it takes, only on how long the cluster may be silent or refuse.
-func (c *Client) Download(ctx context.Context, path string, patience time.Duration, read func(io.Reader) error) error {
+func (c *Client) Download(ctx context.Context, path string, idleTimeout time.Duration, read func(io.Reader) error) error {
 	// A cheap read finds a node that serves. Asking several for the answer itself would make them all work.
 	probe := "/v1/exchanges"
 	if x := c.credentials.Exchange; x != nil {
 		probe = ExchangePath(x.Name)
 	}
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(idleTimeout)
 	for breaks := 0; ; {
 		probing, cancel := context.WithDeadline(ctx, deadline)
 		node, err := c.findServing(probing, probe)
@@ -62,13 +62,13 @@ func (c *Client) Download(ctx context.Context, path string, patience time.Durati
 		if err != nil {
 			return err
 		}
-		began, err := c.downloadAt(ctx, node, path, patience, read)
+		began, err := c.downloadAt(ctx, node, path, idleTimeout, read)
 		refusal := wire.AsRefusal(err)
 		if passing := errors.Is(err, errBrokeOff) || refusal != nil && !refusal.Final; !passing {
 			return err
 		}
 		if began {
-			breaks, deadline = breaks+1, time.Now().Add(patience)
+			breaks, deadline = breaks+1, time.Now().Add(idleTimeout)
 		}
 		wait := waitAfter(err)
 		if breaks > maxBreaks || time.Until(deadline) < wait {
@@ -103,15 +103,15 @@ func (c *Client) findServing(ctx context.Context, probe string) (int, error) {
 
 var errBrokeOff = errors.New("the connection broke")
 
-func (c *Client) downloadAt(ctx context.Context, node int, path string, patience time.Duration, read func(io.Reader) error) (began bool, err error) {
+func (c *Client) downloadAt(ctx context.Context, node int, path string, idleTimeout time.Duration, read func(io.Reader) error) (began bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(patience, func() { cancel(errSilent) })
+	silence := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
 	defer silence.Stop()
 	progress := progressOf(ctx)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
 		if percent, err := strconv.Atoi(header.Get(wire.HeaderProgress)); err == nil {
-			silence.Reset(patience)
+			silence.Reset(idleTimeout)
 			progress.Prepared(percent)
 		}
 		return nil
@@ -125,24 +125,24 @@ func (c *Client) downloadAt(ctx context.Context, node int, path string, patience
 	if wire.AsRefusal(err) != nil {
 		return false, err
 	} else if err != nil {
-		// A node that falls silent before its answer has used up the patience, like one that does so in the middle.
+		// A node that falls silent before its answer has used up the timeout, like one that does so in the middle.
 		return context.Cause(ctx) == errSilent, fmt.Errorf("%w: %w", errBrokeOff, err)
 	}
 	defer resp.Body.Close()
-	return true, read(&watchedBody{Reader: resp.Body, silence: silence, patience: patience, progress: progress})
+	return true, read(&watchedBody{Reader: resp.Body, silence: silence, idleTimeout: idleTimeout, progress: progress})
 }
 
 // watchedBody marks its errors, to tell them from those of whoever reads it.
 type watchedBody struct {
 	io.Reader
-	silence  *time.Timer
-	patience time.Duration
-	progress Progress
-	received int64
+	silence     *time.Timer
+	idleTimeout time.Duration
+	progress    Progress
+	received    int64
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
-	b.silence.Reset(b.patience)
+	b.silence.Reset(b.idleTimeout)
 	defer b.silence.Stop()
 	n, err := b.Reader.Read(p)
 	b.received += int64(n)

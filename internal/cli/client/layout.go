@@ -70,7 +70,7 @@ func (c *Client) ShardRoute(shard uint32, home, except int) Route {
 	r := c.route(c.layout.Load().holders(shard, home%c.Nodes()), home, except)
 	r.hedges = &c.hedges
 	if c.hedges.earn() {
-		r.patience = c.readTime.hedgeAfter(r.patience)
+		r.hedgeAfter = c.readTime.hedgeAfter(r.hedgeAfter)
 	}
 	return r
 }

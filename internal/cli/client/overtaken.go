@@ -16,14 +16,14 @@ var errOvertaken = fmt.Errorf("another node has answered: %w", context.Canceled)
 const mostDiscardedBytes = 128 << 10
 
 // sendRead is Send, except that a try which is overtaken keeps its connection if its own answer comes within the
-// client's patience. Otherwise busy nodes would lose connections to hedges faster than pacedDial replaces them, and the
+// client's hedging delay. Otherwise busy nodes would lose connections to hedges faster than pacedDial replaces them, and the
 // reads would queue here for the rest. The caller must call done once it has closed the response.
 func (c *Client) sendRead(r *http.Request) (resp *http.Response, done func(), err error) {
 	type answer struct {
 		resp *http.Response
 		err  error
 	}
-	try, silentAt := r.Context(), time.Now().Add(min(c.patience, silence))
+	try, silentAt := r.Context(), time.Now().Add(min(c.hedgeAfter, silence))
 	request, cancel := context.WithCancel(context.WithoutCancel(try))
 	answered := make(chan answer)
 	go func() {

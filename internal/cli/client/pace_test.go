@@ -127,7 +127,7 @@ func TestAfterAStallOnlyAnUploadThatHasHadItsTimeIsGivenLess(t *testing.T) {
 	s := &stream{Uploader: u, conn: new(conn), stalled: true, heard: time.Now()}
 	for waited, want := range map[time.Duration]time.Duration{0: silence, silence / 2: silence / 2, 2 * silence: s.lateAfter(1)} {
 		s.flight = []flying{{sent: s.heard.Add(-waited)}}
-		if got := s.patience(1); got != want {
+		if got := s.answerTimeout(1); got != want {
 			t.Errorf("an upload that had waited %v at the last answer is given %v more; want %v", waited, got, want)
 		}
 	}

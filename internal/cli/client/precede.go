@@ -12,7 +12,7 @@ import (
 
 // Precede makes a call of so many bytes that the site's next uploads wait for, such as a model's score. See Along for try.
 //
-// The client's patience allows for a full link, which on a slow one is many seconds. These uploads have only 3 s, so the
+// The client's hedging delay allows for a full link, which on a slow one is many seconds. These uploads have only 3 s, so the
 // call starts at the node that the site last heard from, and goes to a second as soon as the first has fallen silent.
 // It first waits for earlier uploads to be sent, so Run must be running.
 func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Context, node int) error) error {
@@ -32,9 +32,9 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 	connecting := silence + 2*s.path.RTT + s.path.Time(handshakeBytes)
 	sending := silence + s.path.RTT + s.path.Time(bytes)
 	var connectedAt atomic.Pointer[time.Time]
-	route.firstWaits = []time.Duration{min(connecting, sending, route.patience)}
+	route.firstWaits = []time.Duration{min(connecting, sending, route.hedgeAfter)}
 	for range (c.Nodes()-1)/2 - 1 { // the rest of a minority may be silent too
-		route.firstWaits = append(route.firstWaits, min(connecting+s.path.RTT+s.path.Time(bytes), route.patience))
+		route.firstWaits = append(route.firstWaits, min(connecting+s.path.RTT+s.path.Time(bytes), route.hedgeAfter))
 	}
 	route.firstOverdueAt = func() time.Time {
 		at := began.Add(connecting)
@@ -45,7 +45,7 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 		if node, heard := s.lastAnswer(); node == first && heard.Add(sending).After(at) {
 			at = heard.Add(sending)
 		}
-		return began.Add(min(at.Sub(began), route.patience))
+		return began.Add(min(at.Sub(began), route.hedgeAfter))
 	}
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectedAt.CompareAndSwap(nil, new(time.Now())) }}
 	answeredBy, err := Along(ctx, c, route, func(ctx context.Context, node int) (int, error) {

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// A site on a slow link has a patience of many seconds. Here it is an hour, so only silence can make the site move.
+// A site on a slow link has a hedging delay of many seconds. Here it is an hour, so only silence can make the site move.
 func TestAScoreAndItsUploadsLeaveAFrozenNodeWhateverThePatience(t *testing.T) {
 	t.Parallel()
 	const home = 1
@@ -30,7 +30,7 @@ func TestAScoreAndItsUploadsLeaveAFrozenNodeWhateverThePatience(t *testing.T) {
 				return nil
 			}}
 			c := cluster.start(t)
-			c.patience = time.Hour
+			c.hedgeAfter = time.Hour
 			site := c.NewStripes(UploaderOptions{Exchange: "x", FrameBytes: 134, Home: home, Path: Path{RTT: 100 * time.Millisecond}}, 1)
 			var running sync.WaitGroup
 			t.Cleanup(running.Wait)
@@ -73,7 +73,7 @@ func TestAScoreLeavesTwoFrozenNodesOfFiveWhateverThePatience(t *testing.T) {
 		return nil
 	}}
 	c := cluster.start(t)
-	c.patience = time.Hour
+	c.hedgeAfter = time.Hour
 	site := c.NewStripes(UploaderOptions{Exchange: "x", FrameBytes: 134, Home: 1, Path: Path{RTT: 100 * time.Millisecond}}, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()

@@ -42,7 +42,7 @@ func AtAnyNode[T any](ctx context.Context, c *Client, try func(ctx context.Conte
 }
 
 // Along calls try until it succeeds, is finally refused or set aside, or ctx ends with a *NoAnswer.
-// It moves on at once after a failure, and after the route's patience if a node is silent, but then
+// It moves on at once after a failure, and after the route's hedgeAfter if a node is silent, but then
 // leaves that call running: a slow link needs it, and a paused node costs nothing more.
 // So try may be running at several nodes, though never twice at one, and never after Along has returned.
 func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx context.Context, node int) (T, error)) (T, error) {

@@ -7,9 +7,9 @@ import (
 
 // A Route says which nodes a call may ask, and in what order.
 type Route struct {
-	nodes    []int
-	patience time.Duration
-	// firstWaits replace the patience after each of the first few tries.
+	nodes      []int
+	hedgeAfter time.Duration
+	// firstWaits replace hedgeAfter after each of the first few tries.
 	firstWaits []time.Duration
 	// firstOverdueAt, if not nil, may put off the end of the first wait, each time that it is reached.
 	firstOverdueAt func() time.Time
@@ -24,7 +24,7 @@ func (r Route) waitAfterTry(index int) time.Duration {
 	if index < len(r.firstWaits) {
 		return r.firstWaits[index]
 	}
-	return r.patience
+	return r.hedgeAfter
 }
 
 // NoNode stands for no node at all.
@@ -52,7 +52,7 @@ func (c *Client) route(nodes []int, first, except int) Route {
 			shunned = append(shunned, node)
 		}
 	}
-	return Route{nodes: append(fit, shunned...), patience: c.patience}
+	return Route{nodes: append(fit, shunned...), hedgeAfter: c.hedgeAfter}
 }
 
 // isShunned says whether a call has lately found the node silent or failing.
@@ -61,4 +61,4 @@ func (c *Client) isShunned(node int) bool {
 	return until != nil && time.Now().Before(*until)
 }
 
-func (c *Client) shunEnd() *time.Time { return new(time.Now().Add(c.patience)) }
+func (c *Client) shunEnd() *time.Time { return new(time.Now().Add(c.hedgeAfter)) }

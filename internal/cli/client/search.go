@@ -154,8 +154,8 @@ func (u *Uploader) route(first, lookups int) Route {
 	r.nodes = append(r.nodes, slow...)
 	// Uploads that are held up cannot wait long for each node. A mere handshake can: when thousands of sites
 	// return at once all handshakes are slow, and more of them would not help.
-	if r.patience = u.askingTime(lookups); lookups == 0 {
-		r.patience += silence
+	if r.hedgeAfter = u.askingTime(lookups); lookups == 0 {
+		r.hedgeAfter += silence
 	}
 	if u.Path.isLong() {
 		r.firstWaits = u.overlappingTries(lookups)
@@ -216,7 +216,7 @@ func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) 
 		}
 		conns[node] = n
 		if err == nil && u.c.saidSlow(node) && len(route.nodes) > 1 {
-			lastResortAt[node] = time.Now().Add(route.patience)
+			lastResortAt[node] = time.Now().Add(route.hedgeAfter)
 			// A slow leader still answers while the others, who are about to replace it, cannot.
 			if len(doubtful) > 0 && slices.ContainsFunc(route.nodes, func(other int) bool { return !u.c.saidSlow(other) }) {
 				lastResortAt[node] = lastResortAt[node].Add(silence)

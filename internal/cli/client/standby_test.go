@@ -96,7 +96,7 @@ func TestPulsesLengthenTheWaitUpToALimit(t *testing.T) {
 		time.Hour:    silence + longestPulsing + latePulse,
 	} {
 		s.pulsedAt = s.heard.Add(after)
-		if got := s.patience(1); got != want {
+		if got := s.answerTimeout(1); got != want {
 			t.Errorf("with a pulse %v after the last answer, the node has %v and not %v", after, got, want)
 		}
 	}

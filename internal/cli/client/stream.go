@@ -181,7 +181,7 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 		if len(s.flight) == 0 {
 			s.heard, s.flowing = now, false
 			s.doubtIfShunned()
-			s.look.Reset(s.patience(1))
+			s.look.Reset(s.answerTimeout(1))
 		}
 		ups, s.flight = append(ups, up), append(s.flight, flying{up, now})
 	}

@@ -81,7 +81,7 @@ func (s *stream) planLook(now time.Time) {
 	const soonest = 10 * time.Millisecond
 	wait := max(s.Linger-now.Sub(s.heard), min(silence, s.Linger))
 	if len(s.flight) > 0 {
-		wait = s.patience(len(s.flight)) - now.Sub(s.heard)
+		wait = s.answerTimeout(len(s.flight)) - now.Sub(s.heard)
 	}
 	s.look.Reset(max(min(wait, s.upkeepAt.Sub(now)), soonest))
 }
@@ -102,7 +102,7 @@ func (s *stream) isOverdue() bool {
 
 // overdue says whether the node has been quiet for too long. The caller holds s.mu.
 func (s *stream) overdue() bool {
-	return len(s.flight) > 0 && time.Since(s.heard) >= s.patience(len(s.flight))
+	return len(s.flight) > 0 && time.Since(s.heard) >= s.answerTimeout(len(s.flight))
 }
 
 // nextAnswer reads a line that is not a pulse.
@@ -156,8 +156,8 @@ func (s *stream) finish(ctx context.Context) {
 	}
 }
 
-// patience is how long the stream may be quiet with so many uploads in flight. The caller holds s.mu.
-func (s *stream) patience(flying int) time.Duration {
+// answerTimeout is how long the stream may be quiet with so many uploads in flight. The caller holds s.mu.
+func (s *stream) answerTimeout(flying int) time.Duration {
 	usual := silence + s.Path.RTT + s.Path.Time(s.FrameBytes)
 	if s.flowing {
 		// On a full link a lost packet is noticed, and then sent again, behind a queue of a few round trips.
@@ -239,7 +239,7 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 	}
 	began := time.Now()
 	next, err := s.search(ctx, route, doubtful)
-	if err == nil && hasHadItsSay && !slow && !s.Path.isLong() && time.Since(began) > route.patience {
+	if err == nil && hasHadItsSay && !slow && !s.Path.isLong() && time.Since(began) > route.hedgeAfter {
 		// The whole cluster was held up, so the stream's own answers may be about to come. No failover takes longer than Resume.
 		pace.Sleep(ctx, max(nodeTime, min(time.Since(heard)-timing.Resume, timing.Resume/3)))
 	}

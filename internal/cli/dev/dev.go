@@ -34,8 +34,8 @@ type Options struct {
 	Out, Log io.Writer
 }
 
-// patience is how long ports may take to come free, and nodes to stop.
-const patience = 5 * time.Second
+// waitTimeout is how long ports may take to come free, and nodes to stop.
+const waitTimeout = 5 * time.Second
 
 type cluster struct {
 	Options
@@ -98,7 +98,7 @@ func (c *cluster) start(i int) error {
 
 // awaitFree allows for the nodes of a run that has only just been killed.
 func awaitFree(address string) error {
-	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(50 * time.Millisecond) {
 		l, err := net.Listen("tcp", address)
 		if err == nil {
 			return l.Close()
@@ -117,7 +117,7 @@ func (c *cluster) supervise(ctx context.Context) error {
 	}
 	defer admin.Close()
 	reported, running, ready := make([]bool, len(c.nodes)), len(c.nodes), false
-	explainAt := time.Now().Add(2 * patience)
+	explainAt := time.Now().Add(2 * waitTimeout)
 	for tick := time.Tick(50 * time.Millisecond); ctx.Err() == nil; <-tick {
 		for i, p := range c.nodes {
 			if !reported[i] && p.Ended() {
@@ -138,7 +138,7 @@ func (c *cluster) supervise(ctx context.Context) error {
 			ready = true
 			c.reportReady()
 		} else if time.Now().After(explainAt) {
-			explainAt = time.Now().Add(2 * patience)
+			explainAt = time.Now().Add(2 * waitTimeout)
 			fmt.Fprintf(c.Log, "not ready yet: %v\nUntil it is, give commands --credentials %s\n", why, quote(c.dir.madeFile()))
 		}
 	}
@@ -147,7 +147,7 @@ func (c *cluster) supervise(ctx context.Context) error {
 
 // whyNotReady is nil once every running node has answered a linearizable read, and sees the others as healthy.
 func (c *cluster) whyNotReady(ctx context.Context, admin *client.Client) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	whole := true
 	for _, p := range c.nodes {
@@ -216,7 +216,7 @@ func (c *cluster) stop() {
 	for _, p := range c.nodes {
 		_ = p.Signal(syscall.SIGTERM)
 		_ = p.Signal(syscall.SIGCONT)
-		defer time.AfterFunc(patience, func() { _ = p.Kill() }).Stop()
+		defer time.AfterFunc(waitTimeout, func() { _ = p.Kill() }).Stop()
 	}
 	for i, p := range c.nodes {
 		<-p.Done

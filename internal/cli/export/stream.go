@@ -18,8 +18,8 @@ import (
 type Source struct {
 	Client   *client.Client
 	Exchange string
-	// Patience is how long the cluster may be silent or refuse.
-	Patience time.Duration
+	// Timeout is how long the cluster may be silent or refuse.
+	Timeout time.Duration
 	// Progress, if set, is told after each shard how many the export has passed. It begins again if the export has to.
 	Progress func(done, total uint32)
 }
@@ -61,7 +61,7 @@ func (s Source) fetch(ctx context.Context, what Selection, read func(*stream) er
 	if what.Version != 0 {
 		path += fmt.Sprint("&version=", what.Version)
 	}
-	return s.Client.Download(ctx, path, s.Patience, func(body io.Reader) (err error) {
+	return s.Client.Download(ctx, path, s.Timeout, func(body io.Reader) (err error) {
 		in := stream{calibrations: calibrations{}, progress: s.Progress}
 		if in.parts, err = wire.NewPartReader(body, wire.MediaExport, &in.Cut); err != nil {
 			return fmt.Errorf("reading the export: %w", err)

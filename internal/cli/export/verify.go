@@ -36,7 +36,7 @@ func (s Source) Verify(ctx context.Context, what Selection) (r Report, err error
 	if s.Exchange != "" {
 		return s.verifyAfter(ctx, what, newReport())
 	}
-	listing, cancel := context.WithTimeout(ctx, s.Patience)
+	listing, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	exchanges, err := s.Client.Exchanges(listing)
 	r = newReport()

@@ -156,8 +156,8 @@ func removeOptionFiles(fs vfs.FS, dir string) error {
 const (
 	// failedReadPause follows a failed read. Pebble starts a failed compaction again at once, and would otherwise spin.
 	failedReadPause = 20 * time.Millisecond
-	// shortagePatience is how long the creation of a file waits for a descriptor.
-	shortagePatience = 30 * time.Second
+	// shortageTimeout is how long the creation of a file waits for a descriptor.
+	shortageTimeout = 30 * time.Second
 )
 
 // readWatch is the file system of one database. It remembers the errors that the system returned in place of bytes.
@@ -229,7 +229,7 @@ func (w *readWatch) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 func (w *readWatch) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	for began := time.Now(); ; time.Sleep(failedReadPause) {
 		f, err := w.FS.Create(path, category)
-		if !integrity.IsShortage(err) || time.Since(began) > shortagePatience {
+		if !integrity.IsShortage(err) || time.Since(began) > shortageTimeout {
 			return f, err
 		}
 	}

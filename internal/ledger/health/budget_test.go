@@ -87,11 +87,11 @@ func TestThePeersFetchesDoNotStopReadsOnACongestedLink(t *testing.T) {
 			})
 		}
 		time.Sleep(5 * time.Second)
-		const patience = 10 * time.Second
-		reading, stop := context.WithTimeout(ctx, patience)
+		const waitTimeout = 10 * time.Second
+		reading, stop := context.WithTimeout(ctx, waitTimeout)
 		defer stop()
 		if table.GiveWay(reading, "student", answerBytes) != nil {
-			t.Errorf("the only read was not answered in %v, and the budget is %d bytes in debt", patience, table.budget.debt.Load())
+			t.Errorf("the only read was not answered in %v, and the budget is %d bytes in debt", waitTimeout, table.budget.debt.Load())
 		}
 	})
 }

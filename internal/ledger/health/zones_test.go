@@ -36,8 +36,8 @@ func TestTwoWellZonesGoOnBesideAHalfDeafOneOfAnySize(t *testing.T) {
 			pace.Sleep(ctx, 8*time.Second) // every node has reached its verdict by then
 
 			// This is far more than the 3 s that are promised, so that a busy machine cannot fail the test.
-			const patience = 20 * time.Second
-			uploading, stop := context.WithTimeout(ctx, patience)
+			const waitTimeout = 20 * time.Second
+			uploading, stop := context.WithTimeout(ctx, waitTimeout)
 			defer stop()
 			receipts := 0
 			for try := 0; receipts < shards && pace.Sleep(uploading, 100*time.Millisecond); try++ {
@@ -45,7 +45,7 @@ func TestTwoWellZonesGoOnBesideAHalfDeafOneOfAnySize(t *testing.T) {
 			}
 			awaitStatus(ctx, t, c, 2, "any answer", func(s wire.Status) bool {
 				if receipts < shards {
-					t.Errorf("node2 and node3 gave %d of %d receipts in %v; the leader is %q, and status says %q", receipts, shards, patience, s.Leader, s.Summary)
+					t.Errorf("node2 and node3 gave %d of %d receipts in %v; the leader is %q, and status says %q", receipts, shards, waitTimeout, s.Leader, s.Summary)
 				}
 				if slices.ContainsFunc(s.Nodes[1:3], func(n wire.NodeStatus) bool { return n.Slow != "" }) {
 					t.Error("a node of a well zone is called slow")

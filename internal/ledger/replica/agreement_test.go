@@ -109,7 +109,7 @@ func TestAnOverrideByAnotherForkDiscardsNothingHoweverLongItTakes(t *testing.T) 
 	ours := startWith("a", 3, Divergence{}, commandAt(2, 3, 7))
 	survivor := startWith("b", 3, Divergence{}, commandAt(2, 3, 8))
 	tell(survivor, ours)
-	for range 2 * patienceTicks {
+	for range 2 * noContactTicks {
 		ours.Tick()
 	}
 	next := *trio

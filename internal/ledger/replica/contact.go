@@ -94,7 +94,7 @@ func (r *Replica) noteCaughtUp() {
 
 func (r *Replica) inContact() bool {
 	silence := r.now - r.contact.at
-	return silence < patienceTicks && silence+r.contact.missed < overdueTicks
+	return silence < noContactTicks && silence+r.contact.missed < overdueTicks
 }
 
 func (r *Replica) behind() bool {

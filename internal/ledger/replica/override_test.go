@@ -69,7 +69,7 @@ func TestANodeThatRestartsWhileItRejoinsAfterAnOverrideGoesOn(t *testing.T) {
 }
 
 func waitOutTheStart(r *Replica) {
-	for range patienceTicks {
+	for range noContactTicks {
 		r.Tick()
 		r.Saved(len(r.Output().Writes))
 	}

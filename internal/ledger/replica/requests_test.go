@@ -31,7 +31,7 @@ func overfullLeader(t *testing.T) *Replica {
 	self := alone.Members[0]
 	config := Config{Self: self.Address(), KeepBytes: keepBytes, Rand: rand.New(rand.NewPCG(1, 0)), Log: slog.New(slog.DiscardHandler)}
 	r := New(config, Genesis(alone, self.Replica, []byte("genesis")), Origin(), fence.Trusted)
-	for range patienceTicks {
+	for range noContactTicks {
 		r.Tick()
 		commitQueued(r)
 		r.Applied(r.log.processed)

@@ -20,7 +20,7 @@ const (
 	reproposeTicks   = int64(timing.Repropose / TickInterval)
 	rereadTicks      = int64(timing.Reread / TickInterval)
 	stallTicks       = int64(timing.NoCommit / TickInterval)
-	patienceTicks    = int64(timing.NoContact / TickInterval)
+	noContactTicks   = int64(timing.NoContact / TickInterval)
 	overdueTicks     = int64(timing.NoContactByClock / TickInterval)
 	lagTicks         = int64(timing.Lag / TickInterval)
 

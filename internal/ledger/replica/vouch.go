@@ -43,7 +43,7 @@ func (r *Replica) PlanVouch() (needed Vouch, excused []string, err error) {
 		return needed, nil, errors.New("this node's disk is known to be damaged: its log has lost records that it had synced")
 	case !r.fence.Silent() || r.vouched:
 		return needed, nil, ErrNeedsNoVouch
-	case r.now < patienceTicks:
+	case r.now < noContactTicks:
 		return needed, nil, fmt.Errorf("%w: it has only just started", ErrTooEarly)
 	case r.inContact(): // that leader may have just lost its majority
 		return needed, nil, fmt.Errorf("%w: it has just heard from a leader, which may yet let it in", ErrTooEarly)
@@ -162,7 +162,7 @@ func (r *Replica) hearsMajority() bool {
 }
 
 func (r *Replica) isSilent(name string) bool {
-	return name != r.Self.Name && r.now-max(r.lastAnswer(name), 0) >= patienceTicks
+	return name != r.Self.Name && r.now-max(r.lastAnswer(name), 0) >= noContactTicks
 }
 
 // lastAnswer is the last tick at which a node is known to have heard this process, directly or not.

@@ -11,8 +11,8 @@ import (
 
 const (
 	fetchLane = "ledger/fetch/2"
-	// fetchPatience is how long a peer may take to begin its answer, or to make room for more of one.
-	fetchPatience = 10 * time.Second
+	// fetchTimeout is how long a peer may take to begin its answer, or to make room for more of one.
+	fetchTimeout = 10 * time.Second
 )
 
 // Fetch is a stream in the other direction: it sends a request, and calls take with the header and the body that the
@@ -24,7 +24,7 @@ func (t *Transport) Fetch(from roster.Address, request []byte, take func(header 
 	}
 	defer c.Close()
 	defer context.AfterFunc(t.ctx, func() { _ = c.Close() })()
-	_ = c.SetDeadline(time.Now().Add(fetchPatience)) // if it is closed, the write says so
+	_ = c.SetDeadline(time.Now().Add(fetchTimeout)) // if it is closed, the write says so
 	if err := writeFrame(c, request); err != nil {
 		return err
 	}
@@ -57,10 +57,10 @@ func (t *Transport) AcceptFetches(give func(request []byte) (header []byte, body
 	})
 }
 
-// patientWriter fails a write that takes longer than fetchPatience, however long the whole stream takes.
+// patientWriter fails a write that takes longer than fetchTimeout, however long the whole stream takes.
 type patientWriter struct{ conn net.Conn }
 
 func (w patientWriter) Write(b []byte) (int, error) {
-	_ = w.conn.SetWriteDeadline(time.Now().Add(fetchPatience)) // if it is closed, the write says so
+	_ = w.conn.SetWriteDeadline(time.Now().Add(fetchTimeout)) // if it is closed, the write says so
 	return w.conn.Write(b)
 }

@@ -43,7 +43,7 @@ func TestAJobArrivesWholeAndAFailureIsNoAnswer(t *testing.T) {
 		if labels, err := asker.Ask(t.Context(), "holder", holder, &Job{Head: job.Head}); err == nil {
 			t.Errorf("a job that failed gave %v", labels.Exact)
 		}
-		for answers := 0; answers < 2; { // a busy machine may run out of patience
+		for answers := 0; answers < 2; { // a busy machine may time out
 			labels, err := asker.Ask(t.Context(), "holder", holder, job)
 			if err != nil && !errors.Is(err, net.ErrClosed) && !errors.Is(err, context.DeadlineExceeded) {
 				t.Fatal(err)

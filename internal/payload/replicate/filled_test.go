@@ -42,8 +42,8 @@ func (l *lab) fillWithUploads() {
 }
 
 // within returns the last error of try, unless that succeeds in time.
-func (l *lab) within(patience time.Duration, try func() error) error {
-	deadline := time.Now().Add(patience)
+func (l *lab) within(timeout time.Duration, try func() error) error {
+	deadline := time.Now().Add(timeout)
 	for {
 		if err := try(); err == nil || time.Now().After(deadline) || !pace.Sleep(l.ctx, 100*time.Millisecond) {
 			return err

@@ -83,7 +83,7 @@ func (l *link) pin(ctx context.Context, digests []wire.Digest, f payload.Firmnes
 
 func (c *Copies) servePins(_ string, raw net.Conn) {
 	defer context.AfterFunc(c.ctx, func() { _ = raw.Close() })()
-	conn := &impatient{Conn: raw, patience: pinsLast}
+	conn := &idleTimeoutConn{Conn: raw, idleTimeout: pinsLast}
 	for header := make([]byte, 4+1); ; {
 		if _, err := io.ReadFull(conn, header); err != nil {
 			return

@@ -161,25 +161,25 @@ func (pr *pushReader) next() (items []payload.Item, stamp uint64, err error) {
 	return pr.items, le.Uint64(pr.header[4:]), nil
 }
 
-// impatient fails a read or write that makes no progress for about patience, however long the whole takes.
-type impatient struct {
+// idleTimeoutConn fails a read or write that makes no progress for about idleTimeout, however long the whole takes.
+type idleTimeoutConn struct {
 	net.Conn
-	patience          time.Duration
+	idleTimeout       time.Duration
 	readSet, writeSet time.Time
 }
 
-func (c *impatient) Read(b []byte) (int, error) {
-	if time.Since(c.readSet) > c.patience/8 {
+func (c *idleTimeoutConn) Read(b []byte) (int, error) {
+	if time.Since(c.readSet) > c.idleTimeout/8 {
 		c.readSet = time.Now()
-		_ = c.SetReadDeadline(c.readSet.Add(c.patience)) // if it is closed, the read says so
+		_ = c.SetReadDeadline(c.readSet.Add(c.idleTimeout)) // if it is closed, the read says so
 	}
 	return c.Conn.Read(b)
 }
 
-func (c *impatient) Write(b []byte) (int, error) {
-	if time.Since(c.writeSet) > c.patience/8 {
+func (c *idleTimeoutConn) Write(b []byte) (int, error) {
+	if time.Since(c.writeSet) > c.idleTimeout/8 {
 		c.writeSet = time.Now()
-		_ = c.SetWriteDeadline(c.writeSet.Add(c.patience))
+		_ = c.SetWriteDeadline(c.writeSet.Add(c.idleTimeout))
 	}
 	return c.Conn.Write(b)
 }

@@ -23,8 +23,8 @@ const (
 	repairEvery = 50 * time.Millisecond
 	// maxRepairPause is the pause between tries at payloads that no peer gives.
 	maxRepairPause = time.Second
-	// repairPatience is how often a batch that is under way looks whether another peer had better be asked.
-	repairPatience = time.Second
+	// repairHedgeAfter is how often a batch that is under way looks whether another peer had better be asked.
+	repairHedgeAfter = time.Second
 	// A node that has just started cannot know which peer is slow. Until it counts, it looks for a better one so many times as often.
 	looksWhileCatchingUp = 4
 	// suspectAfter gives a copy that is still in a queue or a socket, where no round could see it, time to arrive.

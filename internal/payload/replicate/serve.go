@@ -18,7 +18,7 @@ import (
 func (c *Copies) servePushes(_ string, raw net.Conn) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn := &impatient{Conn: raw, patience: silence}
+	conn := &idleTimeoutConn{Conn: raw, idleTimeout: silence}
 	answers := answers{wake: make(chan struct{}, 1)}
 	var sender sync.WaitGroup
 	defer sender.Wait()
@@ -92,8 +92,8 @@ func (a *answers) send(ctx context.Context, w io.Writer) {
 }
 
 const (
-	// flushEvery is well below viewPatience, after which a reader asks another peer too.
-	flushEvery = viewPatience / 3
+	// flushEvery is well below viewHedgeAfter, after which a reader asks another peer too.
+	flushEvery = viewHedgeAfter / 3
 	// maxReadsForPeers bounds the threads that wait for a disk on behalf of peers, which give up and ask again if it hangs.
 	maxReadsForPeers = 256
 )
@@ -101,7 +101,7 @@ const (
 // serveFetches asks nothing of the ledger: a cluster that all lost power needs its fenced nodes' payloads.
 func (c *Copies) serveFetches(_ string, raw net.Conn) {
 	defer context.AfterFunc(c.ctx, func() { _ = raw.Close() })()
-	conn := &impatient{Conn: raw, patience: 2 * idle.MaxAge}
+	conn := &idleTimeoutConn{Conn: raw, idleTimeout: 2 * idle.MaxAge}
 	w := bufio.NewWriterSize(conn, writeBufferBytes)
 	const digestBytes = len(wire.Digest{})
 	request := make([]byte, maxFetchDigests*digestBytes)

@@ -14,15 +14,15 @@ import (
 	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
-// replaceAll uploads a revision of every shard, for at most patience. It returns how many got no receipt, and the last refusal.
-func (l *lab) replaceAll(revision uint64, patience time.Duration) (left int, why *wire.Refusal) {
+// replaceAll uploads a revision of every shard, for at most timeout. It returns how many got no receipt, and the last refusal.
+func (l *lab) replaceAll(revision uint64, timeout time.Duration) (left int, why *wire.Refusal) {
 	const shards, atOnce = 4000, 100
 	frames := make([]wire.Frame, shards)
 	for i := range frames {
 		frames[i] = l.newFrame()
 		frames[i].Shard, frames[i].Revision = uint32(i), revision
 	}
-	for deadline := time.Now().Add(patience); len(frames) > 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(timeout); len(frames) > 0 && time.Now().Before(deadline); {
 		some := frames[max(len(frames)-atOnce, 0):]
 		answers, err := l.send(1, some...)
 		if err != nil {

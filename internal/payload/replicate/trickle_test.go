@@ -25,7 +25,7 @@ func (c trickling) Write(b []byte) (written int, err error) {
 	const pieceBytes = 200
 	c.begun()
 	for written < len(b) && err == nil {
-		time.Sleep(viewPatience / 15)
+		time.Sleep(viewHedgeAfter / 15)
 		var n int
 		n, err = c.Conn.Write(b[written:min(written+pieceBytes, len(b))])
 		written += n
@@ -111,7 +111,7 @@ func TestARepairDoesNotWaitForAPeerThatTricklesWhileAnotherHasThePayloads(t *tes
 			err := nodes[2].store.ViewStored(wire.Digest(d), func(data []byte) {
 				_, _ = conn.Write(append(le.AppendUint32(nil, uint32(len(data))), data...))
 			})
-			if err != nil || !pace.Sleep(t.Context(), repairPatience/3) {
+			if err != nil || !pace.Sleep(t.Context(), repairHedgeAfter/3) {
 				return
 			}
 		}
@@ -138,6 +138,6 @@ func TestANodeThatCatchesUpDoesNotWaitOutItsPatienceAtANarrowPeer(t *testing.T) 
 				return false
 			}
 		}
-		return asked.Load() && time.Since(began) < repairPatience
+		return asked.Load() && time.Since(began) < repairHedgeAfter
 	})
 }

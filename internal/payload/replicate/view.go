@@ -18,8 +18,8 @@ import (
 // ErrUnreachable means that a payload is on none of the nodes that answered, and that some did not.
 var ErrUnreachable = errors.New("a node that may have the payload cannot be reached")
 
-// viewPatience is how long a reader waits for a peer that sends nothing before it also asks the next.
-const viewPatience = 150 * time.Millisecond
+// viewHedgeAfter is how long a reader waits for a peer that sends nothing before it also asks the next.
+const viewHedgeAfter = 150 * time.Millisecond
 
 // View calls use once with the content of each item, checked, from this node or else from its peers. The calls
 // are serial, in any order, and over when View returns.
@@ -133,9 +133,9 @@ const (
 // outpaced by another in the repair.
 func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int, purpose purpose, use func(int, []byte) bool) (rest []int, why error) {
 	links, all := c.sources(items[wanted[0]].Group)
-	patience, looks := viewPatience, 1
+	hedgeAfter, looks := viewHedgeAfter, 1
 	if purpose == forRepair {
-		patience = repairPatience
+		hedgeAfter = repairHedgeAfter
 		if _, counted := c.cluster.Replica(); !counted {
 			looks = looksWhileCatchingUp
 		}
@@ -150,7 +150,7 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 	fetchCtx, cancel := context.WithCancel(ctx)
 	var fetches sync.WaitGroup
 	results := make(chan error, len(links))
-	ticker := time.NewTicker(patience / time.Duration(looks))
+	ticker := time.NewTicker(hedgeAfter / time.Duration(looks))
 	defer ticker.Stop()
 
 	rest = wanted

@@ -19,18 +19,18 @@ const (
 	smallBodyBytes = 64 << 10
 	// timeToHangUp is how long a refused sender has to read its refusal and go, before its body is read after all.
 	timeToHangUp = 250 * time.Millisecond
-	// drainPatience and maxDrainedBytes bound the reading of a body that will not be used.
-	drainPatience   = time.Second
+	// drainTimeout and maxDrainedBytes bound the reading of a body that will not be used.
+	drainTimeout    = time.Second
 	maxDrainedBytes = 8 << 20
 )
 
-// patientBody reads a request's body. It gives up on a sender that is silent for longer than its patience,
+// patientBody reads a request's body. It gives up on a sender that is silent for longer than idleTimeout,
 // or that has fallen that far behind slowestBytesPerS.
 type patientBody struct {
-	w        http.ResponseWriter
-	r        *http.Request
-	rc       *http.ResponseController
-	patience time.Duration
+	w           http.ResponseWriter
+	r           *http.Request
+	rc          *http.ResponseController
+	idleTimeout time.Duration
 	// The sender's pace is that of the bytes received since began.
 	began    time.Time
 	received int
@@ -44,7 +44,7 @@ func patiently(w http.ResponseWriter, r *http.Request) *patientBody {
 	if routed, ok := w.(*response); ok {
 		w = routed.ResponseWriter // abandon needs net/http's own
 	}
-	return &patientBody{w: w, r: r, rc: http.NewResponseController(w), patience: silence}
+	return &patientBody{w: w, r: r, rc: http.NewResponseController(w), idleTimeout: silence}
 }
 
 // restart judges the sender's pace afresh from the next read. A stream of uploads may last for days, so each of its frames is timed by itself.
@@ -57,7 +57,7 @@ func (b *patientBody) restart() {
 }
 
 // slack is how long the deadlines are left where they are.
-func (b *patientBody) slack() time.Duration { return b.patience / 16 }
+func (b *patientBody) slack() time.Duration { return b.idleTimeout / 16 }
 
 // renewDeadlines gives the sender time for more. It does so only now and then, as moving a deadline costs more than reading the clock.
 func (b *patientBody) renewDeadlines() {
@@ -70,7 +70,7 @@ func (b *patientBody) renewDeadlines() {
 	}
 	b.renewed = now
 	b.behind = max(now.Sub(b.began)-timeFor(b.received), 0)
-	_ = b.rc.SetReadDeadline(now.Add(b.patience + b.slack() - b.behind))
+	_ = b.rc.SetReadDeadline(now.Add(b.idleTimeout + b.slack() - b.behind))
 	// A body may take longer than WriteTimeout, and what is written after it must not find the deadline passed.
 	_ = b.rc.SetWriteDeadline(now.Add(WriteTimeout))
 }
@@ -95,7 +95,7 @@ func (b *patientBody) drain() {
 		_ = b.rc.SetReadDeadline(time.Now().Add(time.Second)) // net/http reads on, and no body may come
 		return
 	}
-	b.patience = drainPatience
+	b.idleTimeout = drainTimeout
 	b.renewed = time.Time{}
 	b.restart()
 	_, _ = io.CopyN(io.Discard, b, maxDrainedBytes)
@@ -142,12 +142,12 @@ func seeOff(socket net.Conn, farewell []byte) {
 	// A sender that has hung up answers our last word with a reset, and drops the rest.
 	// One that has not is still sending, and reads only afterwards.
 	began := time.Now()
-	_ = socket.SetWriteDeadline(began.Add(drainPatience))
+	_ = socket.SetWriteDeadline(began.Add(drainTimeout))
 	_, err := socket.Write(farewell)
 	discarded := make([]byte, 4<<10)
 	for received := 0; err == nil && received < maxDrainedBytes; {
 		behind := max(time.Since(began)-timeFor(received), 0)
-		_ = socket.SetReadDeadline(time.Now().Add(drainPatience - behind))
+		_ = socket.SetReadDeadline(time.Now().Add(drainTimeout - behind))
 		var n int
 		n, err = socket.Read(discarded)
 		received += n

@@ -211,7 +211,7 @@ func (s *uploadStream) readFrames(config *exchange.Config, body *patientBody, ad
 			p.settle(0, refusal)
 			break
 		}
-		// Room always comes: every upload that holds some is answered within the node's patience.
+		// Room always comes: every upload that holds some is answered within the node's request timeout.
 		p.admitted = admitted.Take(len(*p.content))
 		waited := p.admitted.Sub(p.arrived) > longWaitForRoom
 		// What arrived whole counts even if the client has gone, unless others are waiting too. A client that has

@@ -12,7 +12,7 @@ LATE_S = 0.25
 """A node that keeps up answers within this much more than the link explains."""
 LONG_PATH_S = 0.1
 """From this round trip on, connecting to another node takes a large part of the 3 s that a failover has."""
-MAX_PATIENCE_S = 120.0
+MAX_TIMEOUT_S = 120.0
 MAX_BATCH = 256
 """The most frames that a client which reads only after it has sent may put in a request."""
 LANES = 3
@@ -45,11 +45,11 @@ class Pace:
         self._queueing_s = 0.0
         """A moving mean of how much longer requests of uploads take than the quickest did."""
 
-    def patience_s(self) -> float:
+    def timeout_s(self) -> float:
         """It doubles with every time-out after the first, so no link is too slow to make progress on."""
         with self._lock:
             explained_s = 2 * (self._round_trip_s() + self._silence_s)
-            return min((SLACK_S + explained_s) * (1 << min(max(self._timeouts - 1, 0), 8)), MAX_PATIENCE_S)
+            return min((SLACK_S + explained_s) * (1 << min(max(self._timeouts - 1, 0), 8)), MAX_TIMEOUT_S)
 
     def overdue_s(self, *, connected: bool, slow: bool = False) -> float:
         """How long a node may be quiet before another is asked too. Unlike a time-out, that gives nothing up."""
@@ -65,7 +65,7 @@ class Pace:
             soon_s = max(LATE_S, 4 * self._read_s)
             affordable = self._owed_reads < _BURST_OF_HEDGES * _READS_PER_HEDGE
         # On a slow link a second answer would only hold up the first.
-        return soon_s if affordable and self._read_s and soon_s < SLACK_S else self.patience_s()
+        return soon_s if affordable and self._read_s and soon_s < SLACK_S else self.timeout_s()
 
     def count_read(self, *, hedge: bool) -> None:
         """Reads pay for the hedges. When all nodes are busy, asking a second one only doubles their work."""

@@ -17,8 +17,8 @@ import (
 	"time"
 )
 
-// Patience is how long a request may take. It is well over the 5 s within which a node must refuse.
-const Patience = 8 * time.Second
+// RequestTimeout is how long a request may take. It is well over the 5 s within which a node must refuse.
+const RequestTimeout = 8 * time.Second
 
 // ErrGarbled marks an answer that came whole, but is not what the docs describe.
 var ErrGarbled = errors.New("garbled answer")
@@ -62,7 +62,7 @@ func Open(path string) (*Client, error) {
 func (c *Client) As(token string) *Client {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(c.CA))
-	return &Client{Addresses: c.Addresses, CA: c.CA, Token: token, http: &http.Client{Timeout: Patience, Transport: &http.Transport{
+	return &Client{Addresses: c.Addresses, CA: c.CA, Token: token, http: &http.Client{Timeout: RequestTimeout, Transport: &http.Transport{
 		TLSClientConfig:     &tls.Config{RootCAs: roots},
 		MaxIdleConnsPerHost: 128, IdleConnTimeout: 10 * time.Second,
 	}}}

@@ -28,7 +28,7 @@ const (
 
 // A trouble happens to one zone. It calls challenge once the status must know of it, with how long to wait for a claim,
 // and ends when that returns.
-type trouble func(zone []int, challenge func(patience time.Duration))
+type trouble func(zone []int, challenge func(timeout time.Duration))
 
 // returning is challenged at the very first claim, when the zone can only just be relied on again.
 func (s *scene) returning(h harm) trouble {
@@ -81,8 +81,8 @@ func (s *scene) challenge(play trouble) {
 	at := slices.IndexFunc(s.zones, func(zone []int) bool { return zone[0] == s.victims[0] })
 	troubled := s.zones[at]
 	for _, kind := range []string{"stops", "disk_losses", "reboots"} {
-		play(troubled, func(patience time.Duration) {
-			s.inflictClaim(kind, s.awaitClaim(kind, troubled, patience), troubled)
+		play(troubled, func(timeout time.Duration) {
+			s.inflictClaim(kind, s.awaitClaim(kind, troubled, timeout), troubled)
 		})
 		s.awaitHealth()
 		if s.Err != nil {
@@ -92,8 +92,8 @@ func (s *scene) challenge(play trouble) {
 }
 
 // awaitClaim gives the first number above 0 that any node outside the troubled zone claims, or else 0.
-func (s *scene) awaitClaim(kind string, troubled []int, patience time.Duration) int {
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(pollPeriod) {
+func (s *scene) awaitClaim(kind string, troubled []int, timeout time.Duration) int {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(pollPeriod) {
 		for _, node := range s.all() {
 			if slices.Contains(troubled, node) {
 				continue

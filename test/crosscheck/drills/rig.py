@@ -19,7 +19,7 @@ import numpy as np
 
 NODES = range(3)
 RESUME_S = 3  # promised
-PATIENCE_S = 8  # for one request
+TIMEOUT_S = 8  # for one request
 
 
 def await_true(condition, limit_s):
@@ -140,7 +140,7 @@ class Rig:
         self.command("status", "--wait", "--timeout", "90s")
 
     def connect(self, node):
-        return http.client.HTTPSConnection("127.0.0.1", self.ports[node], context=self.tls, timeout=PATIENCE_S)
+        return http.client.HTTPSConnection("127.0.0.1", self.ports[node], context=self.tls, timeout=TIMEOUT_S)
 
     def get(self, node, path, token=None, **headers):
         self.counts["reads"] += 1

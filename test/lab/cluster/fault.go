@@ -60,7 +60,7 @@ const (
 
 // The targets that are not a node's number.
 const (
-	// Leader is the live node that leads, or a random live one if none does within leaderPatience.
+	// Leader is the live node that leads, or a random live one if none does within leaderTimeout.
 	Leader = "leader"
 	Random = "random"
 	// Minority is as many random nodes as the cluster can lose, or all the nodes of as many zones.
@@ -77,7 +77,7 @@ func Several(numbers ...int) string {
 	return strings.Join(words, ",")
 }
 
-const leaderPatience = 5 * time.Second
+const leaderTimeout = 5 * time.Second
 
 // Fault is something that befalls nodes.
 type Fault struct {
@@ -156,7 +156,7 @@ func (c *Cluster) pick(ctx context.Context, target string, random *rand.Rand) ([
 		}
 		return shuffled[:(len(nodes)-1)/2], nil
 	case Leader:
-		asking, cancel := context.WithTimeout(ctx, leaderPatience)
+		asking, cancel := context.WithTimeout(ctx, leaderTimeout)
 		defer cancel()
 		if leader, err := c.Leader(asking); err == nil {
 			return c.all()[leader-1 : leader], nil

@@ -53,7 +53,7 @@ func (a *auditor) anywhere(except int) client.Route {
 }
 
 func (a *auditor) askGeneration(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patienceUntimed)
+	ctx, cancel := context.WithTimeout(ctx, untimedStepTimeout)
 	defer cancel()
 	g, err := a.caller.askGeneration(ctx, a.anywhere(client.NoNode))
 	if err != nil {
@@ -158,7 +158,7 @@ func (l *Load) Sweep(ctx context.Context) error {
 	work.SetLimit(16)
 	do := func(task func(context.Context) error) {
 		work.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, patienceUntimed)
+			ctx, cancel := context.WithTimeout(ctx, untimedStepTimeout)
 			defer cancel()
 			return task(ctx)
 		})

@@ -147,7 +147,7 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 	l.waitFor(ctx, deadline, &l.owed)
 	l.ended = l.now()
 	stop()
-	l.waitFor(ctx, min(deadline+5*Target, l.ended+patienceUntimed/2), &l.auditor.owed)
+	l.waitFor(ctx, min(deadline+5*Target, l.ended+untimedStepTimeout/2), &l.auditor.owed)
 	stopReading()
 	clients.Wait()
 	return context.Cause(ctx)
@@ -161,14 +161,14 @@ func (l *Load) connect(ctx context.Context, clients *sync.WaitGroup) {
 	room := semaphore.NewWeighted(int64(max(atOnce/l.Parts, 4) * nearbyWeight))
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	stalled := time.AfterFunc(patienceUntimed, giveUp) // those that are still trying then go on against the clock
+	stalled := time.AfterFunc(untimedStepTimeout, giveUp) // those that are still trying then go on against the clock
 	defer stalled.Stop()
 	var connecting sync.WaitGroup
 	for _, s := range l.playing() {
 		endTurn := func() {}
 		weight := max(int64(nearbyWeight*nearbyRTT/(nearbyRTT+s.group.path.RTT)), 1)
 		if room.Acquire(waiting, weight) == nil {
-			stalled.Reset(patienceUntimed)
+			stalled.Reset(untimedStepTimeout)
 			endTurn = func() { room.Release(weight) }
 		}
 		connecting.Add(1)

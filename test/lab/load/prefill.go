@@ -100,12 +100,12 @@ func (s *site) direct(ctx context.Context, task func(context.Context, *client.Cl
 		return err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, patienceUntimed)
+	ctx, cancel := context.WithTimeout(ctx, untimedStepTimeout)
 	defer cancel()
 	return task(ctx, c)
 }
 
-var errStalled = fmt.Errorf("no upload got a final answer for %v", patienceUntimed)
+var errStalled = fmt.Errorf("no upload got a final answer for %v", untimedStepTimeout)
 
 // sendUntimed gets the final answers to uploads, outside the timed part and not over the site's link.
 func (s *site) sendUntimed(ctx context.Context, uploads []history.Upload, node int) ([]*wire.Answer, error) {
@@ -116,7 +116,7 @@ func (s *site) sendUntimed(ctx context.Context, uploads []history.Upload, node i
 	defer c.Close()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	stalled := time.AfterFunc(patienceUntimed, func() { end(errStalled) })
+	stalled := time.AfterFunc(untimedStepTimeout, func() { end(errStalled) })
 	defer stalled.Stop()
 
 	var mu sync.Mutex
@@ -126,7 +126,7 @@ func (s *site) sendUntimed(ctx context.Context, uploads []history.Upload, node i
 		(&upload{Upload: u, site: s, untimed: func(a *wire.Answer) {
 			mu.Lock()
 			defer mu.Unlock()
-			stalled.Reset(patienceUntimed)
+			stalled.Reset(untimedStepTimeout)
 			if answers[i], left = a, left-1; left == 0 {
 				end(nil)
 			}

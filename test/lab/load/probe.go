@@ -13,15 +13,15 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// probePatience is longer than a cut-off node may take to refuse.
-const probePatience = 7 * time.Second
+// probeTimeout is longer than a cut-off node may take to refuse.
+const probeTimeout = 7 * time.Second
 
 // probe keeps asking one node about the latest receipt. Real clients turn away from a node in trouble,
 // so without this the record would seldom show what such a node says, or that it hangs.
 func (a *auditor) probe(ctx context.Context, node int, every time.Duration, ask func(context.Context, int, receipt)) {
 	for pace.Sleep(ctx, every) {
 		if samples := a.sampled(); len(samples) > 0 {
-			asking, cancel := context.WithTimeout(ctx, probePatience)
+			asking, cancel := context.WithTimeout(ctx, probeTimeout)
 			ask(asking, node, samples[len(samples)-1].receipt)
 			cancel()
 		}

@@ -163,7 +163,7 @@ func (a *auditor) fetchNewCalibrations(ctx context.Context) error {
 }
 
 func (a *auditor) fetchCalibrations(ctx context.Context, ids []wire.CalibrationID) error {
-	ctx, cancel := context.WithTimeout(ctx, patienceUntimed)
+	ctx, cancel := context.WithTimeout(ctx, untimedStepTimeout)
 	defer cancel()
 	numbers := make([]string, len(ids))
 	for i, id := range ids {

@@ -18,8 +18,8 @@ import (
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
-// patienceUntimed bounds each step before and after the timed part.
-const patienceUntimed = 30 * time.Second
+// untimedStepTimeout bounds each step before and after the timed part.
+const untimedStepTimeout = 30 * time.Second
 
 // ampleQuotaBytes is a quota that no run meets. A workload sends in a minute what a real site would in days.
 const ampleQuotaBytes = 1 << 50
@@ -31,7 +31,7 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 		Options: o, w: w, seed: uint64(w.Seed), admin: admin, started: make(chan struct{}),
 		shape: wire.Shape{Classes: w.Exchange.Classes, Items: w.Exchange.ItemsPerShard},
 	}
-	ctx, cancel := context.WithTimeout(ctx, 4*patienceUntimed)
+	ctx, cancel := context.WithTimeout(ctx, 4*untimedStepTimeout)
 	defer cancel()
 	began := time.Now() // before the exchange exists, so the record holds the whole of its life
 	l.header = history.Header{

@@ -60,7 +60,7 @@ func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal
 	s.link.OnLoss = s.losses.add
 	// A request may wait behind a window of uploads, and its answer may be a version with a long list.
 	queued := g.path.Window(l.frameBytes())*l.frameBytes() + 2*l.shape.Values() + g.scoreBytes + 32<<10
-	c, err := l.newClient(credentials, client.Options{Dial: s.link.Dial, Patience: time.Second + 4*g.path.RTT + g.path.Time(queued)})
+	c, err := l.newClient(credentials, client.Options{Dial: s.link.Dial, HedgeAfter: time.Second + 4*g.path.RTT + g.path.Time(queued)})
 	if err != nil {
 		return nil, err
 	}

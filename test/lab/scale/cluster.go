@@ -43,7 +43,7 @@ type remote struct {
 func connect() *remote {
 	var credentials wire.Credentials
 	check(json.Unmarshal(must(os.ReadFile(os.Getenv("LOGITX_CREDENTIALS"))), &credentials))
-	r := &remote{admin: must(client.New(credentials, client.Options{Patience: time.Minute}))}
+	r := &remote{admin: must(client.New(credentials, client.Options{HedgeAfter: time.Minute}))}
 	r.http = &http.Client{Transport: &http.Transport{TLSClientConfig: must(client.TLSConfig(credentials)), MaxIdleConnsPerHost: 256}}
 	for i, address := range credentials.Addresses {
 		if *only == "" || strings.Contains(*only, fmt.Sprint(i+1)) {

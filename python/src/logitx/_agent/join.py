@@ -23,7 +23,7 @@ from .._link import Link
 from .problems import ProblemError
 
 _PREFIX = "lxi1_"
-_PATIENCE_S = 60.0
+_TIMEOUT_S = 60.0
 
 
 @dataclass(frozen=True)
@@ -60,7 +60,7 @@ class _Invitation:
         only_named = Exchange(self.exchange, (), 0, 0, False, 0, INITIAL_VALIDATION_SET)
         credentials = Credentials("site", self.name, tuple(self.addresses), self.ca, token, only_named, {}, 0, None, {})
         with closing(Link(credentials, Path(f"{file}.spool"), None)) as link:
-            return link.call(method, path, timeout_s=_PATIENCE_S, **request)
+            return link.call(method, path, timeout_s=_TIMEOUT_S, **request)
 
 
 def join(code: str, file: Path | None, say: Callable[[str], None]) -> None:
