@@ -215,7 +215,7 @@ def test_a_server_that_trickles_does_not_keep_the_shards_that_are_here_from_bein
 ) -> None:
     """docs/reference/agent.md: "After five minutes `run` goes on with what it has". Here a minute takes 0.4 s."""
     monkeypatch.setattr(member, "_FETCHING_S", 2.0)
-    monkeypatch.setattr(downloads, "_SILENCE_S", 1.0)
+    monkeypatch.setattr(downloads, "_IDLE_TIMEOUT_S", 1.0)
     is_over = threading.Event()
 
     def take_a_turn() -> None:
@@ -237,7 +237,7 @@ def test_a_server_that_trickles_does_not_keep_the_shards_that_are_here_from_bein
 def test_a_server_that_trickles_over_tls_is_given_up_with_no_turn_to_end(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(downloads, "_SILENCE_S", 2.0)
+    monkeypatch.setattr(downloads, "_IDLE_TIMEOUT_S", 2.0)
     authority, tls = trustme.CA(), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     authority.issue_cert("127.0.0.1").configure_cert(tls)
     authority.cert_pem.write_to_path(tmp_path / "authority.pem")

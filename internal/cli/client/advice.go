@@ -45,7 +45,7 @@ func (r *readTime) note(took time.Duration) {
 func (r *readTime) hedgeAfter(usual time.Duration) time.Duration {
 	const least, factor = 100 * time.Millisecond, 4
 	after := factor * time.Duration(r.mean.Load())
-	if after == 0 || after > silence { // on a slow link, a second answer would only hold up the first
+	if after == 0 || after > silenceTimeout { // on a slow link, a second answer would only hold up the first
 		return usual
 	}
 	return min(max(after, least), usual)

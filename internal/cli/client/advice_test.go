@@ -49,7 +49,7 @@ func TestASiteLeavesASlowNodeAndReturnsOnlyOnceItIsWell(t *testing.T) {
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
-	time.Sleep(silence / 4) // for the site to act on what it saw
+	time.Sleep(silenceTimeout / 4) // for the site to act on what it saw
 	if s.upload(1)[0].Node == 0 {
 		t.Fatal("the site returned to a node that is still slow")
 	}
@@ -208,7 +208,7 @@ func TestASiteWaitsOutAnElectionBeforeItMovesToASlowNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer n.discard()
-	if took := time.Since(began); n.node != 0 || took < silence {
+	if took := time.Since(began); n.node != 0 || took < silenceTimeout {
 		t.Errorf("the site chose node %d after %v", n.node, took)
 	}
 }

@@ -20,7 +20,7 @@ func TestASiteStaysWhereItIsWhenEveryNodeIsSlowAndLate(t *testing.T) {
 			c := &fakeCluster{
 				saysSlow: func(int) bool { return saySo },
 				onFrame: func(int, wire.Frame) *wire.Refusal {
-					time.Sleep(silence * 9 / 10)
+					time.Sleep(silenceTimeout * 9 / 10)
 					return nil
 				},
 			}

@@ -106,12 +106,12 @@ var errBrokeOff = errors.New("the connection broke")
 func (c *Client) downloadAt(ctx context.Context, node int, path string, idleTimeout time.Duration, read func(io.Reader) error) (began bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
-	defer silence.Stop()
+	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
+	defer idleTimer.Stop()
 	progress := progressOf(ctx)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
 		if percent, err := strconv.Atoi(header.Get(wire.HeaderProgress)); err == nil {
-			silence.Reset(idleTimeout)
+			idleTimer.Reset(idleTimeout)
 			progress.Prepared(percent)
 		}
 		return nil
@@ -129,21 +129,21 @@ func (c *Client) downloadAt(ctx context.Context, node int, path string, idleTime
 		return context.Cause(ctx) == errSilent, fmt.Errorf("%w: %w", errBrokeOff, err)
 	}
 	defer resp.Body.Close()
-	return true, read(&watchedBody{Reader: resp.Body, silence: silence, idleTimeout: idleTimeout, progress: progress})
+	return true, read(&watchedBody{Reader: resp.Body, idleTimer: idleTimer, idleTimeout: idleTimeout, progress: progress})
 }
 
 // watchedBody marks its errors, to tell them from those of whoever reads it.
 type watchedBody struct {
 	io.Reader
-	silence     *time.Timer
+	idleTimer   *time.Timer
 	idleTimeout time.Duration
 	progress    Progress
 	received    int64
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
-	b.silence.Reset(b.idleTimeout)
-	defer b.silence.Stop()
+	b.idleTimer.Reset(b.idleTimeout)
+	defer b.idleTimer.Stop()
 	n, err := b.Reader.Read(p)
 	b.received += int64(n)
 	b.progress.Received(b.received)

@@ -23,7 +23,7 @@ func (c *Client) sendRead(r *http.Request) (resp *http.Response, done func(), er
 		resp *http.Response
 		err  error
 	}
-	try, silentAt := r.Context(), time.Now().Add(min(c.hedgeAfter, silence))
+	try, silentAt := r.Context(), time.Now().Add(min(c.hedgeAfter, silenceTimeout))
 	request, cancel := context.WithCancel(context.WithoutCancel(try))
 	answered := make(chan answer)
 	go func() {

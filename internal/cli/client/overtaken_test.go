@@ -31,7 +31,7 @@ func (n *lateNode) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent(t *testing.T) {
-	for after, kept := range map[time.Duration]bool{silence / 2: true, 2 * silence: false} {
+	for after, kept := range map[time.Duration]bool{silenceTimeout / 2: true, 2 * silenceTimeout: false} {
 		synctest.Test(t, func(t *testing.T) {
 			c, err := New(wire.Credentials{Role: wire.RoleReader, Addresses: []string{"https://node1", "https://node2"}}, Options{})
 			if err != nil {
@@ -51,7 +51,7 @@ func TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent(t *testing.T) {
 			if took := time.Since(began); err != nil || took != hedgeAfter {
 				t.Errorf("the read gave %v after %v", err, took)
 			}
-			time.Sleep(3 * silence)
+			time.Sleep(3 * silenceTimeout)
 			if first.answered.Load() != kept || first.givenUp.Load() == kept {
 				t.Errorf("an answer after %v came: %v; was given up: %v", after, first.answered.Load(), first.givenUp.Load())
 			}

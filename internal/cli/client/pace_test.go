@@ -125,7 +125,7 @@ func TestNoMoreIsSentThanANodeHasLatelyAnswered(t *testing.T) {
 func TestAfterAStallOnlyAnUploadThatHasHadItsTimeIsGivenLess(t *testing.T) {
 	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
 	s := &stream{Uploader: u, conn: new(conn), stalled: true, heard: time.Now()}
-	for waited, want := range map[time.Duration]time.Duration{0: silence, silence / 2: silence / 2, 2 * silence: s.lateAfter(1)} {
+	for waited, want := range map[time.Duration]time.Duration{0: silenceTimeout, silenceTimeout / 2: silenceTimeout / 2, 2 * silenceTimeout: s.lateAfter(1)} {
 		s.flight = []flying{{sent: s.heard.Add(-waited)}}
 		if got := s.answerTimeout(1); got != want {
 			t.Errorf("an upload that had waited %v at the last answer is given %v more; want %v", waited, got, want)

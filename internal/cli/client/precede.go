@@ -29,8 +29,8 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 	}
 	route := c.route(nodes, last, NoNode)
 	first, began := route.nodes[0], time.Now()
-	connecting := silence + 2*s.path.RTT + s.path.Time(handshakeBytes)
-	sending := silence + s.path.RTT + s.path.Time(bytes)
+	connecting := silenceTimeout + 2*s.path.RTT + s.path.Time(handshakeBytes)
+	sending := silenceTimeout + s.path.RTT + s.path.Time(bytes)
 	var connectedAt atomic.Pointer[time.Time]
 	route.firstWaits = []time.Duration{min(connecting, sending, route.hedgeAfter)}
 	for range (c.Nodes()-1)/2 - 1 { // the rest of a minority may be silent too
@@ -58,7 +58,7 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 		}
 		return node, try(ctx, node)
 	})
-	if now := time.Now(); err == nil && now.Sub(began) < silence {
+	if now := time.Now(); err == nil && now.Sub(began) < silenceTimeout {
 		for _, u := range s.uploaders {
 			u.mu.Lock()
 			u.scoredBy, u.scoredAt = answeredBy, now

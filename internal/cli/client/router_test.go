@@ -115,7 +115,7 @@ func TestASiteResumesInTimeWhenARouterForgetsItsConnections(t *testing.T) {
 					}
 					began := time.Now()
 					s.upload(1)
-					if took := time.Since(began); took < silence || took > timing.Resume {
+					if took := time.Since(began); took < silenceTimeout || took > timing.Resume {
 						t.Errorf("the upload took %v", took)
 					}
 				})

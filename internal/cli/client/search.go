@@ -155,7 +155,7 @@ func (u *Uploader) route(first, lookups int) Route {
 	// Uploads that are held up cannot wait long for each node. A mere handshake can: when thousands of sites
 	// return at once all handshakes are slow, and more of them would not help.
 	if r.hedgeAfter = u.askingTime(lookups); lookups == 0 {
-		r.hedgeAfter += silence
+		r.hedgeAfter += silenceTimeout
 	}
 	if u.Path.isLong() {
 		r.firstWaits = u.overlappingTries(lookups)
@@ -169,7 +169,7 @@ func (u *Uploader) overlappingTries(lookups int) (waits []time.Duration) {
 	headStart := nodeTime + u.Path.Time(handshakeBytes)
 	waits = []time.Duration{headStart}
 	if lookups == 0 {
-		waits[0] = silence + 2*u.Path.RTT + u.Path.Time(handshakeBytes)
+		waits[0] = silenceTimeout + 2*u.Path.RTT + u.Path.Time(handshakeBytes)
 	}
 	if twoMayFail := u.c.Nodes() >= 5; twoMayFail {
 		waits = append(waits, headStart)
@@ -219,7 +219,7 @@ func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) 
 			lastResortAt[node] = time.Now().Add(route.hedgeAfter)
 			// A slow leader still answers while the others, who are about to replace it, cannot.
 			if len(doubtful) > 0 && slices.ContainsFunc(route.nodes, func(other int) bool { return !u.c.saidSlow(other) }) {
-				lastResortAt[node] = lastResortAt[node].Add(silence)
+				lastResortAt[node] = lastResortAt[node].Add(silenceTimeout)
 			}
 			return nil, errSlow
 		}

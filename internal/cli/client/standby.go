@@ -144,7 +144,7 @@ func (u *Uploader) reach(ctx context.Context, node int, ask question) (*conn, er
 
 func (u *Uploader) reachAt(ctx context.Context, p *idlePlace, node int, ask question) (*conn, error) {
 	// A router may have forgotten a kept connection, so nobody waits long for one, whoever has asked on it.
-	defer time.AfterFunc(silence+u.askingTime(u.maxWindow), func() {
+	defer time.AfterFunc(silenceTimeout+u.askingTime(u.maxWindow), func() {
 		if cancel := p.cancelKept.Load(); cancel != nil {
 			(*cancel)()
 		}

@@ -90,10 +90,10 @@ func TestPulsesLengthenTheWaitUpToALimit(t *testing.T) {
 	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x"})
 	s := &stream{Uploader: u, conn: new(conn), heard: time.Now()}
 	for after, want := range map[time.Duration]time.Duration{
-		-time.Minute: silence,
-		-time.Second: silence + latePulse,
-		silence:      2*silence + latePulse,
-		time.Hour:    silence + longestPulsing + latePulse,
+		-time.Minute:   silenceTimeout,
+		-time.Second:   silenceTimeout + latePulse,
+		silenceTimeout: 2*silenceTimeout + latePulse,
+		time.Hour:      silenceTimeout + longestPulsing + latePulse,
 	} {
 		s.pulsedAt = s.heard.Add(after)
 		if got := s.answerTimeout(1); got != want {

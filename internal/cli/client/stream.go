@@ -69,7 +69,7 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	s := &stream{Uploader: u, conn: n, warned: make(chan struct{}, 1), heard: time.Now()}
 	s.keptUpAt = s.heard
 	s.upkeepAt = nextUpkeep()
-	s.look = time.NewTimer(min(silence, u.Linger))
+	s.look = time.NewTimer(min(silenceTimeout, u.Linger))
 	defer s.look.Stop()
 	s.lastResort = n.node == u.advisedToLeave
 	u.advisedToLeave = NoNode
@@ -330,7 +330,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 		s.planLook(now)
 	}
 	s.conn.late = 0
-	s.stalled = s.stalled && now.Sub(f.sent) > silence
+	s.stalled = s.stalled && now.Sub(f.sent) > silenceTimeout
 	if answer.Receipt != nil {
 		s.hearAdvice(answer.Slow)
 	}

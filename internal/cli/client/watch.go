@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// silence is how long a node may say nothing, beyond what the link explains, before others are asked.
-	silence = time.Second
+	// silenceTimeout is how long a node may say nothing, beyond what the link explains, before others are asked.
+	silenceTimeout = time.Second
 	// busyGrace is how much longer a node gets if it still answers lookups, and so is only busy.
 	// It doubles with each node that is left in a row: when all are busy, moving only adds to their work.
 	busyGrace     = 1500 * time.Millisecond
@@ -79,7 +79,7 @@ func (s *stream) watch(ctx context.Context) *conn {
 // planLook has the watch woken when there can next be something to do. The caller holds s.mu.
 func (s *stream) planLook(now time.Time) {
 	const soonest = 10 * time.Millisecond
-	wait := max(s.Linger-now.Sub(s.heard), min(silence, s.Linger))
+	wait := max(s.Linger-now.Sub(s.heard), min(silenceTimeout, s.Linger))
 	if len(s.flight) > 0 {
 		wait = s.answerTimeout(len(s.flight)) - now.Sub(s.heard)
 	}
@@ -127,7 +127,7 @@ func (s *stream) nextAnswer(lines *bufio.Reader) ([]byte, error) {
 func (s *stream) awaitHome(ctx context.Context, home chan<- *conn) {
 	for away := awayFromHome; pace.Sleep(ctx, away/2+rand.N(away)); away = min(2*away, longestAway) {
 		// On a slow link, going home amid a backlog would leave the link idle.
-		for flying, _, _ := s.state(); flying > 0 && s.Path.BytesPerS > 0 && pace.Sleep(ctx, silence); {
+		for flying, _, _ := s.state(); flying > 0 && s.Path.BytesPerS > 0 && pace.Sleep(ctx, silenceTimeout); {
 			flying, _, _ = s.state()
 		}
 		if next := s.tryHome(ctx); next != nil {
@@ -149,7 +149,7 @@ func (s *stream) finish(ctx context.Context) {
 	s.mu.Unlock()
 	for began := time.Now(); ; {
 		flying, _, heard := s.state()
-		left := silence/2 - min(time.Since(heard), time.Since(began))
+		left := silenceTimeout/2 - min(time.Since(heard), time.Since(began))
 		if flying == 0 || left <= 0 || !pace.Sleep(ctx, left) { // the last answer ends ctx
 			return
 		}
@@ -158,13 +158,13 @@ func (s *stream) finish(ctx context.Context) {
 
 // answerTimeout is how long the stream may be quiet with so many uploads in flight. The caller holds s.mu.
 func (s *stream) answerTimeout(flying int) time.Duration {
-	usual := silence + s.Path.RTT + s.Path.Time(s.FrameBytes)
+	usual := silenceTimeout + s.Path.RTT + s.Path.Time(s.FrameBytes)
 	if s.flowing {
 		// On a full link a lost packet is noticed, and then sent again, behind a queue of a few round trips.
 		// The first upload after a pause is spared that wait, which would come on top of the time to connect.
 		usual += min(s.Path.Time(flying*s.FrameBytes), 5*s.Path.RTT)
 	} else if s.Path.isLong() {
-		usual -= min(s.conn.late, silence/2) // a node that was slow to connect has had part of its time
+		usual -= min(s.conn.late, silenceTimeout/2) // a node that was slow to connect has had part of its time
 	}
 	if s.slow && s.anotherIsWell() {
 		return min(usual, s.lateAfter(flying))

@@ -18,7 +18,7 @@ const (
 // Fetch is a stream in the other direction: it sends a request, and calls take with the header and the body that the
 // peer answers. The body ends with io.EOF only if it is whole.
 func (t *Transport) Fetch(from roster.Address, request []byte, take func(header []byte, body io.Reader) error) error {
-	c, _, err := t.dial(route{from, fetchLane}, streamSilence)
+	c, _, err := t.dial(route{from, fetchLane}, streamTimeout)
 	if err != nil {
 		return err
 	}

@@ -150,10 +150,10 @@ func appendFrame(b []byte, m replica.Message) []byte {
 }
 
 // awaitDone reads pulses until the other end says that it is done, or falls silent.
-func awaitDone(c net.Conn, silence time.Duration) error {
+func awaitDone(c net.Conn, silenceTimeout time.Duration) error {
 	buffer := make([]byte, 64)
 	for {
-		n, err := 0, c.SetReadDeadline(time.Now().Add(silence))
+		n, err := 0, c.SetReadDeadline(time.Now().Add(silenceTimeout))
 		if err == nil {
 			n, err = c.Read(buffer)
 		}

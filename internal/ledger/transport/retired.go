@@ -53,7 +53,7 @@ func firstReport(r io.Reader) (m replica.Message, ok bool) {
 func (t *Transport) awaitCorrection(from route, c net.Conn) {
 	r := bufio.NewReaderSize(c, 64)
 	for kind := byte(pulse); kind != correction; {
-		err := c.SetReadDeadline(time.Now().Add(silenceLimit))
+		err := c.SetReadDeadline(time.Now().Add(silenceTimeout))
 		if err == nil {
 			kind, err = r.ReadByte()
 		}

@@ -13,23 +13,23 @@ import (
 
 const (
 	streamLane = "ledger/stream/2"
-	// chunkBytes arrive within streamSilence on a link of 0.15 Mbit/s.
+	// chunkBytes arrive within streamTimeout on a link of 0.15 Mbit/s.
 	chunkBytes = 64 << 10
-	// streamSilence is longer than a link's, because much is lost with a stream.
-	streamSilence = 4 * time.Second
+	// streamTimeout is longer than a link's, because much is lost with a stream.
+	streamTimeout = 4 * time.Second
 )
 
 // Stream sends a header and a body of any length on a connection of their own. It returns
 // nil once the other end has taken all of it without an error. ctx must end before Close is called.
 func (t *Transport) Stream(ctx context.Context, to roster.Address, header []byte, body io.Reader) error {
-	c, _, err := t.dial(route{to, streamLane}, streamSilence)
+	c, _, err := t.dial(route{to, streamLane}, streamTimeout)
 	if err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })()
 	answer := make(chan error, 1)
 	go func() {
-		answer <- awaitDone(c, streamSilence)
+		answer <- awaitDone(c, streamTimeout)
 		_ = c.Close()
 	}()
 	if err = writeFrame(c, header); err == nil {
@@ -99,7 +99,7 @@ type chunkReader struct {
 
 func (r *chunkReader) Read(p []byte) (int, error) {
 	if len(r.rest) == 0 && r.err == nil {
-		_ = r.conn.SetReadDeadline(time.Now().Add(streamSilence))
+		_ = r.conn.SetReadDeadline(time.Now().Add(streamTimeout))
 		r.buffer, r.err = readFrame(r.conn, r.buffer)
 		switch {
 		case r.err == io.EOF:

@@ -22,9 +22,9 @@ import (
 const (
 	// pulseInterval is how often each end of a connection shows that it is there.
 	pulseInterval = timing.Pulse
-	// silenceLimit without a pulse ends a connection. TCP itself would go on for minutes,
+	// silenceTimeout without a pulse ends a connection. TCP itself would go on for minutes,
 	// and take as long again to notice that the way is clear.
-	silenceLimit = timing.DeadConnection
+	silenceTimeout = timing.DeadConnection
 	// idleLimit ends a link that nothing is sent on, and a connection whose sender has gone.
 	idleLimit     = 30 * time.Second
 	maxFrameBytes = 256 << 20
@@ -131,7 +131,7 @@ func (t *Transport) dial(to route, timeout time.Duration) (_ net.Conn, reachedIn
 	}
 	reachedIn = time.Since(began)
 	// The way is clear, so the process is at worst busy. Calling again would only put us at the back of its queue.
-	c, err := t.greet(raw, to, timeout+silenceLimit)
+	c, err := t.greet(raw, to, timeout+silenceTimeout)
 	return c, reachedIn, err
 }
 

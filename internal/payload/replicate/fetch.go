@@ -17,7 +17,7 @@ import (
 func (l *link) fetch(ctx context.Context, items []payload.Item, wanted []int, use func(i int, data []byte)) error {
 	dial := func() (net.Conn, error) {
 		raw, err := l.dial(ctx, fetchService)
-		return &idleTimeoutConn{Conn: raw, idleTimeout: silence}, err
+		return &idleTimeoutConn{Conn: raw, idleTimeout: silenceTimeout}, err
 	}
 	var unread error
 	err := l.fetches.Call(ctx, dial, func(c *idle.Conn) error {

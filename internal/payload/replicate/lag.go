@@ -36,7 +36,7 @@ func (c *Copies) RepairLag() (now, longest time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := time.Now()
-	if paused := at.Sub(l.sampled) > silence; paused || cutOff || !healthy { // watch asks at every heartbeat
+	if paused := at.Sub(l.sampled) > silenceTimeout; paused || cutOff || !healthy { // watch asks at every heartbeat
 		l.healthySince = at
 	} else {
 		// The store goes through all that is missing, which must not take the time of a node that is far behind.

@@ -194,7 +194,7 @@ func (l *link) stream(conn net.Conn) {
 		defer cancel()
 		l.send(ctx, conn, sent)
 	})
-	l.readAnswers(&idleTimeoutConn{Conn: conn, idleTimeout: silence}, sent)
+	l.readAnswers(&idleTimeoutConn{Conn: conn, idleTimeout: silenceTimeout}, sent)
 	cancel()
 	sender.Wait()
 

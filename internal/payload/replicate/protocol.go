@@ -60,8 +60,8 @@ const (
 	absent     = 1<<32 - 1
 	unreadable = 1<<32 - 2
 
-	heartbeat = health.Heartbeat
-	silence   = health.SilentAfter
+	heartbeat      = health.Heartbeat
+	silenceTimeout = health.SilentAfter
 )
 
 var (

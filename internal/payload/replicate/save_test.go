@@ -136,7 +136,7 @@ func saveAmongHeardPeers(t *testing.T, n *node) (err error) {
 		}
 		for _, name := range noRoom.Out {
 			heard, isPeer := heardBefore[name]
-			if !isPeer || time.Since(heard) <= silence {
+			if !isPeer || time.Since(heard) <= silenceTimeout {
 				t.Fatalf("%s was not silent: %v", name, err)
 			}
 		}

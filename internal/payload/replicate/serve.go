@@ -18,7 +18,7 @@ import (
 func (c *Copies) servePushes(_ string, raw net.Conn) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn := &idleTimeoutConn{Conn: raw, idleTimeout: silence}
+	conn := &idleTimeoutConn{Conn: raw, idleTimeout: silenceTimeout}
 	answers := answers{wake: make(chan struct{}, 1)}
 	var sender sync.WaitGroup
 	defer sender.Wait()
@@ -146,7 +146,7 @@ func (c *Copies) serveFetches(_ string, raw net.Conn) {
 // viewForPeer is the store's ViewStored, but fails if it has had no turn by the time that the peer gives up.
 func (c *Copies) viewForPeer(d wire.Digest, use func(stored []byte)) error {
 	if !c.readsForPeers.TryAcquire(1) {
-		ctx, cancel := context.WithTimeout(c.ctx, silence)
+		ctx, cancel := context.WithTimeout(c.ctx, silenceTimeout)
 		defer cancel()
 		if err := c.readsForPeers.Acquire(ctx, 1); err != nil {
 			return err

@@ -75,7 +75,7 @@ func TestARepairDoesNotWaitForANarrowPeerToDenyWhatIsNoLongerMissing(t *testing.
 	noteQuestion := sync.OnceFunc(func() { close(asked) })
 	nodes[2].network.Handle(fetchService, func(_ string, conn net.Conn) {
 		noteQuestion()
-		for reply := le.AppendUint32(nil, absent); pace.Sleep(t.Context(), silence/4); { // which takes over a minute and a half
+		for reply := le.AppendUint32(nil, absent); pace.Sleep(t.Context(), silenceTimeout/4); { // which takes over a minute and a half
 			if _, err := conn.Write(reply); err != nil {
 				return
 			}

@@ -44,7 +44,7 @@ func patiently(w http.ResponseWriter, r *http.Request) *patientBody {
 	if routed, ok := w.(*response); ok {
 		w = routed.ResponseWriter // abandon needs net/http's own
 	}
-	return &patientBody{w: w, r: r, rc: http.NewResponseController(w), idleTimeout: silence}
+	return &patientBody{w: w, r: r, rc: http.NewResponseController(w), idleTimeout: stallTimeout}
 }
 
 // restart judges the sender's pace afresh from the next read. A stream of uploads may last for days, so each of its frames is timed by itself.

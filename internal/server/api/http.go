@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// silence is how long a client may neither send nor take a byte. Satellite links stall for many seconds.
-	silence = 60 * time.Second
+	// stallTimeout is how long a client may neither send nor take a byte. Satellite links stall for many seconds.
+	stallTimeout = 60 * time.Second
 	// slowestBytesPerS is the pace that a body or an answer must keep, once it has used up that allowance.
 	// It is a twentieth of the slowest link that sites have, since several requests share a link that loses packets.
 	slowestBytesPerS = 1600
@@ -26,8 +26,8 @@ const (
 
 	// ReadTimeout and WriteTimeout are the deadlines that every request starts with. They bound what net/http does by
 	// itself, such as discarding a body that no route reads. A route moves them for as long as its caller makes progress.
-	ReadTimeout  = silence
-	WriteTimeout = 2 * silence
+	ReadTimeout  = stallTimeout
+	WriteTimeout = 2 * stallTimeout
 
 	maxSiteBody  = 1 << 20
 	maxAdminBody = 16 << 20
@@ -68,7 +68,7 @@ func timeFor(bytes int) time.Duration {
 
 // allowTimeToSend gives the caller time to take so many bytes, starting now.
 func allowTimeToSend(w http.ResponseWriter, bytes int) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(silence + timeFor(bytes)))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallTimeout + timeFor(bytes)))
 }
 
 // writeInPieces writes b to body, which leads to w, and fails once the caller stops making progress.

@@ -242,7 +242,7 @@ func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
 		if len(lines) == 0 {
 			return
 		}
-		if time.Since(renewed) > silence/16 {
+		if time.Since(renewed) > stallTimeout/16 {
 			renewed = time.Now()
 			_ = rc.SetWriteDeadline(renewed.Add(WriteTimeout)) // it must outlast a silent request, to end it cleanly
 		}

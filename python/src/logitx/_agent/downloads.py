@@ -31,7 +31,7 @@ from .room import NoRoomError, Room
 _PIECE_BYTES = 256 * 1024
 """What one request asks for at first: 8 s of a slow link. Uploads get their turn between two requests."""
 _PIECE_S = 8.0
-_SILENCE_S = 30.0
+_IDLE_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 1600
 """A download is given up once it has fallen two silences behind this pace."""
 _WHOLE_FILE_S = 3600.0
@@ -74,10 +74,10 @@ class _Clock:
         self._sockets: list[socket.socket] = []
 
     def start(self) -> None:
-        self._too_slow_at = time.monotonic() + 2 * _SILENCE_S
+        self._too_slow_at = time.monotonic() + 2 * _IDLE_TIMEOUT_S
 
     def extend(self, by_s: float) -> None:
-        self._too_slow_at = min(self._too_slow_at + by_s, time.monotonic() + 2 * _SILENCE_S)
+        self._too_slow_at = min(self._too_slow_at + by_s, time.monotonic() + 2 * _IDLE_TIMEOUT_S)
 
     def check(self) -> None:
         if time.monotonic() >= self._too_slow_at:
@@ -127,7 +127,7 @@ class Downloader:
         self._http = httpx.Client(
             transport=Routes(_trust(), httpx.Limits()),
             trust_env=False,
-            timeout=_SILENCE_S,
+            timeout=_IDLE_TIMEOUT_S,
             headers={"Accept-Encoding": "identity"},
         )
 
