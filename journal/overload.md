@@ -18,7 +18,7 @@ With the leader dead, successive seconds had 10,098, 0, 9,536, 554 and 9,443 rec
 
 ## What we changed
 
-- **The room follows the rate of answers** (`internal/server/admission/room.go`), from 4 MiB up to the old size. It allows for nodes that are far apart, and it shifts towards
+- **The room follows the rate of answers** (`internal/server/admission/in_flight.go`), from 4 MiB up to the old size. It allows for nodes that are far apart, and it shifts towards
   the node where more sites wait. In a model without those two terms, a cluster with 400 ms of latency ran at a fifth of its speed, and a node that came late got 17% where half was due.
 - **The client's window** may fall to two on a fast link. At first it still doubled whenever answers took under half a second, and so overshot. Now it grows by one for each window of answers
   once they take over a quarter of a second. The Python client already sizes its requests by how long they take, and was neither changed nor measured.

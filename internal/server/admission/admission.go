@@ -15,17 +15,17 @@ import (
 
 // Limits are a gate's bounds.
 type Limits struct {
-	// The room for uploads that have been read and not yet answered stays between MinBytes and MaxBytes.
+	// The limit on uploads that have been read and not yet answered stays between MinBytes and MaxBytes.
 	// Within those, it follows the rate at which they are answered.
 	MinBytes, MaxBytes int64
 	// RoundTrip, if set, is the time between this node and a majority when nothing queues.
 	RoundTrip func() time.Duration
 	// Congested, if set, says whether receipts are late because of the node's link, or of the brake on a nearly full disk.
-	// The room may then fall below MinBytes.
+	// The limit may then fall below MinBytes.
 	Congested func() bool
 	// Delay, if set, is how long messages between nodes queue, apart from the distance.
 	Delay func() time.Duration
-	// Streams and SiteStreams bound open requests, each of which can hold one frame outside that room.
+	// Streams and SiteStreams bound open requests, each of which can hold one frame outside that limit.
 	Streams, SiteStreams int
 	// Waiting is how many uploads may wait for room before new requests are turned away.
 	Waiting int
@@ -37,8 +37,8 @@ const crowdedStreams = 3
 
 // Gate admits uploads.
 type Gate struct {
-	limits Limits
-	room   *room
+	limits   Limits
+	inFlight *inFlightLimit
 
 	mu      sync.Mutex
 	streams int
@@ -57,7 +57,7 @@ type siteStreams struct {
 
 // New makes a gate.
 func New(limits Limits) *Gate {
-	return &Gate{limits: limits, room: newRoom(limits), sites: map[sched.Caller]*siteStreams{}}
+	return &Gate{limits: limits, inFlight: newInFlightLimit(limits), sites: map[sched.Caller]*siteStreams{}}
 }
 
 // Stream is one open request of a site.
@@ -73,12 +73,12 @@ func (g *Gate) Open(site sched.Caller) (*Stream, *wire.Refusal) {
 	defer g.mu.Unlock()
 	shared := cmp.Or(g.sites[site], &siteStreams{user: user{caller: site}})
 	open := shared.open
-	_, waiting := g.room.load()
+	_, waiting := g.inFlight.load()
 	switch {
 	case g.streams >= g.limits.Streams || waiting >= g.limits.Waiting:
 		return nil, wire.Refuse(wire.Overloaded, "%d requests are open here, and %d uploads are waiting", g.streams, waiting).
 			With("open", uint64(g.streams)).With("waiting", uint64(waiting))
-	case open >= g.limits.SiteStreams || open >= crowdedStreams && g.room.isWaiting(site):
+	case open >= g.limits.SiteStreams || open >= crowdedStreams && g.inFlight.isWaiting(site):
 		return nil, wire.Refuse(wire.Overloaded, "this site has its share already, with %d requests open here", open).
 			With("open", uint64(open))
 	}
@@ -102,7 +102,7 @@ func (s *Stream) Close() {
 
 // Take waits for room for one upload, and returns when it got it.
 func (s *Stream) Take(bytes int) (taken time.Time) {
-	s.gate.room.take(&s.shared.user, int64(bytes))
+	s.gate.inFlight.take(&s.shared.user, int64(bytes))
 	return time.Now()
 }
 
@@ -122,13 +122,13 @@ func (s *Stream) Pace(work func()) {
 
 // Free gives back what Take took.
 func (s *Stream) Free(bytes int, taken time.Time) {
-	s.gate.room.free(&s.shared.user, int64(bytes), taken)
+	s.gate.inFlight.free(&s.shared.user, int64(bytes), taken)
 }
 
-// Load is how many requests are open, how many sites are waiting for room, and how large the room now is.
-func (g *Gate) Load() (streams, waiting int, roomBytes int64) {
+// Load is how many requests are open, how many sites are waiting for room, and how high the limit now is.
+func (g *Gate) Load() (streams, waiting int, limitBytes int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	roomBytes, waiting = g.room.load()
-	return g.streams, waiting, roomBytes
+	limitBytes, waiting = g.inFlight.load()
+	return g.streams, waiting, limitBytes
 }

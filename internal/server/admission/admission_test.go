@@ -148,7 +148,7 @@ func TestManyLightSitesCannotOverfillTheRoom(t *testing.T) {
 		var held atomic.Int64
 		for site := range uint32(200) {
 			stream, _ := g.Open(Holder{ID: site})
-			go fillRoom(stream, bytes, &held, release)
+			go reachLimit(stream, bytes, &held, release)
 			synctest.Wait()
 		}
 		if held.Load() > 2*sizeBytes {
@@ -171,7 +171,7 @@ func TestSitesDivideTheRoomThatOneCommitFrees(t *testing.T) {
 		var got [sites]atomic.Int64
 		for site := range uint32(sites) {
 			stream, _ := g.Open(Holder{ID: site})
-			go fillRoom(stream, bytes, &got[site], release)
+			go reachLimit(stream, bytes, &got[site], release)
 		}
 		synctest.Wait()
 		first.Free(2*sizeBytes, filled)
@@ -186,8 +186,8 @@ func TestSitesDivideTheRoomThatOneCommitFrees(t *testing.T) {
 	})
 }
 
-// fillRoom takes room until time has passed, and holds it until release.
-func fillRoom(stream *Stream, bytes int, held *atomic.Int64, release <-chan struct{}) {
+// reachLimit takes room until time has passed, and holds it until release.
+func reachLimit(stream *Stream, bytes int, held *atomic.Int64, release <-chan struct{}) {
 	for began := time.Now(); time.Since(began) == 0; {
 		taken := stream.Take(bytes)
 		held.Add(int64(bytes))

@@ -100,7 +100,7 @@ func TestDistantNodesAreKeptBusyWithoutEverHavingBeenIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 80 * time.Millisecond
 		g := newNodeGate()
-		g.room.roundTrip = func() time.Duration { return roundTrip }
+		g.inFlight.roundTrip = func() time.Duration { return roundTrip }
 		m := &model{bytesPerS: 40e6, latency: tripsPerUpload*roundTrip + 120*time.Millisecond}
 		if o := m.flood(g, 20, 10*time.Second); o.bytesPerS < 0.95*m.bytesPerS {
 			t.Errorf("%.0f bytes a second of %.0f", o.bytesPerS, m.bytesPerS)

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// drainTime is how much work the room holds. It is enough to keep the disks and links busy. More would only be
+	// drainTime is how much work the limit admits. It is enough to keep the disks and links busy. More would only be
 	// a queue inside the cluster, where it is not fair, and where a site cannot tell a busy node from a dead one.
 	drainTime = 400 * time.Millisecond
 	// tripsPerUpload are the round trips between nodes, which add to that time: for the payloads, to the leader, for the
@@ -16,11 +16,11 @@ const (
 	tripsPerUpload = 4
 	// maxDrainTime bounds the work for a cluster that is slow even when idle. Clients look elsewhere after a second.
 	maxDrainTime = 750 * time.Millisecond
-	// promptDelay is how long a message between nodes may queue before the room holds less. From twice that, it holds half.
+	// promptDelay is how long a message between nodes may queue before the limit falls. From twice that, it is halved.
 	promptDelay = 10 * time.Millisecond
 	// resizeEvery is the usual least length of a measurement.
 	resizeEvery = 250 * time.Millisecond
-	// congestedShare is how many times smaller than its usual least size the room may get on a congested link.
+	// congestedShare is how many times smaller than its usual least size the limit may get on a congested link.
 	congestedShare = 64
 	// idleLatencySpan is about how long it takes to believe that the cluster has become slower when idle.
 	idleLatencySpan = 4 * time.Second
@@ -32,12 +32,12 @@ const (
 	recordBytes = 128
 )
 
-// room bounds the bytes of the uploads that have been read and not yet answered, and hands them out fairly.
-// Its size follows the rate at which uploads are answered, so that it drains in about drainTime.
+// inFlightLimit bounds the bytes of the uploads that have been read and not yet answered, and hands them out fairly.
+// It follows the rate at which uploads are answered, so that those in flight drain in about drainTime.
 //
-// That rule finds the cluster's capacity by itself. While uploads are answered sooner than drainTime, a full room
-// turns over more than once in that time, and so it grows. Once they take longer, it shrinks.
-type room struct {
+// That rule finds the cluster's capacity by itself. While uploads are answered sooner than drainTime, those in flight
+// turn over more than once in that time, and so a limit that is in use grows. Once they take longer, it shrinks.
+type inFlightLimit struct {
 	minBytes, maxBytes int64
 	congested          func() bool
 	roundTrip          func() time.Duration
@@ -49,7 +49,7 @@ type room struct {
 	usedBytes int64
 	// users counts the sites that hold room or wait for it.
 	users int64
-	// line is empty unless the room is full, or some who have been called from it have yet to run.
+	// line is empty unless the limit has been reached, or some who have been called from it have yet to run.
 	line         *sched.Queue[waiter]
 	called       int64
 	waitingBytes int64
@@ -58,10 +58,10 @@ type room struct {
 	measurement measurement
 }
 
-// A user is one site's part of the room.
+// A user is one site's part of the limit.
 type user struct {
 	caller sched.Caller
-	// bytes is what it holds or waits for. It is guarded by room.mu.
+	// bytes is what it holds or waits for. It is guarded by inFlightLimit.mu.
 	bytes int64
 	// turnBytes is how much more it may take while others who were called with it have yet to run.
 	turnBytes int64
@@ -73,7 +73,7 @@ type waiter struct {
 	admitted chan struct{}
 }
 
-// measurement is what has happened since the room was last resized.
+// measurement is what has happened since the limit was last resized.
 type measurement struct {
 	began      time.Time
 	freed      int
@@ -82,8 +82,8 @@ type measurement struct {
 	peakBytes  int64
 }
 
-func newRoom(limits Limits) *room {
-	return &room{
+func newInFlightLimit(limits Limits) *inFlightLimit {
+	return &inFlightLimit{
 		minBytes: limits.MinBytes, maxBytes: limits.MaxBytes,
 		congested: limits.Congested, roundTrip: limits.RoundTrip, delay: limits.Delay,
 		sizeBytes: limits.MinBytes, measurement: measurement{began: time.Now()},
@@ -95,7 +95,7 @@ func newRoom(limits Limits) *room {
 //
 // A commit frees room for many uploads of each site, but a site asks for only one at a time. So those who are called
 // divide what is free. Otherwise the first to get a processor would take it all.
-func (r *room) take(site *user, bytes int64) {
+func (r *inFlightLimit) take(site *user, bytes int64) {
 	r.mu.Lock()
 	if site.bytes == 0 {
 		r.users++
@@ -120,7 +120,7 @@ func (r *room) take(site *user, bytes int64) {
 }
 
 // takeFree takes room that is free, and not meant for others. The caller holds r.mu.
-func (r *room) takeFree(site *user, bytes int64) bool {
+func (r *inFlightLimit) takeFree(site *user, bytes int64) bool {
 	if bytes > site.turnBytes {
 		return r.called == 0 && r.fit(bytes)
 	}
@@ -132,11 +132,11 @@ func (r *room) takeFree(site *user, bytes int64) bool {
 	return true
 }
 
-// overdraw takes room that is full for a site that has less than its share. The caller holds r.mu.
+// overdraw goes beyond the limit for a site that has less than its share. The caller holds r.mu.
 //
 // Room is freed only once in a commit, so even the head of the line waits for long. A site that holds less than half of
-// an even share is therefore not made to wait at all. It is not such sites that have filled the room.
-func (r *room) overdraw(site *user, bytes int64) bool {
+// an even share is therefore not made to wait at all. It is not such sites that have used up the limit.
+func (r *inFlightLimit) overdraw(site *user, bytes int64) bool {
 	switch {
 	case 2*site.bytes*r.users <= r.sizeBytes && r.usedBytes < 2*r.sizeBytes:
 	case (bytes <= siteBurstBytes || r.usedBytes < r.sizeBytes*5/4) && r.line.IsOwed(site.caller):
@@ -148,7 +148,7 @@ func (r *room) overdraw(site *user, bytes int64) bool {
 	return true
 }
 
-func (r *room) isWaiting(site sched.Caller) bool {
+func (r *inFlightLimit) isWaiting(site sched.Caller) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	_, waits := r.line.First(site)
@@ -156,7 +156,7 @@ func (r *room) isWaiting(site sched.Caller) bool {
 }
 
 // fit takes room, unless it is full. The caller holds r.mu.
-func (r *room) fit(bytes int64) bool {
+func (r *inFlightLimit) fit(bytes int64) bool {
 	if r.usedBytes >= r.sizeBytes {
 		return false
 	}
@@ -166,7 +166,7 @@ func (r *room) fit(bytes int64) bool {
 }
 
 // free gives back bytes that were taken at the given time.
-func (r *room) free(site *user, bytes int64, taken time.Time) {
+func (r *inFlightLimit) free(site *user, bytes int64, taken time.Time) {
 	held := time.Since(taken)
 	now := taken.Add(held)
 	r.mu.Lock()
@@ -188,7 +188,7 @@ func (r *room) free(site *user, bytes int64, taken time.Time) {
 }
 
 // call admits one upload of each site that waits, for as long as there is room. The caller holds r.mu.
-func (r *room) call() {
+func (r *inFlightLimit) call() {
 	for r.line.Len() > 0 && r.usedBytes < r.sizeBytes {
 		w := r.line.Pop()
 		r.line.Charge(w.site, w.bytes+recordBytes)
@@ -199,9 +199,9 @@ func (r *room) call() {
 	}
 }
 
-// hasMeasured waits for the room to turn over. Nodes that fill the same disks are answered in turn, and a part of that
+// hasMeasured waits for the uploads in flight to turn over. Nodes that fill the same disks are answered in turn, and a part of that
 // cycle would overrate the largest. The caller holds r.mu.
-func (r *room) hasMeasured(now time.Time) bool {
+func (r *inFlightLimit) hasMeasured(now time.Time) bool {
 	freedBytes, elapsed := r.measurement.freedBytes, now.Sub(r.measurement.began)
 	if elapsed < resizeEvery {
 		return freedBytes >= 2*r.sizeBytes // so that a burst does not wait for it to grow
@@ -210,7 +210,7 @@ func (r *room) hasMeasured(now time.Time) bool {
 }
 
 // resize ends a measurement. The caller holds r.mu.
-func (r *room) resize(now time.Time) {
+func (r *inFlightLimit) resize(now time.Time) {
 	m := r.measurement
 	r.measurement = measurement{began: now, peakBytes: r.usedBytes}
 	elapsed := max(now.Sub(m.began), time.Microsecond)
@@ -221,7 +221,7 @@ func (r *room) resize(now time.Time) {
 	// But a cluster that is slow for any other reason, such as its syncs, would only get slower with less to do.
 	// It holds less than the rate would allow, since this node's own uploads may be quick and yet take the link from its peers'.
 	if r.congested != nil && r.congested() {
-		// A site would wait no less outside the room than in it. With only one upload there, it would idle while that is answered.
+		// A site would wait no less before admission than after it. With only one upload in flight, it would idle while that is answered.
 		turnForEach := min(r.waitingBytes+min(r.waitingBytes, r.minBytes/16), r.minBytes/4)
 		r.sizeBytes = max(min(r.sizeBytes, wanted/3), turnForEach, r.minBytes/congestedShare, 1)
 		return
@@ -239,9 +239,9 @@ func (r *room) resize(now time.Time) {
 	r.sizeBytes = min(max(wanted, least), r.maxBytes)
 }
 
-// target is how long the room should take to turn over. Where nodes are far apart or their syncs are slow, uploads take
-// long without any queue, and the room must hold more to keep the disks busy.
-func (r *room) target() time.Duration {
+// target is how long the uploads in flight should take to turn over. Where nodes are far apart or their syncs are slow, uploads take
+// long without any queue, and the limit must be higher to keep the disks busy.
+func (r *inFlightLimit) target() time.Duration {
 	target := drainTime
 	if r.roundTrip != nil {
 		target += tripsPerUpload * r.roundTrip()
@@ -251,7 +251,7 @@ func (r *room) target() time.Duration {
 
 // noteLatency lets idleLatency fall at once. It rises only slowly, and only while this node adds no queue of its own:
 // otherwise a queue would be taken for distance, and would justify a longer queue.
-func (r *room) noteLatency(m measurement, elapsed time.Duration) {
+func (r *inFlightLimit) noteLatency(m measurement, elapsed time.Duration) {
 	mean := m.held / time.Duration(m.freed)
 	if mean < r.idleLatency {
 		r.idleLatency = mean
@@ -261,8 +261,8 @@ func (r *room) noteLatency(m measurement, elapsed time.Duration) {
 	}
 }
 
-// load is the room's present size, and how many wait for it.
-func (r *room) load() (sizeBytes int64, waiting int) {
+// load is the present limit, and how many wait for room.
+func (r *inFlightLimit) load() (sizeBytes int64, waiting int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.sizeBytes, r.line.Len()
