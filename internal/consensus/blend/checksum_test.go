@@ -79,7 +79,7 @@ func TestSavedSumsHoldNoValuesOfAnUploadThatIsNotInThem(t *testing.T) {
 		}
 		return bytes.Contains(sums.b.voices[0].values, asKept)
 	}
-	for range 20 { // spare memory is not always used again
+	for range 20 { // pooled memory is not always used again
 		if !keepsSecret(1, []byte{5, 5}, bytes.Repeat(secret, 2)) {
 			t.Fatal("a hospital's values are not where this test looks for them")
 		}

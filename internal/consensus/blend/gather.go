@@ -31,14 +31,14 @@ type blending struct {
 	scratch *scratch // nil between two versions
 }
 
-var spareBlendings = sync.Pool{New: func() any { return new(blending) }}
+var reusableBlendings = sync.Pool{New: func() any { return new(blending) }}
 
 func newBlending(shape wire.Shape, halfLife uint32, rule wire.Rule, uploads []Upload) (*blending, error) {
 	base, err := fewestDoublings(halfLife, uploads)
 	if err != nil {
 		return nil, err
 	}
-	b := spareBlendings.Get().(*blending)
+	b := reusableBlendings.Get().(*blending)
 	b.takeScratch()
 	b.scratch.fit(shape)
 	if err := b.list.encode(shape.Classes, uploads); err != nil {
@@ -61,7 +61,7 @@ func (b *blending) release() {
 	b.trimming = nil
 	b.recordAt = nil
 	b.releaseScratch()
-	spareBlendings.Put(b)
+	reusableBlendings.Put(b)
 }
 
 func (b *blending) dropVoice(s seat) {

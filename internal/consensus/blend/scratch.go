@@ -35,10 +35,10 @@ type scratch struct {
 	clinics     []trimmedClinic // by the index of their parts
 }
 
-var spareScratch = sync.Pool{New: func() any { return new(scratch) }}
+var reusableScratch = sync.Pool{New: func() any { return new(scratch) }}
 
 func (b *blending) takeScratch() {
-	s := spareScratch.Get().(*scratch)
+	s := reusableScratch.Get().(*scratch)
 	s.parts = s.parts[:0]
 	clear(s.awaited[:])
 	b.scratch = s
@@ -51,7 +51,7 @@ func (s *scratch) fit(shape wire.Shape) {
 }
 
 func (b *blending) releaseScratch() {
-	spareScratch.Put(b.scratch)
+	reusableScratch.Put(b.scratch)
 	b.scratch = nil
 }
 

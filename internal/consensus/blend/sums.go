@@ -33,14 +33,14 @@ type totals struct {
 	memory []uint64
 }
 
-// Spare memory was lately in use, and so is likely to be in the processor's cache.
+// Pooled memory was lately in use, and so is likely to be in the processor's cache.
 var (
-	spareVoices = sync.Pool{New: func() any { return new(voice) }}
-	spareTotals = sync.Pool{New: func() any { return new(totals) }}
+	reusableVoices = sync.Pool{New: func() any { return new(voice) }}
+	reusableTotals = sync.Pool{New: func() any { return new(totals) }}
 )
 
 func newVoice(shape wire.Shape, classes classSet, base uint32, uploads int) *voice {
-	v := spareVoices.Get().(*voice)
+	v := reusableVoices.Get().(*voice)
 	if v.shape != shape {
 		*v = voice{shape: shape, weights: make([]uint64, shape.Classes), values: make([]byte, shape.Values()), valuesAreTrue: make(classSet, shape.Classes)}
 	}
@@ -56,7 +56,7 @@ func newVoice(shape wire.Shape, classes classSet, base uint32, uploads int) *voi
 func (v *voice) addTotals() {
 	const perCacheLine = 8
 	stride := roundUp(v.shape.Items, perCacheLine)
-	t := spareTotals.Get().(*totals)
+	t := reusableTotals.Get().(*totals)
 	if size := stride * v.classes.count(); len(t.memory) == size {
 		clear(t.memory)
 	} else {
@@ -76,10 +76,10 @@ func (v *voice) addTotals() {
 
 func (v *voice) release() {
 	if v.pooled() {
-		spareTotals.Put(v.totals)
+		reusableTotals.Put(v.totals)
 		v.totals = nil
 	}
-	spareVoices.Put(v)
+	reusableVoices.Put(v)
 }
 
 // pooled says whether it has totals.

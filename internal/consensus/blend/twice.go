@@ -72,13 +72,13 @@ func (t *Twins) Advance(left []uint32, uploads []Upload, fetch Fetch) (*Labels, 
 	return w.Finish(fetch)
 }
 
-// spareLabels are those of second twins, which nobody has seen.
-var spareLabels sync.Pool
+// reusableLabels are those of second twins, which nobody has seen.
+var reusableLabels sync.Pool
 
 // newExact returns memory that may hold anything.
 func newExact(size int) []byte {
-	if spare, ok := spareLabels.Get().(*Labels); ok && len(spare.Exact) == size {
-		return spare.Exact
+	if reusable, ok := reusableLabels.Get().(*Labels); ok && len(reusable.Exact) == size {
+		return reusable.Exact
 	}
 	return make([]byte, size)
 }

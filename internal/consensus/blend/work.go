@@ -90,7 +90,7 @@ func (w *Work) Finish(fetch Fetch) (*Labels, error) {
 	if err != nil || first.storedChecksum != second.storedChecksum || !bytes.Equal(first.Exact, second.Exact) {
 		return nil, ErrChanged
 	}
-	spareLabels.Put(second)
+	reusableLabels.Put(second)
 	return first, nil
 }
 

@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// On a congested link, reads and repair get at least one byte for every payloadsPerSpare that payloads move, in or out.
-	payloadsPerSpare = 4
+	// On a congested link, reads and repair get at least one byte for every payloadsPerBackground that payloads move, in or out.
+	payloadsPerBackground = 4
 	// They get most of a link that payloads leave idle. A shaper lets a probe through at full speed, so that its
-	// width may be overrated, and mostSparePerPayload bounds the harm.
-	mostSparePerPayload = 8
+	// width may be overrated, and mostBackgroundPerPayload bounds the harm.
+	mostBackgroundPerPayload = 8
 	// idleFading is how much of a link's width is believed a round later. A starved peer makes most probes say too little.
 	idleFading = 0.99
 	// While the link stays narrow, their limit grows in each round in which no receipt takes tooLateAfter, and shrinks in
@@ -25,8 +25,8 @@ const (
 	// It falls by half in 0.2 s once a receipt has taken farTooLateAfter, since sites are then about to send their uploads again.
 	farTooLateAfter = lateAfter * 5 / 2
 	fastShrinkage   = 0.84
-	// leastSpareBytesPerS keeps them going even when no payload moves at all.
-	leastSpareBytesPerS = 64 << 10
+	// leastBackgroundBytesPerS keeps them going even when no payload moves at all.
+	leastBackgroundBytesPerS = 64 << 10
 )
 
 // budget makes reads and repair give way to receipts. TCP shares a link by connection, and the payloads and the log
@@ -154,8 +154,8 @@ func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Dura
 		idleBytesPerS = max(idleBytesPerS, b.idleBytesPerS*idleFading)
 	}
 	b.idleBytesPerS = idleBytesPerS
-	ofIdle := min(idleBytesPerS*3/4, mostSparePerPayload*b.payloadBytesPerS)
-	least := max(b.payloadBytesPerS/payloadsPerSpare, ofIdle, leastSpareBytesPerS)
+	ofIdle := min(idleBytesPerS*3/4, mostBackgroundPerPayload*b.payloadBytesPerS)
+	least := max(b.payloadBytesPerS/payloadsPerBackground, ofIdle, leastBackgroundBytesPerS)
 	switch {
 	case congested && limit == 0:
 		b.calmRounds = 0

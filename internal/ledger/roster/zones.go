@@ -83,8 +83,8 @@ func (m *Membership) Uncovered(replicas []uint64) Partitions {
 	return Everything.Without(atLeast[majority])
 }
 
-// Spare is by how many zones the replicas exceed a majority, for the worst off of the partitions.
-func (m *Membership) Spare(replicas []uint64) int {
+// Margin is by how many zones the replicas exceed a majority, for the worst off of the partitions.
+func (m *Membership) Margin(replicas []uint64) int {
 	atLeast, majority := m.copies(replicas)
 	fewest := MaxZones
 	for atLeast[fewest] != Everything {
