@@ -14,4 +14,9 @@ The satellite sites of that workload come and go too often to get one, and it ga
 Four more runs of that workload, with the seeds 1 to 4 and eight clusters at once on nine cores, gave 3.8, 3.7, 2.6 and 4.5 s. The records of the three long ones agree with the arithmetic.
 Each site took 2.7 to 3.4 s to leave the first node, reached the second just before that froze, and took 2.7 to 4.8 s to leave it.
 
+**Mobile sites too.** With four clusters to four cores, a site at 200 ms had the longest gap, of 3.0 to 4.2 s, in 4 of 10 runs before the standby connections and in 2 of 10 after. The test allows that only of a satellite site, so it failed.
+Our first guess, that the first handshake is hedged too late, changed nothing: 13 of 60. A trace showed each such site reaching the second leader just before that froze.
+On a long path the Python client looks elsewhere half a second sooner, and the Go client did so only after a slow handshake. With Python's rule in its place, 0 of 60 runs failed. Satellite sites still wait up to 4.4 s.
+That is before a busy node's first pulse is due. What it costs a crowd of such sites was not measured.
+
 **Test.** `test_on_a_long_path_an_overdue_upload_goes_to_another_node_without_a_lookup`. `python -m lab.beside --nodes 5` times two freezes in a row. `TestOpenStallOfASatelliteSiteThroughTwoFreezes` is expected to fail at times.

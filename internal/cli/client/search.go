@@ -29,8 +29,6 @@ type conn struct {
 	raw  net.Conn // closing this, unlike tls, never waits for the node
 	tls  *tls.Conn
 	in   *bufio.Reader
-	// late is how much longer connecting took than the path explains.
-	late time.Duration
 	// lookups holds the answers that showed the node to be well, until they are reported.
 	lookups []lookup
 	// shownToken is set once a request has been sent.

@@ -203,7 +203,6 @@ func (u *Uploader) connectAndAsk(ctx context.Context, p *idlePlace, node int, ke
 		asking, cancel := context.WithCancel(ctx)
 		defer cancel()
 		p.cancelKept.Store(&cancel)
-		kept.late = 0
 		if n, err := kept.ask(asking, askKept); n != nil || ctx.Err() != nil || isGarbled(err) {
 			return n, err
 		}
@@ -211,7 +210,6 @@ func (u *Uploader) connectAndAsk(ctx context.Context, p *idlePlace, node int, ke
 	if p.backoff > 0 && !pace.Sleep(ctx, rand.N(p.backoff)) {
 		return nil, ctx.Err()
 	}
-	began := time.Now()
 	n, err := u.c.connect(ctx, node)
 	if _, cut := errors.AsType[handshakeError](err); cut && ctx.Err() == nil {
 		p.backoff = min(2*p.backoff+redialWait/2, longestBackoff)
@@ -220,7 +218,6 @@ func (u *Uploader) connectAndAsk(ctx context.Context, p *idlePlace, node int, ke
 		return nil, err
 	}
 	p.backoff = 0
-	n.late = max(time.Since(began)-2*u.Path.RTT-u.Path.Time(handshakeBytes), 0)
 	if ask == nil {
 		return n, nil
 	}

@@ -329,7 +329,6 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	if len(s.flight) == 0 {
 		s.planLook(now)
 	}
-	s.conn.late = 0
 	s.stalled = s.stalled && now.Sub(f.sent) > silenceTimeout
 	if answer.Receipt != nil {
 		s.hearAdvice(answer.Slow)

@@ -159,12 +159,13 @@ func (s *stream) finish(ctx context.Context) {
 // answerTimeout is how long the stream may be quiet with so many uploads in flight. The caller holds s.mu.
 func (s *stream) answerTimeout(flying int) time.Duration {
 	usual := silenceTimeout + s.Path.RTT + s.Path.Time(s.FrameBytes)
+	if s.Path.isLong() {
+		usual -= silenceTimeout / 2 // connecting to another node takes so long that it has to begin sooner
+	}
 	if s.flowing {
 		// On a full link a lost packet is noticed, and then sent again, behind a queue of a few round trips.
 		// The first upload after a pause is spared that wait, which would come on top of the time to connect.
 		usual += min(s.Path.Time(flying*s.FrameBytes), 5*s.Path.RTT)
-	} else if s.Path.isLong() {
-		usual -= min(s.conn.late, silenceTimeout/2) // a node that was slow to connect has had part of its time
 	}
 	if s.slow && s.anotherIsWell() {
 		return min(usual, s.lateAfter(flying))
