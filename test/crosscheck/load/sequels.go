@@ -99,7 +99,9 @@ func (l *Load) firstRevision() int { return len(l.Record.Sequels) * 100_000 }
 // Then come the faults of meanwhile, and the record of that incarnation is completed as the first was.
 func (l *Load) Resume(ctx context.Context, admin *api.Client, sequel record.Sequel, meanwhile func() error) error {
 	past := l.past()
-	var now struct{ Incarnation int }
+	var now struct {
+		Incarnation int `json:"history"`
+	}
 	if err := admin.Insist(ctx, 0, func(node int) error {
 		return admin.JSON(node, "GET", api.Path(l.Record.Exchanges[record.Busy].Name, "/generation"), nil, &now)
 	}); err != nil {
