@@ -12,7 +12,7 @@ The second waits until the crowds hold on one machine.
 ## Three nodes
 
 Three nodes and two load machines had eight cores each. Each run had a new cluster and 30 s of `headline.toml`, and they are in order. "New" is the build of the commit "docs: make the guides a manual of the present product".
-The figures are the worse of the two load machines'. A kill took the leader for 10 s, late in the run.
+The figures are the worse of the two load machines'. A kill took a node for 10 s, late in the run: the leader of the new build, and by chance a follower of 14aac4f5.
 
 | build | offered a second | fault | p99, s | busiest shard's p99, s | longest gap, s | sustained |
 | --- | --- | --- | --- | --- | --- | --- |
