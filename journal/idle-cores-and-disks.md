@@ -84,3 +84,15 @@ An earlier build, without that step, failed the first row with a p99 of 32 s. On
 
 On a quiet 32-core machine, with the other work of the same hours, the peak in memory rose from 67,000 a second to between 74,000 and 80,000. The reads' p99 there rose from 0.4 s to about 1 s. No rise has been shown on that machine's disk.
 The headline's median fell from 125 ms to 35, **and an upload's processor time rose from 315 µs to 350.** With idle cores a fifth of it goes to waking threads and putting them to sleep.
+
+**What the shorter pauses cost.** The builds from before and after all this work ran in turn on the quiet machine, for 20 s on its disk. Every run was sustained.
+
+| workload | figure | before | after |
+| --- | --- | --- | --- |
+| `headline.toml`, the leader killed | p99, ms | 509 · 245 · 243 | 105 · 138 · 89 |
+| | µs an upload | 476 · 317 · 304 | 362 · 345 · 330 |
+| `lanternway.toml` | p99, ms | 760 · 573 · 568 | 444 · 399 · 367 |
+| | µs an upload | 482 · 444 · 434 | 503 · 478 · 479 |
+| | bytes that a node writes for an upload | 6,314 · 6,495 · 6,429 | 7,310 · 7,435 · 7,728 |
+
+So with cores to spare **the aim of 5,800 bytes is missed,** and by more than before. By our reading, smaller commits write more part-filled pages twice.
