@@ -128,5 +128,8 @@ func printBackup(cmd *cobra.Command, path string, s backup.Summary, asJSON bool)
 	if s.Missing > 0 {
 		cmd.Printf("%d of them were on no node: their shards have no labels until they are replaced or expire\n", s.Missing)
 	}
+	if s.MissingReceipts > 0 {
+		cmd.Printf("up to %d replaced receipts were on no node that answered: after a restore, retries and lists that need them are refused\n", s.MissingReceipts)
+	}
 	return nil
 }

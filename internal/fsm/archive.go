@@ -38,7 +38,9 @@ func (m *Machine) SnapshotWithArchive() (ledger.Mark, io.ReadCloser, error) {
 }
 
 // BeginFetch implements ledger.Archive.
-func (m *Machine) BeginFetch() (index uint64, tookAll func()) { return m.store.BeginFetch() }
+func (m *Machine) BeginFetch() (index uint64, took func(givers []string, all bool) error) {
+	return m.store.NewArchiveFiller(storeAlone{m}).BeginFetch()
+}
 
 // GiveVolume implements ledger.Archive.
 func (m *Machine) GiveVolume(volume uint32) (_ ledger.Mark, rows io.ReadCloser, err error) {

@@ -1,13 +1,17 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
@@ -26,9 +30,9 @@ type Archive interface {
 	NeedsWholeArchive() bool
 	// LackedVolumes lists those that are still to be fetched. The archive is lacking until FinishArchive has succeeded.
 	LackedVolumes() (volumes []uint32, lacking bool)
-	// BeginFetch comes before a pass over the lacked volumes. tookAll reports that every other member has given what it had
-	// of each, at that index or later. What is still lacking then holds up no backup and no change of members.
-	BeginFetch() (index uint64, tookAll func())
+	// BeginFetch comes before a pass over the lacked volumes. took reports which members have given what they had of each,
+	// at that index or later. If all the others have, what is still lacking holds up no backup and no change of members.
+	BeginFetch() (index uint64, took func(givers []string, all bool) error)
 	// GiveVolume streams as much of a volume as this machine has.
 	GiveVolume(volume uint32) (Mark, io.ReadCloser, error)
 	// TakeVolume reads such a stream, unless hasApplied denies that this machine has come to its mark.
@@ -77,13 +81,15 @@ func (l *Ledger) tendArchive() {
 
 // fetchArchive goes on past a volume that no peer has in full, since the one that has the rest may be down for long.
 func (l *Ledger) fetchArchive(archive Archive) error {
-	index, tookAll := archive.BeginFetch()
+	index, took := archive.BeginFetch()
 	lacked, _ := archive.LackedVolumes()
-	allGave := true
+	isCurrent := l.applied.Load() >= index // or the members may be those from before the snapshot
+	members := l.Membership().Members
+	mayHaveMore := map[string]bool{}
 	for _, volume := range lacked {
 		var failures []error
-		gave := l.applied.Load() >= index // or the members may be those from before the snapshot
-		members, asked := l.Membership().Members, 0
+		asked := 0
+		failed := map[string]bool{}
 		for _, i := range rand.Perm(len(members)) {
 			if members[i].Name == l.cfg.Self.Name || !slices.Contains(lacked, volume) {
 				continue
@@ -91,7 +97,9 @@ func (l *Ledger) fetchArchive(archive Archive) error {
 			began := time.Now()
 			asked++
 			readAt, err := l.fetchVolume(archive, members[i].Address(), volume)
-			gave = gave && err == nil && readAt >= index
+			if err != nil || readAt < index {
+				failed[members[i].Name] = true
+			}
 			if err != nil {
 				failures = append(failures, fmt.Errorf("from %s: %w", members[i].Name, err))
 				continue
@@ -102,15 +110,44 @@ func (l *Ledger) fetchArchive(archive Archive) error {
 		if asked > 0 && len(failures) == asked {
 			return errors.Join(failures...)
 		}
-		allGave = allGave && (gave || !slices.Contains(lacked, volume))
+		if slices.Contains(lacked, volume) {
+			maps.Copy(mayHaveMore, failed)
+		}
 	}
 	if len(lacked) == 0 {
 		return nil
 	}
-	if allGave {
-		tookAll()
+	var givers []string
+	for _, m := range members {
+		if m.Name != l.cfg.Self.Name && !mayHaveMore[m.Name] {
+			givers = append(givers, m.Name)
+		}
 	}
-	return errPeersLackIt
+	return cmp.Or(took(givers, isCurrent && len(mayHaveMore) == 0), errPeersLackIt)
+}
+
+// CanFetchMoreArchive says whether a volume is lacking, and a member other than those that have given all they had answers
+// a request for it. It asks them now, since one that was down during the last pass may be back.
+func (l *Ledger) CanFetchMoreArchive(givers []string) bool {
+	lacked, _ := l.cfg.Archive.LackedVolumes()
+	if len(lacked) == 0 {
+		return false
+	}
+	request, _ := json.Marshal(stateRequest{Volume: &lacked[0]})
+	var answered atomic.Bool
+	var asking sync.WaitGroup
+	for _, m := range l.Membership().Members {
+		if m.Name == l.cfg.Self.Name || slices.Contains(givers, m.Name) {
+			continue
+		}
+		asking.Go(func() {
+			if l.transport.Fetch(m.Address(), request, func([]byte, io.Reader) error { return nil }) == nil {
+				answered.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return answered.Load()
 }
 
 func (l *Ledger) fetchVolume(archive Archive, source roster.Address, volume uint32) (readAt uint64, err error) {

@@ -49,6 +49,7 @@ type node struct {
 	disk    *vfs.MemFS
 	network *peer.Network
 	machine *machine
+	archive ledger.Archive
 	// stopJudging ends the health table, which a node runs beside its ledger.
 	stopJudging func()
 
@@ -119,7 +120,7 @@ func (n *node) start() {
 	c.must(err)
 	n.Ledger, err = ledger.Open(ledger.Config{
 		FS: disks, Dir: "/data/ledger", MarkerDir: "/witness", Cluster: "test", Self: n.Member, Seeds: c.members(),
-		Network: n.network, Machine: n.machine, StateDamage: n.machine.damage, KeepBytes: c.keepBytes, Fail: func(error) { n.failed.Store(true) },
+		Network: n.network, Machine: n.machine, Archive: n.archive, StateDamage: n.machine.damage, KeepBytes: c.keepBytes, Fail: func(error) { n.failed.Store(true) },
 		Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name),
 	})
 	c.must(err)

@@ -34,7 +34,7 @@ func notePrepared(w io.Writer, done, total int) error {
 
 // Backup writes the state at one position of the ledger, after every receipt issued before the call, and the content
 // of the receipts that are live there. Once it has begun to write, it reports a failure in the stream.
-// With allowMissing it also leaves out the content whose holders do not answer.
+// With allowMissing it also leaves out the content, and the replaced receipts, whose holders do not answer.
 func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	if !n.backingUp.CompareAndSwap(false, true) {
 		return wire.Refuse(wire.Overloaded, "node %s is making a backup already", n.Self.Name)
@@ -58,7 +58,9 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	var rows io.ReadCloser
 	err := n.Machine.Saved(func(s *state.Store) (err error) {
 		var last uint32
-		rows, err = s.SnapshotWithUses(allowMissing, func(u exchange.Use) error {
+		anyGaps := allowMissing && !s.HasArchiveWithinReach() && !n.Ledger.CanFetchMoreArchive(s.ArchiveGivers())
+		head.MissingReceipts, _ = s.ArchiveLacks()
+		rows, err = s.SnapshotWithUses(anyGaps, func(u exchange.Use) error {
 			if u.Shard != last { // they come by shard, and room to grow would be half as much again
 				live[last], last = slices.Clone(live[last]), u.Shard
 			}

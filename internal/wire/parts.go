@@ -32,6 +32,8 @@ type Backup struct {
 	Level Level `json:"level,omitempty"`
 	// Uploads counts the live receipts. The backup has the content of each, unless no node had it.
 	Uploads int `json:"uploads"`
+	// MissingReceipts is how many replaced receipts it lacks at most, because no node that answered had them.
+	MissingReceipts uint64 `json:"missing_receipts,omitempty"`
 }
 
 // The kinds of part in an export or a backup. docs/reference/api.md has their layout.

@@ -11,8 +11,8 @@ import (
 	"github.com/lanternway/logitx/internal/disk/dirs"
 )
 
-// DamagedDir is the directory, beside those of the stores, that holds what they have set aside. A node never reads
-// or deletes what is in it.
+// DamagedDir is the directory, beside those of the stores, that holds what they have set aside. A node never
+// deletes that, and reads it only to salvage an archive.
 const DamagedDir = "damaged"
 
 // SetAside moves the file or directory called name out of a store's directory and into DamagedDir, durably, and

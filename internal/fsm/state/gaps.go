@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -76,11 +77,30 @@ func (s *Store) HasArchiveWithinReach() bool {
 	return d.head.Load().Gaps == nil || d.gapsAreShared.Load()
 }
 
-// BeginFetch gives an index by which every lacked row had been archived. The caller reports with tookAll that it has since
-// taken each lacked volume from every other member, read at that index or later.
-func (s *Store) BeginFetch() (index uint64, tookAll func()) {
-	d := s.inUse.Load()
-	return d.head.Load().Position.Index, func() { d.gapsAreShared.Store(true) }
+// BeginFetch gives an index by which every lacked row had been archived. The caller reports with took from which members it
+// has since taken each lacked volume, read at that index or later, and whether those are all the others.
+func (f ArchiveFiller) BeginFetch() (index uint64, took func(givers []string, all bool) error) {
+	return f.db.head.Load().Position.Index, func(givers []string, all bool) error {
+		f.db.givers.Store(&givers)
+		if !all {
+			return nil
+		}
+		return f.withHead(func(*head) error {
+			if err := f.db.flush(); err != nil { // a giver may be removed as soon as this node counts as whole
+				return err
+			}
+			f.db.gapsAreShared.Store(true)
+			return nil
+		})
+	}
+}
+
+// ArchiveGivers names the members that are known to have no row that the archive lacks.
+func (s *Store) ArchiveGivers() []string {
+	if givers := s.db.givers.Load(); givers != nil {
+		return *givers
+	}
+	return nil
 }
 
 // LackedVolumes lists those that are to be fetched, the newest first.
@@ -110,19 +130,25 @@ func (d *database) setGaps(h head, g *gaps) error {
 	return err
 }
 
-// inheritArchive is for a database that has the rows of a snapshot, and is to replace an old one. Unless it shares
-// the files of the old one's archive, it copies what it can. Then it notes its gaps.
-func (d *database) inheritArchive(old *database, sharesFiles bool) error {
+// inheritArchive is for a database that has the rows of a snapshot, and is to replace the current one. If it shares the
+// files of that one's archive, shared is the head that they go with. Otherwise it copies what it can. Then it notes its gaps.
+func (s *Store) inheritArchive(d *database, shared *head) error {
 	h, err := readHead(d)
 	if err != nil {
 		return err
 	}
-	earlier := old.head.Load()
+	earlier := cmp.Or(shared, s.db.head.Load())
 	held := earlier.heldRows()
-	if !sharesFiles {
-		if held, err = d.salvageArchive(old, &h); err != nil {
+	if shared == nil {
+		if err := s.db.flush(); err != nil {
 			return err
 		}
+		if held, err = d.salvageArchive(s.db, &h); err != nil {
+			return err
+		}
+	}
+	if err := s.salvageSetAside(d, &h, held); err != nil {
+		return err
 	}
 	g := &gaps{Buckets: h.buckets()}
 	for _, b := range earlier.buckets() {

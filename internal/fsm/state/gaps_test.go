@@ -165,13 +165,13 @@ func TestABackupCarriesGapsThatEveryMemberShares(t *testing.T) {
 	leader.advance(3)
 	behind.advance(3)
 	leader.advance(2)
-	_, tookAllBefore := behind.BeginFetch()
+	_, tookBefore := behind.NewArchiveFiller(new(sync.Mutex)).BeginFetch()
 	behind.takeSnapshotOf(leader)
-	if tookAllBefore(); behind.HasArchiveWithinReach() {
+	if tookBefore([]string{"other"}, true) == nil || behind.ArchiveGivers() != nil || behind.HasArchiveWithinReach() {
 		t.Fatal("a fetch that began before the snapshot speaks for the gaps after it")
 	}
-	_, tookAll := behind.BeginFetch()
-	tookAll()
+	_, took := behind.NewArchiveFiller(new(sync.Mutex)).BeginFetch()
+	check(took(nil, true))
 	rows := must(behind.SnapshotWithUses(false, func(exchange.Use) error { return nil }))
 	defer rows.Close()
 	_, _, err := restored.Restore(rows)
@@ -181,4 +181,27 @@ func TestABackupCarriesGapsThatEveryMemberShares(t *testing.T) {
 	}
 	check(restored.fetchFrom(t, leader))
 	requireWhole(t, restored, leader)
+}
+
+// Once it has all within reach, the giver may be removed. So what it fetched must outlast a power cut.
+func TestRowsAreDurableOnceTheArchiveCountsAsWithinReach(t *testing.T) {
+	gone, giver, taker := newFollower(t), newFollower(t), newFollower(t)
+	gone.advance(4)
+	giver.advance(4)
+	gone.advance(1)
+	giver.takeSnapshotOf(gone) // the last second is now on no disk
+	taker.takeSnapshotOf(giver)
+	filler := taker.NewArchiveFiller(new(sync.Mutex))
+	_, took := filler.BeginFetch()
+	for _, v := range taker.LackedVolumes() {
+		check(filler.TakeVolume(bytes.NewReader(giver.volume(v))))
+	}
+	check(took(nil, true))
+	if err := filler.Finish(t.Context()); !errors.Is(err, ErrArchiveLacking) || !taker.HasArchiveWithinReach() {
+		t.Fatal("set-up:", err)
+	}
+	after := open(t, taker.fs.CrashClone(vfs.CrashCloneCfg{}))
+	if got, had := len(archiveOf(after)), len(archiveOf(taker.Store)); got != had {
+		t.Errorf("it counted as whole with %d rows, and has %d after a power cut", had, got)
+	}
 }

@@ -23,11 +23,8 @@ func (d *database) sumsDiffer() bool { return errors.Is(d.damaged(), errSumsDiff
 
 // salvageArchive is for a database that has the rows of a snapshot without an archive, whose head is h. It copies every
 // row that can still be read from the archive of a damaged database, since no other node may have that row. It returns
-// the rows of which it has missed none.
+// the rows of which it has missed none. The damaged database must have every row in a file.
 func (d *database) salvageArchive(damaged *database, h *head) (held []span, err error) {
-	if err := damaged.flush(); err != nil { // so that every row is in a file
-		return nil, err
-	}
 	earlier := damaged.head.Load()
 	if !damaged.sumsDiffer() {
 		held = earlier.heldRows()

@@ -39,6 +39,7 @@ func flipAtPercent(percent int) func(vfs.FS, string) {
 		content := must(io.ReadAll(file))
 		at := len(content) * percent / 100
 		must(file.WriteAt([]byte{content[at] ^ 1}, int64(at)))
+		check(file.Sync())
 	}
 }
 

@@ -40,6 +40,8 @@ type database struct {
 	damage atomic.Pointer[error]
 	// gapsAreShared is set once no member has a row of the archive that this database lacks.
 	gapsAreShared atomic.Bool
+	// givers names the members that gave all they had of the gaps in the last pass.
+	givers atomic.Pointer[[]string]
 
 	// head is the last that was loaded or saved.
 	head    atomic.Pointer[head]
@@ -202,12 +204,16 @@ func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err er
 	if err == nil && !withoutArchive {
 		err = CheckSnapshotFormat(first[0])
 	}
-	sharesFiles := withoutArchive && s.db.damaged() == nil && s.db.head.Load().Archived > 0
+	// A volume may be added to the old database during any read of from. None comes between here and the checkpoint.
+	var shared *head
+	if h := s.db.head.Load(); withoutArchive && s.db.damaged() == nil && h.Archived > 0 {
+		shared = h
+	}
 	if err == nil {
-		err = s.replace(sharesFiles, func(db *database) error {
+		err = s.replace(shared != nil, func(db *database) error {
 			err := readRows(db, in)
 			if err == nil && withoutArchive {
-				err = db.inheritArchive(s.db, sharesFiles)
+				err = s.inheritArchive(db, shared)
 			}
 			if err == nil {
 				st, at, err = db.load()
@@ -217,6 +223,9 @@ func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err er
 	}
 	if err != nil {
 		return nil, Position{}, fmt.Errorf("restoring the state from a snapshot: %w", err)
+	}
+	if err := s.removeSalvageTags(); err != nil {
+		s.log.Warn("the next snapshot may salvage the same archive again", "error", err)
 	}
 	return st, at, nil
 }

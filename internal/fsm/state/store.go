@@ -52,6 +52,8 @@ type Store struct {
 	scrubEvery time.Duration
 	abandoned  context.Context
 	abandon    context.CancelFunc
+	// readOnly is for the databases that have been set aside.
+	readOnly bool
 }
 
 // Open opens the store in dir, or makes an empty one. With ErrDamaged it returns a Store that can only be SetAside or
@@ -123,9 +125,19 @@ func (s *Store) use(db *database) {
 }
 
 // Reset empties the store.
-func (s *Store) Reset() error { return s.replace(false, func(*database) error { return nil }) }
+func (s *Store) Reset() error {
+	if err := s.removeSalvageTags(); err != nil { // what follows may be another ledger
+		return err
+	}
+	return s.replaceWithEmpty()
+}
+
+func (s *Store) replaceWithEmpty() error {
+	return s.replace(false, func(*database) error { return nil })
+}
 
 // SetAside empties a store that gave ErrDamaged, but keeps its files: on a lone node they are all that there is.
+// The next snapshot salvages their archive.
 func (s *Store) SetAside() error {
 	if s.db == nil || s.db.damaged() == nil {
 		s.Counters.Damaged.Add(1) // otherwise it has been counted
@@ -135,10 +147,10 @@ func (s *Store) SetAside() error {
 		s.db = nil
 	}
 	// A crash after this leaves a marker with no database, which is damage again, with nothing more to keep.
-	if err := s.setAside(s.name); err != nil {
+	if err := s.setAsideForSalvage(s.name); err != nil {
 		return err
 	}
-	return s.Reset()
+	return s.replaceWithEmpty()
 }
 
 // SetAsideUnopened is for a store in dir that cannot be read. The next Open finds that its database has gone, and gives ErrDamaged.
@@ -150,7 +162,7 @@ func SetAsideUnopened(fs vfs.FS, dir string, log *slog.Logger) error {
 	s := &Store{fs: fs, dir: dir, log: log}
 	for _, name := range names {
 		if strings.HasPrefix(name, dbPrefix) {
-			err = errors.Join(err, s.setAside(name))
+			err = errors.Join(err, s.setAsideForSalvage(name))
 		}
 	}
 	return err
@@ -222,7 +234,12 @@ func (s *Store) keepIfDamaged(db *database) error {
 	if db == nil || db.damaged() == nil {
 		return nil
 	}
-	f, err := s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, keepPrefix+s.fs.PathBase(db.dir)), vfs.WriteCategoryUnspecified)
+	return s.touch(s.fs.PathJoin(s.dir, keepPrefix+s.fs.PathBase(db.dir)))
+}
+
+// touch makes an empty file. The caller syncs the directory.
+func (s *Store) touch(path string) error {
+	f, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -292,7 +309,7 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 		}
 	}
 	opts := &pebble.Options{
-		FS: d.reads, DisableWAL: true, ErrorIfNotExists: mustExist, FormatMajorVersion: pebbleFormat,
+		FS: d.reads, DisableWAL: true, ReadOnly: s.readOnly, ErrorIfNotExists: mustExist, FormatMajorVersion: pebbleFormat,
 		// Memtables are charged to the cache, so it must be larger than two of them to hold anything.
 		Logger: pebbleLog{s.log}, CacheSize: 96 << 20, MemTableSize: memTableBytes,
 		MemTableStopWritesThreshold: 1000, // commit waits instead
