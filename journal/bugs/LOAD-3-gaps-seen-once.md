@@ -18,3 +18,5 @@ One more came at a5a4e64, in the run five of [the ninth check](../ninth-check.md
 **Test.** No run is known that shows them again, so two tests stage the cases of the longest. They are allowed to fail, but have not been seen to.
 `TestOpenStallOfDisksThatAreAllSaturated` wipes the leader while every disk is slow and writes at most 4 MB/s. Its first two runs had gaps of 2.2 and 2.1 s.
 `TestOpenStallOfANodeWhoseNarrowLinkHasHealed` holds a node to 1 Mbit/s for 10 s. In its first two runs the node was sound 0.3 and 0.8 s after that ended.
+
+**After the second fix of [STALL-3](STALL-3-reads-on-a-narrow-link.md).** With up to three runs on four cores, saturated disks gave gaps of 2.2 and 2.1 s. The node whose link had healed was healthy after 0.8 s in both runs.

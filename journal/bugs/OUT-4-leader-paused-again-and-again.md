@@ -21,3 +21,5 @@ With pauses of 0.4 to 0.64 s of the one node, ten runs then had gaps of 1.2 to 2
 Each passed five more runs of five. They stay marked only because of the arithmetic above.
 
 **Independent check.** It found nothing, and saw the tests fail with the fix taken out.
+
+**After the second fix of [STALL-3](STALL-3-reads-on-a-narrow-link.md).** With up to three runs on four cores, the stuttering leader gave gaps of 1.3 and 2.0 s. Repeated pauses gave 2.1 s, and **3.4 s** beside a build.

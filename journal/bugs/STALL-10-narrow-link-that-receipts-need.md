@@ -37,3 +37,5 @@ that seed also passed its ten runs before the fixes, and had 3.5 s once before t
 `TestAFailoverKeepsTheWindow` now puts its ten uploads in flight directly. It holds only those that go again to its rule, since new ones now wait for the first answers on purpose.
 
 **Independent check.** It found no fault in these fixes, and asked that the changed test and the client's part be stated as above.
+
+**After the second fix of [STALL-3](STALL-3-reads-on-a-narrow-link.md).** With up to three runs on four cores, 940041 had gaps of 1.4, 1.5 and 2.1 s, and **3.2 s** beside other tests. 6100170 had 1.6 and 1.7 s.

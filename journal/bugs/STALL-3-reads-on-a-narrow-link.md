@@ -37,4 +37,25 @@ Giving each of the operator's reads a turn of its own took 7.3 and 7.5 s, with g
 
 Two guesses at the rest were wrong. Beside 16.0 to 18.1 s in three runs, raising the limit at once to half of what payloads move gave 17.3 to 17.8, and cancelling overtaken reads gave 15.4 to 17.7.
 
-**What stays open.** The test has little slack. While readers share equally and receipts keep their rate, it cannot take less than about 10 s.
+**What crosses the links.** In one run a healthy node sent 2,240 kB/s: versions 1,290, payloads 490, repair 110, the log 60, probes 40, JSON and polls 40, and about 200 of handshakes and headers.
+
+- Lossless coding gains little here. The test's predictions are random, so gzip saves 0 to 7% of an answer, and coding the two bytes of the labels apart no more. Lists are binary, mostly changes, and under a tenth of an answer. Real predictions were not tried.
+- The Go client hedged every read that took a second, whatever its budget. About 1,100 tries lost in 16 s, and each closed its connection, so a node accepted 60 a second.
+- The limit swung between 1.0 and 2.5 MB/s, and the link was idle in the troughs.
+
+**Second fix.** A read stays at a node that answers the client's other reads, until it has taken four times as long as they do. The Python client's wait already grows with its answers'.
+The limit moves in proportion to how far receipts are from 0.45 s. After a restart it doubles every 0.2 s, up to what payloads have gained since it began. All runs shared four cores of a busy machine.
+
+| design | runs at once | labels, s | gap, s |
+| --- | --- | --- | --- |
+| before | 1 and 2 | 17.0, 15.6 | not noted, 3.3 |
+| no hedges beyond the budget at a node that answers | 3 | 16.9, 18.0, 16.3 | 2.1, 2.1, 2.0 |
+| the same, with a fast start up to the payloads' rate; also with smaller steps | 4 | 18.2; 16.2 | 3.5; 3.1 |
+| those two, with no growth while an answer is being written | 4 | 19.2; **20.1** | 3.0; 1.9 |
+| the final rule for hedges, with that fast start; also with smaller steps | 2 | 12.9; 11.7 | 2.7; 3.2 |
+| as committed | 2 | 12.2, 12.8, 14.1, 15.5 | 1.8, 1.7, 2.0, 1.9 |
+
+A fast start up to the payloads' whole rate lost: just after a link narrows, their mean is still that of the wide link, and reads flooded it. Four runs at once were short of processor time.
+
+**What stays open.** Paced readers take 1.46 MB/s, and the challenge shares the rest with the auditor, so each 0.1 MB/s is worth over a second. The repairing node's polls for status still make 12 handshakes a second at each peer.
+With three runs at once, seed 220106007 took 16.4 s, and **21.5 s** beside other tests. Its test stays marked.

@@ -23,3 +23,5 @@ The seed then passed [16 runs of 16](../stall-runs.md#the-later-runs), with at m
 A follower that does need a snapshot still keeps its requests for up to 3 s before it refuses them, and its sites lose a second by that. So the seed's test stays marked.
 
 **Tried on the real system.** An independent tester ran the seed four times after the change to `overfull`, with everything on four cores, and once saw a gap of 3.01 s, which was not traced. With a state folder that hung or was full, no receipt was lost. It noted that `overfull` can now scan many entries on a node that is far behind.
+
+**After the second fix of [STALL-3](STALL-3-reads-on-a-narrow-link.md).** With up to three runs on four cores, the seed had gaps of 2.8 and 2.7 s.

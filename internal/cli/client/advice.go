@@ -40,11 +40,17 @@ func (r *readTime) note(took time.Duration) {
 	r.mean.Store(mean + (int64(took)-mean)/reads)
 }
 
+// overdueAfter is much longer than reads take at present, or 0 before the first.
+func (r *readTime) overdueAfter() time.Duration {
+	const factor = 4
+	return factor * time.Duration(r.mean.Load())
+}
+
 // hedgeAfter is how long a read may take before the next node is asked too, given the client's usual wait for a silent node.
 // A node takes a moment to find that it is slow, and the reads that it has by then would wait for seconds.
 func (r *readTime) hedgeAfter(usual time.Duration) time.Duration {
-	const least, factor = 100 * time.Millisecond, 4
-	after := factor * time.Duration(r.mean.Load())
+	const least = 100 * time.Millisecond
+	after := r.overdueAfter()
 	if after == 0 || after > silenceTimeout { // on a slow link, a second answer would only hold up the first
 		return usual
 	}

@@ -93,6 +93,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 		c.dial = new(net.Dialer).DialContext
 	}
 	c.revoked = options.Revoked
+	c.hedges.readAt = make([]atomic.Pointer[time.Time], c.Nodes())
 	for range c.Nodes() {
 		c.reading = append(c.reading, make(chan struct{}, conns))
 	}

@@ -64,6 +64,7 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 		next      int
 		tried     int
 		moveOn    time.Time
+		began     = time.Now()
 	)
 	copy(notBefore, route.notBefore)
 	for {
@@ -95,6 +96,10 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 				}
 			}
 			if route.hedges != nil && slices.Contains(running, true) {
+				moveOn = c.queuedUntil(running, began)
+				if time.Now().Before(moveOn) {
+					continue
+				}
 				route.hedges.spend()
 			}
 			for n, silent := range running {
@@ -111,6 +116,9 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 				outcomes <- outcome{node, value, err}
 			})
 		case o := <-outcomes:
+			if o.err == nil && route.hedges != nil {
+				route.hedges.readAt[o.node].Store(new(time.Now()))
+			}
 			if o.err == nil || wire.IsDecided(o.err) {
 				c.noteAnswer(o.node)
 				return o.value, o.err

@@ -17,14 +17,16 @@ const (
 	mostBackgroundPerPayload = 8
 	// idleFading is how much of a link's width is believed a round later. A starved peer makes most probes say too little.
 	idleFading = 0.99
-	// While the link stays narrow, their limit grows in each round in which no receipt takes tooLateAfter, and shrinks in
-	// the others. While receipts are late at all, they get at most mostSteadyPerPayload.
+	// While the link stays narrow, their limit moves to where receipts take tooLateAfter: see step.
+	// While receipts are late at all, they get at most mostSteadyPerPayload.
 	tooLateAfter         = lateAfter * 3 / 2
-	growth, shrinkage    = 1.04, 0.94
+	mostGrowth           = 1.04
 	mostSteadyPerPayload = 2
 	// It falls by half in 0.2 s once a receipt has taken farTooLateAfter, since sites are then about to send their uploads again.
 	farTooLateAfter = lateAfter * 5 / 2
-	fastShrinkage   = 0.84
+	mostShrinkage   = 0.84
+	// A limit that began too low doubles in the same time.
+	startingGrowth = 1 / mostShrinkage
 	// leastBackgroundBytesPerS keeps them going even when no payload moves at all.
 	leastBackgroundBytesPerS = 64 << 10
 )
@@ -45,6 +47,10 @@ type budget struct {
 	// carried counts the bytes of payloads since the last round. payloadBytesPerS is its moving mean, and belongs to adjust.
 	carried          atomic.Int64
 	payloadBytesPerS float64
+	// firstPayloadBytesPerS is that mean when the limit began. foundWidth says that receipts have since been too late
+	// with the limit well above its least. Both belong to adjust.
+	firstPayloadBytesPerS float64
+	foundWidth            bool
 	// calmRounds have passed since the link was last congested or nearly full. It belongs to adjust.
 	calmRounds int64
 	// narrow says whether the probes queue, nearlyFull whether they show any trace of that, and slowestReceipts is how long
@@ -138,6 +144,23 @@ func (b *budget) leave(reader any, own *reads) {
 
 func (b *budget) lift() { b.limit.Store(0) }
 
+// step is the factor by which the limit moves in a round. It is the nearer to 1, the nearer receipts are to tooLateAfter.
+// They show a change only ten rounds later, so steps of one size would swing the link between flooded and idle.
+func step(receipts time.Duration) float64 {
+	if receipts < tooLateAfter {
+		early := float64(tooLateAfter-receipts) / float64(tooLateAfter)
+		return 1 + (mostGrowth-1)*early
+	}
+	late := min(float64(receipts-tooLateAfter)/float64(farTooLateAfter-tooLateAfter), 1)
+	return 1 - (1-mostShrinkage)*late
+}
+
+// beganTooLow says whether payloads have gained more than the whole limit since it began. They had then hardly begun to
+// move, as after a restart, and their rate said nothing of the link's width.
+func (b *budget) beganTooLow(limit float64) bool {
+	return !b.foundWidth && limit < b.payloadBytesPerS-b.firstPayloadBytesPerS
+}
+
 func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Duration) {
 	const meanRounds, mostCalmRounds = 16, 30
 	b.payloadBytesPerS += (float64(b.carried.Swap(0))/elapsed.Seconds() - b.payloadBytesPerS) / meanRounds
@@ -159,18 +182,21 @@ func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Dura
 	switch {
 	case congested && limit == 0:
 		b.calmRounds = 0
+		b.firstPayloadBytesPerS = b.payloadBytesPerS
+		b.foundWidth = false
 		b.debt.Store(0)
 		limit = int64(least)
 	case congested, limit != 0 && b.nearlyFull && !unused:
 		b.calmRounds = 0
 		next := float64(limit)
 		switch inUse := b.debt.Load() > -perRound; {
-		case b.slowestReceipts > farTooLateAfter:
-			next *= fastShrinkage
 		case b.slowestReceipts > tooLateAfter:
-			next *= shrinkage
+			b.foundWidth = b.foundWidth || next > 2*least
+			next *= step(b.slowestReceipts)
+		case inUse && !congested && b.beganTooLow(next):
+			next *= startingGrowth
 		case inUse && (b.narrow || !congested):
-			next *= growth
+			next *= step(b.slowestReceipts)
 		}
 		if congested {
 			next = min(next, mostSteadyPerPayload*b.payloadBytesPerS)

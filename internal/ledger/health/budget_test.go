@@ -124,3 +124,31 @@ func TestTheLimitOnReadsFallsFastWhenReceiptsAreFarTooLate(t *testing.T) {
 		t.Errorf("after half a second, reads still had %.2f of their limit", left)
 	}
 }
+
+// limitFrom is the limit 1.5 s after it began on a narrow link, on which payloads have since moved 1 MB/s.
+func limitFrom(payloadBytesPerS float64) int64 {
+	b := budget{narrow: true, nearlyFull: true, slowestReceipts: 200 * ms, payloadBytesPerS: payloadBytesPerS}
+	for round := range 30 {
+		b.carried.Store(int64(1e6 * RoundEvery.Seconds()))
+		b.debt.Store(b.limit.Load())
+		b.adjust(round == 0, 0, RoundEvery)
+	}
+	return b.limit.Load()
+}
+
+func TestTheLimitOnReadsStartsFastOnlyIfItBeganTooLow(t *testing.T) {
+	if limit := limitFrom(0); limit < 600e3 || limit > 1.2e6 {
+		t.Errorf("after a restart, reads have %d bytes a second", limit)
+	}
+	if limit := limitFrom(4e6); limit > 2e6 {
+		t.Errorf("on a link that has just narrowed, reads have %d bytes a second", limit)
+	}
+}
+
+func TestTheLimitOnReadsHardlyMovesNearItsAim(t *testing.T) {
+	for _, receipts := range []time.Duration{tooLateAfter - 20*ms, tooLateAfter + 20*ms} {
+		if moved := limitAfter(10, beside(50*ms, 50*ms), false, receipts); moved < 0.85 || moved > 1.15 {
+			t.Errorf("with receipts of %v, the limit moved by a factor of %.2f in half a second", receipts, moved)
+		}
+	}
+}
