@@ -1,17 +1,20 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"strconv"
 	"strings"
 )
 
-// Both of these are headers, and not fields of a frame, so they cost a slow link a few bytes for a whole request,
+// These are headers, and not fields of a frame, so they cost a slow link a few bytes for a whole request,
 // and a node of level 0 ignores them.
 const (
 	// ForHeader holds the MadeFor of every upload, lookup or score in a site's request.
 	ForHeader = "Logitx-For"
+	// ClassesHeader holds the MarkOfClasses of every upload or score in a site's request.
+	ClassesHeader = "Logitx-Classes"
 	// SeenHeader holds the latest Seen that the caller has been given.
 	SeenHeader = "Logitx-Seen"
 )
@@ -23,6 +26,11 @@ const markDigits = 12
 
 // MarkOf is the first 12 digits of a digest.
 func MarkOf(d Digest) Mark { return Mark(binary.BigEndian.Uint64(d[:]) >> (64 - 4*markDigits)) }
+
+// MarkOfClasses tells lists of classes apart, also by their order.
+func MarkOfClasses(names []string) Mark {
+	return MarkOf(sha256.Sum256([]byte(strings.Join(names, "\n"))))
+}
 
 func (m Mark) String() string { return fmt.Sprintf("%0*x", markDigits, uint64(m)) }
 

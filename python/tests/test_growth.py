@@ -14,6 +14,7 @@ from test_agent_triage import make_learner, triage, write_cases
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster, Link, wait_for
+from lab.known_bug import known_bug
 from logitx._agent import cases
 
 
@@ -185,3 +186,28 @@ def test_uploads_wait_for_the_appending_that_a_restore_has_undone(tmp_path: Path
             cluster.run("exchange", "set", exchange, "--shards", 9, "--add-class", "c3")
             drain(site)
             assert [len(site.version(shard).receipts) for shard in (0, 8)] == [1, 1]
+
+
+@known_bug("SITE-108: an upload names only the first manifest", symptom="^it counts for the other items")
+def test_uploads_that_are_sent_again_do_not_go_to_other_items(tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        clinic = make_clinic(cluster, tmp_path)
+
+        def append_shard(seed: int) -> None:
+            folder = Path(shutil.copytree(tmp_path / "reference", tmp_path / f"operator-{seed}"))
+            for number in range(SHARDS * ITEMS, (SHARDS + 1) * ITEMS):
+                files.write_png(folder / f"{number:03}.png", np.random.default_rng([seed, number]).random((4, 4)))
+            cluster.run("manifest", "append", folder, "--match", "*.png")
+            cluster.run("manifest", "pin", folder, "--exchange", clinic.exchange)
+
+        cluster.run("backup", tmp_path / "backup")
+        append_shard(1)
+        with logitx.Site(clinic.credentials) as site:
+            site.submit(site.new_model(site.generation()), SHARDS, logits=np.ones((ITEMS, len(site.exchange.classes))))
+            assert isinstance(drain(site)[0], logitx.Receipt)
+        cluster.restore(tmp_path / "backup")
+        append_shard(2)
+        with logitx.Site(clinic.credentials) as site:
+            site.standing()
+            (answer,) = drain(site)
+        assert not isinstance(answer, logitx.Receipt), "it counts for the other items"

@@ -88,10 +88,16 @@ class Dataset:
 
     @property
     def digest(self) -> str:
-        """The SHA-256 of the rows and their labels, to be put into a model that was trained on them."""
+        """The SHA-256 of the rows and their labels, to be put into a model that was trained on them.
+
+        It leaves out the last classes if they have no label, so appending one does not change it.
+        """
+        width = self.labels.shape[1]
+        while width and np.isnan(self.labels[:, width - 1]).all():
+            width -= 1
         digest = hashlib.sha256(self.rows.astype("<i8").tobytes())
         for block in np.array_split(self.labels, 1 + np.size(self.labels) // _VALUES_IN_CACHE):
-            digest.update(canonical_bytes(block))
+            digest.update(canonical_bytes(block[:, :width]))
         return digest.hexdigest()
 
     def save(self, file: str | os.PathLike[str]) -> None:

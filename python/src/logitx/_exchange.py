@@ -5,6 +5,7 @@ from __future__ import annotations
 import hashlib
 import json
 import operator
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, SupportsIndex
@@ -19,6 +20,10 @@ INITIAL_VALIDATION_SET = "initial"
 def mark_of(digits: str | None) -> int:
     """An exchange's identity or a manifest's digest as the number that uploads name it by. 0 says nothing."""
     return int(digits[:12], 16) if digits else 0
+
+
+def mark_of_classes(names: Sequence[str]) -> int:
+    return mark_of(hashlib.sha256("\n".join(names).encode()).hexdigest())
 
 
 class Shard(int):

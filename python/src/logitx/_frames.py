@@ -61,11 +61,12 @@ def labels_checksum(shard: int, number: int, data: bytes) -> int:
     return zlib.crc32(data or b"", zlib.crc32(f"{int(shard)} {number}".encode()))
 
 
-def made_for(identity: int, reference: int, is_fixed: bool) -> dict[str, str]:
-    """The header that says what the model behind a request's uploads, lookups or score was made for."""
+def made_for(identity: int, reference: int, is_fixed: bool, class_names: int) -> dict[str, str]:
+    """The headers that say what the model behind a request's uploads, lookups or score was made for."""
     marks = [f"{name}={mark % _MARKS:012x}" for name, mark in (("id", identity), ("ref", reference)) if mark]
     parts = [*marks, "fixed"] if is_fixed else marks
-    return {"Logitx-For": ",".join(parts)} if parts else {}
+    headers = {"Logitx-For": ",".join(parts)} if parts else {}
+    return {**headers, "Logitx-Classes": f"{class_names % _MARKS:012x}"} if class_names else headers
 
 
 def frame(classes: int, shard: int, revision: int, generation: int, checksummed: bytes) -> bytes:

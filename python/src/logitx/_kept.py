@@ -24,7 +24,7 @@ class Kept:
     """A checksum covers the cluster and the exchange too, so a row that is damaged or another's counts as absent."""
 
     def __init__(self, directory: Path, credentials: Credentials) -> None:
-        self._owner = f"{credentials.cluster} {credentials.exchange.name}"
+        self._owner = f"{credentials.origin} {credentials.exchange.name}"
         self._database = Disposable(directory / "versions.sqlite", _SCHEMA)
         self._database.keep_log_small()
 

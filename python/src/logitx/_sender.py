@@ -288,7 +288,7 @@ class Sender:
         content = frame(len(model["positives"]), 0, revision, model["generation"], checksummed)
         path, origin = (
             f"/revisions/{revision}/validation",
-            made_for(model["identity"], model["reference"], model["is_fixed"]),
+            made_for(model["identity"], model["reference"], model["is_fixed"], model["class_names"]),
         )
         began = time.monotonic()
         try:
