@@ -44,6 +44,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Redialling](redialling.md): A busy node sends pulses, and a site at work keeps a standby connection.
 - [Upload path](upload-path.md): Batches follow the load by one rule, and hashing and packing use vector instructions.
 - [Idle cores and disks](idle-cores-and-disks.md): Five rules that held work back while there was room for it were mended.
+- [Checking release 0.2](check-of-release-0.2.md): Reading found eleven faults that random faults had missed.
 - [Processor time](processor-time.md): A special decoder and AVX2 save time, but the hospitals' wait begins at the disk.
 - [Packed payloads](packed-payloads.md): Nodes store and send payloads in a Rice code.
 - [Packed predictions](packed-predictions.md): A score's predictions stay in the log, packed.

@@ -4,6 +4,31 @@ When a fault test fails, the system is to be fixed. A test may be replaced only 
 not make the change checks it. This is the record of that check. It covers the changes that their authors reported, and those found
 by reading every commit that took lines out of a test, the lab, the checker or a workload.
 
+## An independent reading of the changes since 14aac4f5
+
+A script listed the declarations of 14aac4f5 that differ at 35931321, apart from moves and renamed words: 353 in test files, of which 22 are tests whose name is gone, and 188 in the lab and the checkers.
+Someone who changed none of them read those differences, the longest only in part, and ran no test. Tests added since, including the successors of deleted ones, were not read.
+
+**Verdict.** It found no raised time limit, no replaced seed, and no passing test that is now expected to fail. These are weaker or easier, and the sections below have the details:
+
+- The generator's sites that never rest begin with a standby connection, which flatters an early failover.
+- A crowded shard's reads may take 35% while uploads are late, not 10%.
+- The tests of `exchange` and the simulation run without the race detector.
+- API-5's half on a site's kind, and RULE-20's three tests, are gone. All were expected to fail.
+
+These changes had no entry:
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestReadsGetTheIdleLinkOnlyWhileAStarvedPeerIsNeeded` | One assertion is reversed. A node that is itself starved now gives reads the idle link, since it took its own pauses for a narrow link. | Another rule, so not comparable. |
+| the simulation's `checkProcess` | It allows a mismatch in a node whose marker was put back, which is a new fault. | As strict for the other nodes. |
+| the simulation's old seeds | `replaceDisk` can draw more numbers, and half of the runs have recollections. | A seed may name another history. |
+| the checker's `checkNumbering` | It counts versions from the start of the record's incarnation. | The same for a cluster that was never restored. |
+| `TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations` | Trimmed networks too must have reads with pools. | Stricter. |
+| `TestEveryRouteAgainstEveryRole` | It has the users' roles, and a revoked administrator. | Stricter. |
+| `test_the_whole_network_with_hostile_names` | It pages through the 634 sites, as the table now does. | As strict. |
+| slow tests, and those that start processes | They are skipped under `-short`. | The same without that flag. |
+
 ## Undone
 
 | commit | change | why it was undone |
@@ -705,3 +730,23 @@ So the test now also wants no miss, an answer to each change, and a receipt in a
 ## Light sites in a flood
 
 `TestTheWindowWidensCautiouslyOnceAQueueForms` again wants the window to grow by one, as it did before the window became proportional. The tests of `admit` now free room through the stream that took it, with the same assertions.
+
+## The archive's fetch names its givers
+
+`TestABackupCarriesGapsThatEveryMemberShares` follows the new form of `BeginFetch`, and also wants a pass from before a snapshot to fail and to name no giver. `flipAtPercent` now syncs its bad bit, so that the bit outlasts a power cut.
+
+## The drills that were mended beside `changes`
+
+An independent check read these, and did not run them.
+
+- `restless` and `long_lists` give `node override` the set-up directory of the restored cluster. No assertion or limit changed: as strict.
+- `restless.restore` covers all of a rig's nodes, and the `.said` files are made earlier: as strict.
+- `Crowd.counts_last` takes the number of classes from the content's length. It still compares every value that a site sent, but is a little weaker: it accepts a few trailing bytes, or an extra abstaining class, even in a drill that appends none. It should be given the numbers of classes that are allowed, and want the exact length.
+
+## The rules' harness saves as the store does
+
+`save` kept freed and deleted slots, and dropped three fields. An independent reading found the new one as strict.
+
+That reading also found the tests of the anchor and the authority as strict, and so `goesOnInTime` and `mayBePastBound`. It read only the export's test of withheld lists, and noted three things:
+with a mute, the checker does not recompute a version that was read without its list; the thief's test waits with `WaitHealthy`, not `WaitSound`; and it could not tell whether `TestARemovedMachinesOwnOverrideAndRemovalsStopNobody` still tests removals.
+`Crowd.counts_last` wants the exact length again, for any width that the exchange has had.

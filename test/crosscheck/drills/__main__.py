@@ -4,6 +4,7 @@ import argparse
 import logging
 import sys
 
+import changes
 import chores
 import clinic
 import commands
@@ -71,20 +72,23 @@ DRILLS = {
         syncs.bad_reads,
         rounds.rounds,
         wiretap.wiretap,
+        changes.changes,
     )
 }
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("drill", choices=DRILLS)
 parser.add_argument("--logitx", default="bin/logitx", help="the binary to check")
+parser.add_argument("--earlier", help="the binary of an earlier release, from which `changes` upgrades")
 parser.add_argument("--dir", required=True, help="a new directory for disks, spools and logs")
 parser.add_argument("--zones", action="store_true", help="six nodes in three zones, for the drills that allow it")
 
 if __name__ == "__main__":
     arguments = parser.parse_args()
     logging.getLogger("logitx").setLevel(logging.ERROR)
-    disk = "1G" if arguments.drill in ("full", "squatter", "scrub", "marker", "bad_syncs") else None
-    with Rig(arguments.logitx, arguments.dir, disk, zones=arguments.zones or arguments.drill == "blocked") as rig:
+    disk = "1G" if arguments.drill in ("full", "squatter", "scrub", "marker", "bad_syncs", "changes") else None
+    zones = arguments.zones or arguments.drill == "blocked"
+    with Rig(arguments.logitx, arguments.dir, disk, zones, arguments.earlier) as rig:
         DRILLS[arguments.drill](rig)
     print(f"{dict(rig.counts)}; {len(rig.broken)} broken")
     sys.exit(bool(rig.broken))

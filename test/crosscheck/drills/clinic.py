@@ -61,9 +61,9 @@ class Box:
     def run(self, *words, under=()):
         return self.start(*words, under=under).wait(150)
 
-    def listed(self):
+    def listed(self, shards=SHARDS):
         """Gives the site's revision in each shard that lists it."""
-        lists = [self.rig.ask(f"{X}/shards/{shard}?list=true").get("receipts", []) for shard in range(SHARDS)]
+        lists = [self.rig.ask(f"{X}/shards/{shard}?list=true").get("receipts", []) for shard in range(shards)]
         return [receipt["revision"] for receipts in lists for receipt in receipts if receipt["site"] == self.name]
 
 

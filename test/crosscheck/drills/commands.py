@@ -198,7 +198,7 @@ def long_lists(rig):
     for node in far:
         wipe(rig, node)
     rig.start(far)
-    undone.append((cut, recoveries.override(rig, recoveries.newest(rig, 0))))
+    undone.append((cut, recoveries.override(rig, recoveries.newest(rig, 0), "--dir", rig.folder / "setup2")))
     rig.await_health()
     time.sleep(4)
     torrent.finish(undone, recoveries.AFTER_AN_OVERRIDE)

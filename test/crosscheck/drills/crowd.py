@@ -54,6 +54,8 @@ class Crowd:
         rig.exchange("x", SHAPE[1], SHARDS, SHAPE[0])
         self.rig = rig
         self.files = [rig.enrol(f"s{k}", "x", "hospital") for k in range(count)]
+        for file in self.files:
+            Path(f"{file}.said").touch()  # it may be read before the site's process has started
         self.log = rig.cleanup.enter_context((rig.folder / "sites.log").open("a"))
         self.processes = []
         rig.cleanup.callback(self.stop)
@@ -94,7 +96,11 @@ class Crowd:
         allowed = [line[2] for line in said if line[:2] == ["begun", shard] and line[2] >= last]
         receipts = self.rig.ask(f"{X}/shards/{shard}?list=true").get("receipts", [])
         listed = [receipt["id"] for receipt in receipts if receipt["site"] == f"s{k}"]
-        content = self.rig.ask(f"{X}/receipts/{listed[0]}/content")[4 + SHAPE[1] :] if listed else None
+        content = self.rig.ask(f"{X}/receipts/{listed[0]}/content")[4:] if listed else b""
+        classes, extra = divmod(len(content), 1 + SHAPE[0])
+        fits = not extra and SHAPE[1] <= classes <= len(self.rig.ask(X)["classes"])
+        if fits and not any(content[SHAPE[1] : classes]):  # it must abstain from any class that was appended
+            content = content[classes:][: SHAPE[0] * SHAPE[1]]
         return not last or content in [(values(k, serial, shard).T * 8).astype(np.int8).tobytes() for serial in allowed]
 
     def settle(self, when):

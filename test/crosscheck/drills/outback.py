@@ -112,7 +112,6 @@ class Outback:
             file.with_suffix("").mkdir()
             self.crowd.files[k] = file.rename(file.with_suffix("") / file.name)
             Path(f"{self.crowd.files[k]}.said").symlink_to(f"{file}.said")  # what it was told outlasts its power
-            Path(f"{file}.said").touch()  # it may be read before the site's process has started
         self.boxes = [self.fixed, self.learner]
         self.files = self.crowd.files + [box.folder / f"{box.name}.json" for box in self.boxes]
         self.links = [Link(rig, file) for file in self.files]

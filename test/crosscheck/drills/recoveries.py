@@ -79,11 +79,11 @@ def newest(rig, node):
     return node
 
 
-def override(rig, node):
+def override(rig, node, *flags):
     """Gives an instant before the new incarnation. A node refuses if it believes in a majority, or has just started."""
     step(rig, "node", "override", name(node), limit_s=30)
     began = time.time()
-    step(rig, "node", "override", name(node), "--confirm", limit_s=10)
+    step(rig, "node", "override", name(node), "--confirm", *flags, limit_s=10)
     return began
 
 

@@ -40,31 +40,35 @@ def turmoil(rig, crowd, rounds):
 
 def restore(rig, again):
     """Loses every disk, and creates them from the backup and the set-up directory `again`, which is made if need be."""
-    rig.stop(list(NODES))
+    rig.stop(list(rig.nodes))
+    between_incarnations = time.time()
     backup = ["--backup", rig.folder / "backup"]
     if not again.exists():
-        hosts = [f"127.0.0.1:{rig.ports[n]},127.0.0.1:{rig.peer_ports[n]}" for n in NODES]
+        hosts = [f"127.0.0.1:{rig.ports[n]},127.0.0.1:{rig.peer_ports[n]}" for n in rig.nodes]
         places = ["--authority", rig.folder / "authority.json", "--data-dir", rig.folder / "{name}" / "data"]
         subprocess.run(
-            [rig.binary, "restore", *backup, *places, "--dir", again, *hosts], check=True, capture_output=True
+            [rig.binary, "restore", *backup, *places, "--dir", again, *rig.zones, *hosts],
+            check=True,
+            capture_output=True,
         )
     shutil.copy(again / "admin.json", rig.folder)
     rig.admin = json.loads((again / "admin.json").read_text())
-    for node in NODES:
+    for node in rig.nodes:
         wipe(rig, node)
         config = json.loads((again / rig.config(node).name).read_text())
         rig.config(node).write_text(json.dumps(config | {"witness_dir": rig.unused_configs[node]["witness_dir"]}))
         subprocess.run([rig.binary, "create", "--config", rig.config(node), *backup], check=True, capture_output=True)
-    rig.start(NODES)
+    rig.start(rig.nodes)
     rig.await_health()
+    return between_incarnations
 
 
-def override(rig, node):
+def override(rig, node, *flags):
     """It is refused for as long as the node believes in a majority, or has only just started."""
     results = []
 
     def done():
-        results.append(rig.command("node", "override", f"node{node + 1}", "--confirm", check=False))
+        results.append(rig.command("node", "override", f"node{node + 1}", "--confirm", *flags, check=False))
         return results[-1].returncode == 0
 
     if await_true(done, 30) is None:
@@ -94,7 +98,7 @@ def restless(rig):
     wipe(rig, 1)
     wipe(rig, 2)
     rig.start(NODES)
-    override(rig, 0)
+    override(rig, 0, "--dir", rig.folder / "again")
     rig.await_health()
     turmoil(rig, crowd, 1)
     crowd.settle("after an override of a node that lagged")

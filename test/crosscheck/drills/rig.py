@@ -41,8 +41,10 @@ def free_ports(count):
 class Rig:
     """Three `logitx serve` processes, or six in three zones. Everything that it starts or mounts ends with it."""
 
-    def __init__(self, binary, folder, disk=None, zones=False):
-        self.binary = str(Path(binary).resolve())
+    def __init__(self, binary, folder, disk=None, zones=False, earlier=None):
+        self.newest = str(Path(binary).resolve())
+        self.binary = str(Path(earlier or binary).resolve())
+        self.releases = {}  # the hosts' own binaries, if a drill upgrades them
         self.folder = Path(folder).resolve()
         self.disk = disk
         self.zones = ["--zones", "3"] if zones else []
@@ -118,7 +120,12 @@ class Rig:
         for node in nodes:
             with (self.folder / f"node{node + 1}.log").open("a") as log:
                 self.processes[node] = subprocess.Popen(
-                    [self.binary, "serve", "--config", self.installed.get(node, self.config(node))],
+                    [
+                        self.releases.get(node, self.binary),
+                        "serve",
+                        "--config",
+                        self.installed.get(node, self.config(node)),
+                    ],
                     stderr=log,
                     group=self.groups.get(node),
                 )
