@@ -14,13 +14,13 @@ const everyVersion = math.MaxUint64
 func (m *Meta) KeepVersionsUntrimmed() { m.UntrimmedBelow = everyVersion }
 
 // FoundOnBackup is Found for a state that has been read from a backup. The cluster has the backup's level, or g's if that is higher.
-// One from before level 0 goes on at level 1, since no release of level 0 could read it.
+// One from before level 0 goes on at level 1 at least, since no release of level 0 could read it.
 func (s *State) FoundOnBackup(g Genesis) {
 	if s.UntrimmedBelow == everyVersion {
 		s.testMeta()
 		s.UntrimmedBelow = uint64(g.Incarnation) << versionBits
 		s.updateMetaChecksum()
-		g.Level = wire.Level1
+		g.Level = max(g.Level, wire.Level1)
 	}
 	s.Found(g)
 }
