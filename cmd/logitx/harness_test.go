@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -212,6 +213,9 @@ func (d desk) dev(flags string) *local.Process {
 	await(d.T, "admin.json", func() bool { return exists(d.file("admin.json")) || p.Ended() })
 	if p.Ended() {
 		d.Fatal("logitx dev ended:", p.Err)
+	}
+	for _, node := range must(config.Load(d.file("node1.json"))).Nodes {
+		must(0, errors.Join(local.Keep(strings.TrimPrefix(node.Public, "https://")), local.Keep(node.Peer)))
 	}
 	return p
 }

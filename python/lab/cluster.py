@@ -40,6 +40,21 @@ def rewrite(credentials: Path, **changes: Any) -> None:
     credentials.write_text(json.dumps({**json.loads(credentials.read_text()), **changes}))
 
 
+def keep_port(address: str) -> socket.socket:
+    """While this is open, no other `logitx dev` or Go test chooses the address. See internal/cli/local."""
+    name = socket.socket(socket.AF_UNIX)
+    name.bind(f"\0logitx-kept-port-{address}")
+    return name
+
+
+def hold_free_port() -> socket.socket:
+    """While this is open, its port goes only to a listener that asks for it by number."""
+    hold = socket.socket()
+    hold.bind(("127.0.0.1", 0))
+    hold.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return hold
+
+
 class Cluster:
     def __init__(self, directory: Path, nodes: int, *flags: object) -> None:
         self.directory = directory
@@ -49,8 +64,18 @@ class Cluster:
         wait_for("the cluster", lambda: self.admin.exists() or self._processes[0].poll() is not None)
         self.credentials = json.loads(self.admin.read_text())
         self._pids = {f"node{n}": int((directory / f"node{n}.pid").read_text()) for n in range(1, nodes + 1)}
+        self._ports = [keep_port(address) for host in self._hosts() for address in host.split(",")]
 
     def close(self) -> None:
+        self._end_nodes()
+        for port in self._ports:
+            port.close()
+
+    def _hosts(self) -> list[str]:
+        nodes = json.loads((self.directory / "node1.json").read_text())["nodes"]
+        return [f"{node['public'].removeprefix('https://')},{node['peer']}" for node in nodes]
+
+    def _end_nodes(self) -> None:
         for process in self._processes:
             process.terminate()
         for process in self._processes:
@@ -98,8 +123,8 @@ class Cluster:
 
     def replace(self, node: str) -> None:
         """Gives a node's place to a new one at another address, and waits until that is healthy."""
-        with socket.create_server(("127.0.0.1", 0)) as public, socket.create_server(("127.0.0.1", 0)) as peer:
-            host = ",".join(f"127.0.0.1:{s.getsockname()[1]}" for s in (public, peer))
+        self._ports += [hold_free_port(), hold_free_port()]
+        host = ",".join(f"127.0.0.1:{port.getsockname()[1]}" for port in self._ports[-2:])
         self.run("node", "replace", node, host, "--dir", self.directory, "--data-dir", f"{node}-new")
         self.kill(node)
         self.restart(node)
@@ -107,11 +132,11 @@ class Cluster:
 
     def restore(self, backup: Path) -> None:
         """Ends every node, and starts a cluster from the backup at the same addresses."""
-        self.close()
+        self._end_nodes()
+        hosts = self._hosts()
         old, self.directory = self.directory, self.directory.with_name(self.directory.name + "-restored")
-        hosts = [f"{n['public']},{n['peer']}" for n in json.loads((old / "node1.json").read_text())["nodes"]]
         places = "--authority", old / "authority.json", "--dir", self.directory, "--data-dir", "{name}"
-        self.run("restore", "--backup", backup, *places, *(host.removeprefix("https://") for host in hosts))
+        self.run("restore", "--backup", backup, *places, *hosts)
         self.admin = self.directory / "admin.json"
         for node in self._pids:
             self.run("create", "--config", self.directory / f"{node}.json", "--backup", backup)

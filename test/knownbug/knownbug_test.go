@@ -3,6 +3,7 @@ package knownbug
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 )
 
@@ -83,5 +84,27 @@ func TestOnlyTheExpectedFailureIsAccepted(t *testing.T) {
 	}
 	if runBody(t, "TestThatIsNotThere").objection([]string{"the symptom"}, true) == "" {
 		t.Error("a test that did not run was accepted")
+	}
+}
+
+func TestMessagesOfParallelTestsKeepTheirLines(t *testing.T) {
+	const output = `=== CONT  T/a
+    /x.go:1: a begins
+=== CONT  T/b
+    /x.go:2: b begins
+=== NAME  T/a
+        a goes on
+a line of the program's own
+--- PASS: T/c (0.00s)
+=== NAME  T/b
+        b ends
+=== NAME  T/a
+        a ends
+`
+	r := parse("T", output, 1)
+	for test, want := range map[string]string{"T/a": "a begins\na goes on\na ends", "T/b": "b begins\nb ends"} {
+		if got := r.failuresOf(test); !slices.Equal(got, []string{want}) {
+			t.Errorf("%s has said %q", test, got)
+		}
 	}
 }

@@ -34,21 +34,19 @@ func parse(test, output string, exitCode int) report {
 	const continued = "        "
 	r := report{test: test, output: output, exitCode: exitCode, verdicts: map[string]string{}}
 	var speaker string
-	inMessage := false
+	// Each line of a message is printed by itself, so a parallel test may speak between two of them.
+	lastMessage := map[string]int{}
 	for line := range strings.SplitSeq(output, "\n") {
-		if inMessage && strings.HasPrefix(line, continued) {
-			r.messages[len(r.messages)-1].text += "\n" + line[len(continued):]
-			continue
-		}
-		inMessage = false
-		if match := speakerLine.FindStringSubmatch(line); match != nil {
+		if last, spoke := lastMessage[speaker]; spoke && strings.HasPrefix(line, continued) {
+			r.messages[last].text += "\n" + line[len(continued):]
+		} else if match := speakerLine.FindStringSubmatch(line); match != nil {
 			speaker = match[1]
 		} else if match := verdictLine.FindStringSubmatch(line); match != nil {
 			r.verdicts[match[2]] = match[1]
 		} else if match := messageLine.FindStringSubmatch(line); match != nil {
 			number, _ := strconv.Atoi(match[2])
+			lastMessage[speaker] = len(r.messages)
 			r.messages = append(r.messages, message{test: speaker, file: match[1], line: number, text: match[3]})
-			inMessage = true
 		}
 	}
 	return r

@@ -37,17 +37,51 @@ func Addresses(n int) ([]config.Address, error) {
 // reserve checks that a port is free, and keeps other callers on this machine from choosing it for as long as
 // this process lives. The port itself cannot be held, since a node is to bind it: a name for it is held instead.
 func reserve(address string) error {
-	name, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	reserved, err := holdName(reservedPrefix + address)
 	if err != nil {
 		return err
 	}
-	if err = syscall.Bind(name, &syscall.SockaddrUnix{Name: "@logitx-port-" + address}); err != nil {
-		return errors.Join(err, syscall.Close(name))
-	}
 	// Only now, or the probe could occupy a port that another process is about to bind.
+	if err := probe(address); err != nil {
+		return errors.Join(err, syscall.Close(reserved))
+	}
+	return nil
+}
+
+// Keep makes an address that a child has reserved stay so for as long as this process lives, also after the child has ended.
+func Keep(address string) error {
+	if _, err := holdName(keptPrefix + address); !errors.Is(err, syscall.EADDRINUSE) {
+		return err
+	}
+	return nil // it is kept already
+}
+
+// These begin the names of abstract sockets. python/lab/cluster.py has the second too.
+const (
+	reservedPrefix = "@logitx-port-"
+	keptPrefix     = "@logitx-kept-port-"
+)
+
+func holdName(name string) (socket int, err error) {
+	if socket, err = syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0); err != nil {
+		return 0, err
+	}
+	if err = syscall.Bind(socket, &syscall.SockaddrUnix{Name: name}); err != nil {
+		return 0, errors.Join(err, syscall.Close(socket))
+	}
+	return socket, nil
+}
+
+// probe fails if a process keeps the address, or listens on it.
+func probe(address string) error {
+	kept, err := holdName(keptPrefix + address)
+	if err != nil {
+		return err
+	}
+	defer syscall.Close(kept)
 	l, err := net.Listen("tcp", address)
 	if err != nil {
-		return errors.Join(err, syscall.Close(name))
+		return err
 	}
 	return l.Close()
 }

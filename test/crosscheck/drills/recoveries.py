@@ -96,7 +96,7 @@ def reboot(rig, nodes):
 
 def new_machine(rig, verb, member, like):
     """Adds or replaces a member, in the zone of the node `like`. The machine gets the next number."""
-    node, (port, peer) = len(rig.ports), free_ports(2)
+    node, (port, peer) = len(rig.ports), free_ports(2, rig.cleanup)
     rig.ports.append(port)
     host = f"127.0.0.1:{port},127.0.0.1:{peer}" + (f"@{'abc'[like % 3]}" if rig.zones and verb == "add" else "")
     step(rig, "node", verb, name(member), host, "--dir", rig.folder, "--data-dir", rig.data(node))

@@ -32,10 +32,13 @@ def await_true(condition, limit_s):
     return None
 
 
-def free_ports(count):
-    with ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [listener.getsockname()[1] for listener in listeners]
+def free_ports(count, stack):
+    """Until the stack closes, each goes only to a listener that asks for it by number."""
+    holds = [stack.enter_context(socket.socket()) for _ in range(count)]
+    for hold in holds:
+        hold.bind(("127.0.0.1", 0))
+        hold.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return [hold.getsockname()[1] for hold in holds]
 
 
 class Rig:
@@ -59,7 +62,7 @@ class Rig:
     def __enter__(self):
         self.folder.mkdir(parents=True)
         memory = self.cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
-        ports = free_ports(2 * len(self.nodes))
+        ports = free_ports(2 * len(self.nodes), self.cleanup)
         self.ports = ports[: len(self.nodes)]
         self.peer_ports = ports[len(self.nodes) :]
         hosts = [f"127.0.0.1:{self.ports[n]},127.0.0.1:{self.peer_ports[n]}" for n in self.nodes]
