@@ -111,6 +111,8 @@ type Progress struct {
 	NextToFree FreeingCursor `json:",omitzero"`
 	// WithdrawalMarks has one for each class: see markWithdrawal. It is replaced, never modified.
 	WithdrawalMarks *[]uint64 `json:",omitempty"`
+	// Excluded is nil below level 2, and may lack appended classes: see Exclusions. It is replaced, never modified.
+	Excluded *wire.Exclusions `json:",omitempty"`
 }
 
 // Shape is that of one upload.

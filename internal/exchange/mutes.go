@@ -138,6 +138,7 @@ func (e *Exchange) failAudit(at SiteClass) {
 	m.Until = e.Generation + 1 + 1<<(2*min(m.Failures, longestMuteSteps))
 	m.Failures++
 	e.beginMute(at.Site, m)
+	e.countAuditMute(at)
 }
 
 // forgiveFailures ends the audit's mutes, for when its labels are taken away.

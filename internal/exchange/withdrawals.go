@@ -59,6 +59,7 @@ func (e *Exchange) markWithdrawalFrom(site uint32, concerns func(class int) bool
 		}
 	}
 	e.WithdrawalMarks = &marks
+	e.countWithdrawal(site, taught)
 	e.saveProgress()
 }
 

@@ -95,6 +95,18 @@ type Exchange struct {
 	AuditMutes []uint32 `json:"audit_mutes,omitempty"`
 	// Withdrawn is given only where one exchange is asked for, and only with WithdrawalMarks.
 	Withdrawn *WithdrawnSites `json:"withdrawn,omitempty"`
+	// Exclusions is given from level 2, and only where one exchange is asked for.
+	Exclusions *Exclusions `json:"exclusions,omitempty"`
+}
+
+// Exclusions counts, for each class, how often a site's teaching has been struck out. No count ever falls, so an agent
+// that was away also learns of a withdrawal that has been undone, or of a mute that has lapsed.
+type Exclusions struct {
+	// HospitalWithdrawals counts the withdrawals, and an operator's mutes, of hospitals that had taught the class.
+	HospitalWithdrawals []uint32 `json:"hospital_withdrawals"`
+	// AuditMutes counts the audit's mutes of any site, and HospitalAuditMutes those of hospitals.
+	AuditMutes         []uint32 `json:"audit_mutes"`
+	HospitalAuditMutes []uint32 `json:"hospital_audit_mutes"`
 }
 
 // WithdrawnSites counts, for each class, the hospitals that are now withdrawn, or muted in it by an operator.

@@ -24,6 +24,7 @@ func (a *API) exchange(w http.ResponseWriter, _ *http.Request, c node.Caller) er
 		described := e.Describe()
 		described.AuditMutes = e.AuditMutes()
 		described.Withdrawn = e.WithdrawnSites()
+		described.Exclusions = e.Exclusions()
 		return described
 	})
 }
