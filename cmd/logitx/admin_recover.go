@@ -21,10 +21,12 @@ func adminRecoverCommand() *cobra.Command {
 		Long: `Give the built-in administrator a new token, and write DIR/admin.json. The old token ends at once.
 It needs no credentials: only authority.json and the nodes' files in DIR, and a cluster that has a majority.
 
-Users keep their tokens. After a theft, read "logitx audit-log" and "logitx user list" for what the thief has done.`,
+Users keep their tokens. After a theft, read "logitx audit-log" and "logitx user list" for what the thief has done.
+Administrators whom a thief has added can bring each other back, so --revoke-admins ends all their tokens in the same step.`,
 	}
 	dir := requiredFlag(cmd, "dir", "the set-up `DIR`, which has authority.json")
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
+	revokeAdmins := cmd.Flags().Bool("revoke-admins", false, "also revoke every user who has the role admin")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
@@ -33,41 +35,62 @@ Users keep their tokens. After a theft, read "logitx audit-log" and "logitx user
 			return err
 		}
 		path := filepath.Join(*dir, "admin.json")
-		hash, err := recoverAdmin(ctx, signer, path)
-		if err != nil {
-			return err
+		replace := func() error {
+			hash, err := recoverAdmin(ctx, signer, path, *revokeAdmins)
+			if err != nil {
+				return err
+			}
+			cmd.Printf("the administrator has a new token, in %s\n", path)
+			if _, err := config.EditNodes(*dir, signer.Cluster, func(n *config.Node) { n.AdminTokenHash = hash }); err != nil {
+				return fmt.Errorf("the nodes' files still have the old token: %w", err)
+			}
+			cmd.Printf("The nodes' files in %s have changed: copy them out, so that a node with an empty disk also knows the new token.\n", *dir)
+			return nil
 		}
-		cmd.Printf("the administrator has a new token, in %s\n", path)
-		if _, err := config.EditNodes(*dir, signer.Cluster, func(n *config.Node) { n.AdminTokenHash = hash }); err != nil {
-			return fmt.Errorf("the nodes' files still have the old token: %w", err)
-		}
-		cmd.Printf("The nodes' files in %s have changed: copy them out, so that a node with an empty disk also knows the new token.\n", *dir)
-		return nil
+		// Other commands lock the file, but two recoveries may have none to lock.
+		return withLock(ctx, *dir, func() error {
+			if _, err := os.Stat(path); err != nil {
+				return replace()
+			}
+			return withLock(ctx, path, replace)
+		})
 	}
 	return cmd
 }
 
-// recoverAdmin replaces the file at path only once the cluster has taken the new token. A repeat simply makes another.
-func recoverAdmin(ctx context.Context, signer *config.Signer, path string) (wire.Digest, error) {
+// recoverAdmin replaces the file at path only once the new token works. A repeat goes on with the token of an
+// attempt that got no answer, since that request may yet arrive.
+func recoverAdmin(ctx context.Context, signer *config.Signer, path string, revokeAdmins bool) (wire.Digest, error) {
 	fresh, err := config.NewAdminCredentials(filepath.Dir(path), signer.Cluster)
 	if err != nil {
 		return wire.Digest{}, err
 	}
-	hash := wire.HashToken(fresh.Token)
 	pending := path + ".recovered" // not .pending, which may have the only copy of an interrupted rotation's token
+	earlier, err := config.LoadCredentials(pending)
+	present, _ := config.LoadCredentials(path) // it may be lost or damaged
+	isRepeat := err == nil && earlier.Token != present.Token
+	if isRepeat {
+		fresh.Token = earlier.Token
+	}
+	hash := wire.HashToken(fresh.Token)
 	if err := config.WriteJSON(pending, fresh); err != nil {
 		return hash, err
 	}
-	defer os.Remove(pending)
 	c, err := client.New(fresh, client.Options{Revoked: client.LearnRevoked(ctx, path, fresh)})
 	if err != nil {
 		return hash, err
 	}
 	defer c.Close()
-	if err := c.RecoverAdmin(ctx, signer); err != nil {
-		return hash, err
+	if err = c.RecoverAdmin(ctx, signer, revokeAdmins); err == nil {
+		_, err = c.Exchanges(ctx)
 	}
-	return hash, os.Rename(pending, path)
+	if err == nil {
+		return hash, os.Rename(pending, path)
+	}
+	if wire.IsFinal(err) && os.Remove(pending) == nil && isRepeat { // that token has been replaced since
+		return recoverAdmin(ctx, signer, path, revokeAdmins)
+	}
+	return hash, err
 }
 
 // isUser is false of the built-in administrator's credentials, whose token is the only one that belongs in the nodes' files.

@@ -19,23 +19,30 @@ import (
 // Another may have replaced the token since this one began, and the file has the only copy.
 func rewriteCredentials(cmd *cobra.Command, write func(wire.Credentials) error) error {
 	path := credentialsFile(cmd)
+	return withLock(cmd.Context(), path, func() error {
+		present, err := config.LoadCredentials(path)
+		if err != nil {
+			return err
+		}
+		return write(present)
+	})
+}
+
+// withLock runs do while no other command has the lock of a file or directory.
+func withLock(ctx context.Context, path string, do func() error) error {
 	locked, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer locked.Close()
-	if err := awaitLock(cmd.Context(), locked); err != nil {
+	if err := awaitLock(ctx, locked); err != nil {
 		return err
 	}
 	opened, openedErr := locked.Stat()
 	if named, err := os.Stat(path); err == nil && openedErr == nil && !os.SameFile(opened, named) {
-		return rewriteCredentials(cmd, write) // whoever had the lock has put another file in its place
+		return withLock(ctx, path, do) // whoever had the lock has put another file in its place
 	}
-	present, err := config.LoadCredentials(path)
-	if err != nil {
-		return err
-	}
-	return write(present)
+	return do()
 }
 
 // lockWait is far longer than a rotation takes in a cluster that answers.

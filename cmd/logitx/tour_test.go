@@ -103,7 +103,7 @@ func (t tour) example(route *routers.Route, token string) *http.Request {
 	}
 	r := must(http.NewRequestWithContext(t.Context(), route.Method, t.sender.Credentials().Addresses[0]+path, bytes.NewReader(body)))
 	if signer, err := config.LoadSigner(t.dir); err == nil {
-		header.Set(wire.AuthorityHeader, must(signer.Sign(wire.SignedRequest{Method: r.Method, Path: r.URL.Path, TokenHash: wire.HashToken(token)})))
+		header.Set(wire.SignatureHeader, must(signer.Sign(wire.WholeRequest(r, token, body))))
 	}
 	r.Header = header
 	return r

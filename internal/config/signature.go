@@ -63,14 +63,14 @@ func (a authority) serial(dir string) uint64 {
 	return serial
 }
 
-// Sign gives the wire.AuthorityHeader of a request.
+// Sign gives the wire.SignatureHeader or wire.AuthorityHeader of a request.
 func (s *Signer) Sign(r wire.SignedRequest) (string, error) {
 	digest := sha256.Sum256(signedText(s.Cluster, r, s.serial))
 	signature, err := s.key.Sign(rand.Reader, digest[:], crypto.SHA256)
 	return fmt.Sprintf("%d.%s", s.serial, base64.RawURLEncoding.EncodeToString(signature)), err
 }
 
-// CheckSignature returns the serial in a wire.AuthorityHeader, if this cluster's authority has made it for the request.
+// CheckSignature returns the serial in such a header, if this cluster's authority has made it for the request.
 func (n *Node) CheckSignature(r wire.SignedRequest, header string) (serial uint64, _ error) {
 	number, encoded, _ := strings.Cut(header, ".")
 	serial, serialErr := strconv.ParseUint(number, 10, 64)
@@ -92,5 +92,5 @@ func (n *Node) CheckSignature(r wire.SignedRequest, header string) (serial uint6
 // signedText cannot be read as a certificate, which is all else that the key signs.
 // It names the cluster because a restored one has the same key.
 func signedText(cluster string, r wire.SignedRequest, serial uint64) []byte {
-	return fmt.Appendf(nil, "logitx change of nodes\n%s\n%s %s\n%x\n%d", cluster, r.Method, r.Path, r.TokenHash[:], serial)
+	return fmt.Appendf(nil, "logitx change of nodes\n%s\n%s %s\n%x\n%d%s", cluster, r.Method, r.Path, r.TokenHash[:], serial, r.Rest)
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
+// Authority is the name under which the built-in administrator's token is recovered. No account can have it.
+const Authority = "the authority"
+
 // AdminOpID tells a repeat of an administrative command from a new one like it.
 type AdminOpID struct {
 	StampMs uint64
@@ -46,6 +49,8 @@ type AdminOp struct {
 	AddUser        *wire.NewUser     `json:",omitempty"`
 	ChangeUser     *ChangeUser       `json:",omitempty"`
 	BackedUp       *wire.SavedBackup `json:",omitempty"`
+	// RevokeAdmins, beside AdminTokenHash, also revokes every user who is an administrator. It needs level 2.
+	RevokeAdmins bool `json:",omitempty"`
 	// Staged is the digest of an action that has been sent ahead in pieces.
 	Staged *wire.Digest `json:",omitempty"`
 	// Note logs an operation that takes effect elsewhere, such as a change of nodes.
@@ -117,7 +122,8 @@ func (s *State) Administer(a *AdminOp) *wire.Refusal {
 	if a.StampMs < s.CutoffMs() {
 		return wire.Refuse(wire.Unavailable, "the command took too long to reach the ledger")
 	}
-	if refusal := s.Recognise(a.By); refusal != nil {
+	// The authority has shown no token, so a rotation of the administrator's does not end its request.
+	if refusal := s.Recognise(a.By); refusal != nil && (s.Level < wire.Level2 || a.By.Name != Authority) {
 		return refusal
 	}
 	if refusal, decided := s.answerAgain(a); decided {
@@ -130,7 +136,7 @@ func (s *State) Administer(a *AdminOp) *wire.Refusal {
 		}
 	}
 	if s.isOvertaken(a) {
-		return s.refuseOvertaken()
+		return s.RefuseOvertaken()
 	}
 	what, refusal := s.carryOut(a)
 	s.rememberRequest(a, refusal)
@@ -158,6 +164,8 @@ func (s *State) carryOut(a *AdminOp) (what string, refusal *wire.Refusal) {
 		return a.Note, nil
 	case a.Create != nil:
 		return s.create(*a.Create)
+	case a.AdminTokenHash != nil && a.RevokeAdmins:
+		return s.replaceAllAdmins(a)
 	case a.AdminTokenHash != nil:
 		return s.replaceOwnToken(a.By, *a.AdminTokenHash)
 	case a.BackedUp != nil:

@@ -92,7 +92,33 @@ func (s *State) isOvertaken(a *AdminOp) bool {
 	})
 }
 
-func (s *State) refuseOvertaken() *wire.Refusal {
+// Insist keeps an operation that ends a token from being overtaken, if its sender was still waiting at sinceMs.
+// The operation is stamped with that time, so the rules refuse it once GraceMs have passed. A node calls this before it proposes.
+func (s *State) Insist(a *AdminOp, sinceMs uint64) {
+	if a.After != nil && a.After.Incarnation == s.Incarnation && sinceMs >= s.CutoffMs() && s.wouldEndToken(a) {
+		a.After = nil
+		a.StampMs = min(a.StampMs, sinceMs)
+	}
+}
+
+// wouldEndToken is false of a new token for an account that is revoked, so a late copy of that cannot undo the revocation.
+func (s *State) wouldEndToken(a *AdminOp) bool {
+	switch {
+	case a.ChangeUser != nil:
+		return a.ChangeUser.Revoke || slices.ContainsFunc(s.testedUsers(), func(u User) bool { return u.Name == a.ChangeUser.Name && !u.Revoked })
+	case a.Amend != nil && a.Amend.TokenHash != wire.Digest{}:
+		e, refusal := s.Exchange(a.Exchange)
+		if refusal != nil {
+			return false
+		}
+		p, enrolled := e.member(a.Amend.Role, a.Amend.Name)
+		return enrolled && !s.account(p).Revoked
+	}
+	return a.AdminTokenHash != nil || a.Amend != nil && a.Amend.Revoke
+}
+
+// RefuseOvertaken tells a sender the point after which to send its command again.
+func (s *State) RefuseOvertaken() *wire.Refusal {
 	return wire.Refuse(wire.Overtaken, "another command about the same thing may have been decided since this one was sent").
 		With("history", uint64(s.Incarnation)).With("commands", s.Decided)
 }
@@ -127,7 +153,7 @@ func (s *State) answerAgain(a *AdminOp) (refusal *wire.Refusal, decided bool) {
 		return wire.Refuse(wire.Unsafe, "this change of %s has been refused already, or another has been asked for since", first.Node), true
 	}
 	if s.isOvertaken(a) {
-		return s.refuseOvertaken(), true
+		return s.RefuseOvertaken(), true
 	}
 	s.Requests = slices.Clone(s.Requests)
 	s.Requests[i].AtMs = s.ClockMs

@@ -1,7 +1,10 @@
 package wire
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -11,20 +14,38 @@ import (
 // The cluster carries out only the first copy that reaches it, and gives the others the same answer.
 const RequestHeader = "Logitx-Request"
 
+// RequestFor gives a number for RequestHeader that follows from a digest.
+func RequestFor(d Digest) uint64 { return binary.LittleEndian.Uint64(d[:]) | 1 }
+
 // AfterHeader has the CommandPoint that an administrator had seen when it sent a command. The cluster refuses the command if
 // another about the same thing has been decided since. So a command whose sender has given up undoes no later one.
 const AfterHeader = "Logitx-After"
 
+// InsistHeader has the clock_ms of a refusal as Overtaken. For a few seconds from then, a command that ends a token
+// is carried out whatever has overtaken it. Otherwise the token's holder could overtake every try.
+const InsistHeader = "Logitx-Insist"
+
 // AuthorityHeader has the consent of the cluster's authority to a change of nodes or an override, which level 1 demands.
-// It is a serial, a dot, and a signature over the serial and the SignedRequest. The serial is the highest succession that
-// the authority knows of, and the ledger numbers the change above it.
+// It is a serial, a dot, and a signature over the serial and a SignedRequest without its Rest. The serial is the highest
+// succession that the authority knows of, and the ledger numbers the change above it.
 const AuthorityHeader = "Logitx-Authority"
 
-// SignedRequest is what an AuthorityHeader is good for.
+// SignatureHeader is like AuthorityHeader, but covers the whole request. Level 2 demands it in place of that.
+const SignatureHeader = "Logitx-Signature"
+
+// SignedRequest is what a signature of the authority is good for.
 type SignedRequest struct {
 	// Path has no query.
 	Method, Path string
 	TokenHash    Digest
+	// Rest is empty for an AuthorityHeader.
+	Rest string
+}
+
+// WholeRequest is what a SignatureHeader covers: everything in a request by which a node acts.
+func WholeRequest(r *http.Request, token string, body []byte) SignedRequest {
+	rest := fmt.Sprintf("\n%s\n%s\n%s\n%s\n%x", r.URL.RawQuery, r.Header.Get(RequestHeader), r.Header.Get(AfterHeader), r.Header.Get(InsistHeader), sha256.Sum256(body))
+	return SignedRequest{Method: r.Method, Path: r.URL.EscapedPath(), TokenHash: HashToken(token), Rest: rest}
 }
 
 // CommandPoint is a place in the order of the administrator's commands.

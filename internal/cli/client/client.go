@@ -6,11 +6,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -146,13 +146,10 @@ type nodeKey struct{}
 // requestKey is where a call's context has the wire.RequestHeader that all of its tries share.
 type requestKey struct{}
 
-// afterKey is where a try's context has its wire.AfterHeader.
-type afterKey struct{}
-
 // AsRequest gives the administrator's call that is made with the returned context a number that follows from a digest.
 // A command that is repeated after a time-out can so be a copy of its first try, which may still be on its way.
 func AsRequest(ctx context.Context, d wire.Digest) context.Context {
-	return context.WithValue(ctx, requestKey{}, fmt.Sprint(binary.LittleEndian.Uint64(d[:])|1))
+	return context.WithValue(ctx, requestKey{}, fmt.Sprint(wire.RequestFor(d)))
 }
 
 // NewRequest prepares a request to one node, with the token.
@@ -163,7 +160,7 @@ func (c *Client) NewRequest(ctx context.Context, node int, method, path string, 
 	}
 	r.Header.Set("Authorization", "Bearer "+c.credentials.Token)
 	c.sayOrigin(r)
-	return r, c.sign(r, path)
+	return r, nil
 }
 
 // Send sends a request once. Any answer but a success or 304 is an error: a *wire.Refusal, if a node gave it.
@@ -216,28 +213,6 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 	return json.Unmarshal(answer, out)
 }
 
-// commandAt is callAt for an administrator's command. It names the latest point that it has seen, and sends the
-// command again whenever another has overtaken it. Once ctx has ended, the command can so undo no later one.
-func (c *Client) commandAt(ctx context.Context, node int, method, path string, in any) ([]byte, error) {
-	after, err := getAt[wire.CommandPoint](ctx, c, node, "/v1/admin/point")
-	if err != nil {
-		return nil, err
-	}
-	for {
-		answer, err := c.callAt(context.WithValue(ctx, afterKey{}, after), node, method, path, in)
-		if !wire.IsRefusal(err, wire.Overtaken) {
-			return answer, err
-		}
-		after = overtakenAt(err)
-	}
-}
-
-// overtakenAt gives the point in a refusal as overtaken.
-func overtakenAt(err error) wire.CommandPoint {
-	numbers := wire.AsRefusal(err).Numbers
-	return wire.CommandPoint{Incarnation: uint32(numbers["history"]), Commands: numbers["commands"]}
-}
-
 func (c *Client) callAt(ctx context.Context, node int, method, path string, in any) ([]byte, error) {
 	var body []byte
 	if in != nil {
@@ -253,11 +228,14 @@ func (c *Client) callAt(ctx context.Context, node int, method, path string, in a
 	if in != nil {
 		r.Header.Set("Content-Type", "application/json")
 	}
-	if after, ok := ctx.Value(afterKey{}).(wire.CommandPoint); ok {
-		r.Header.Set(wire.AfterHeader, after.String())
+	if order, ok := ctx.Value(orderKey{}).(http.Header); ok {
+		maps.Copy(r.Header, order)
 	}
 	if request, ok := ctx.Value(requestKey{}).(string); ok {
 		r.Header.Set(wire.RequestHeader, request)
+	}
+	if err := c.sign(r, body); err != nil {
+		return nil, err
 	}
 	return c.answerTo(r)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -20,15 +21,31 @@ const (
 // SignWith has the authority consent to this client's changes of nodes and overrides. It must come before them.
 func (c *Client) SignWith(signer *config.Signer) { c.signer = signer }
 
-// sign adds the authority's consent to a request for path, if it needs that.
-func (c *Client) sign(r *http.Request, path string) error {
-	path, _, _ = strings.Cut(path, "?")
-	if c.signer == nil || path != overridePath && path != zonesPath && !strings.HasPrefix(path, nodesPath) {
+// sign adds the authority's consent to a request that is otherwise complete, if it needs that.
+func (c *Client) sign(r *http.Request, body []byte) error {
+	if c.signer == nil {
 		return nil
 	}
-	header, err := c.signer.Sign(wire.SignedRequest{Method: r.Method, Path: path, TokenHash: wire.HashToken(c.credentials.Token)})
-	r.Header.Set(wire.AuthorityHeader, header)
-	return err
+	whole := wire.WholeRequest(r, c.credentials.Token, body)
+	var part wire.SignedRequest // for a node of release 0.2
+	switch path := whole.Path; {
+	case r.URL.RawQuery == wire.RevokeAdminsQuery:
+		part = whole // that release would ignore the query, so it must refuse
+	case strings.HasPrefix(path, wire.RecoveryPath):
+		part = wire.SignedRecovery(whole.TokenHash, r.Header.Get(wire.AfterHeader))
+	case path == overridePath, path == zonesPath, strings.HasPrefix(path, nodesPath):
+		part = wire.SignedRequest{Method: whole.Method, Path: path, TokenHash: whole.TokenHash}
+	default:
+		return nil
+	}
+	for header, signed := range map[string]wire.SignedRequest{wire.SignatureHeader: whole, wire.AuthorityHeader: part} {
+		signature, err := c.signer.Sign(signed)
+		if err != nil {
+			return err
+		}
+		r.Header.Set(header, signature)
+	}
+	return nil
 }
 
 // PlaceNode adds or replaces a node. It returns once that is decided, before the node has caught up.
@@ -61,6 +78,9 @@ func (c *Client) SetZones(ctx context.Context, zoneOf map[string]string) error {
 
 // OverrideAt asks one node, once, to go on without a lost majority, or only what that would mean.
 func (c *Client) OverrideAt(ctx context.Context, node int, request wire.Override) (plan wire.OverridePlan, err error) {
-	err = c.CallAt(ctx, node, http.MethodPost, overridePath, request, &plan)
+	answer, err := c.commandAfter(ctx, wire.CommandPoint{}, node, http.MethodPost, overridePath, request)
+	if err == nil {
+		err = json.Unmarshal(answer, &plan)
+	}
 	return plan, err
 }

@@ -26,35 +26,14 @@ func (c *Client) ChangeUser(ctx context.Context, name string, change wire.UserCh
 }
 
 // RecoverAdmin makes this client's token the built-in administrator's, on the authority's word.
-func (c *Client) RecoverAdmin(ctx context.Context, signer *config.Signer) error {
-	_, err := AtAnyNode(ctx, c, func(ctx context.Context, node int) (struct{}, error) {
-		var after wire.CommandPoint // with no valid token, only a refusal can tell the present one
-		for {
-			err := c.recoverAdminAt(ctx, node, signer, after)
-			if !wire.IsRefusal(err, wire.Overtaken) {
-				return struct{}{}, err
-			}
-			after = overtakenAt(err)
-		}
+func (c *Client) RecoverAdmin(ctx context.Context, signer *config.Signer, revokeAdmins bool) error {
+	c.SignWith(signer)
+	path := wire.RecoveryPath + wire.HashToken(c.credentials.Token).String()
+	if revokeAdmins {
+		path += "?" + wire.RevokeAdminsQuery
+	}
+	_, err := AtAnyNode(ctx, c, func(ctx context.Context, node int) ([]byte, error) {
+		return c.commandAfter(ctx, wire.CommandPoint{}, node, http.MethodPut, path, nil)
 	})
 	return err
-}
-
-func (c *Client) recoverAdminAt(ctx context.Context, node int, signer *config.Signer, after wire.CommandPoint) error {
-	hash := wire.HashToken(c.credentials.Token)
-	signature, err := signer.Sign(wire.SignedRecovery(hash, after.String()))
-	if err != nil {
-		return err
-	}
-	r, err := c.NewRequest(ctx, node, http.MethodPut, wire.RecoveryPath+hash.String(), nil)
-	if err != nil {
-		return err
-	}
-	r.Header.Set(wire.AfterHeader, after.String())
-	r.Header.Set(wire.AuthorityHeader, signature)
-	answer, err := c.Send(r)
-	if err != nil {
-		return err
-	}
-	return answer.Body.Close()
 }

@@ -37,13 +37,8 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 		return node.Caller{}, wire.Refuse(wire.Forbidden, "the role %s may not %s", p.Role, rt.pattern)
 	}
 	c := node.Caller{Principal: p, Of: r.PathValue("exchange")}
-	if request := r.Header.Get(wire.RequestHeader); request != "" && p.Role == wire.RoleAdmin {
-		if c.Request, err = strconv.ParseUint(request, 10, 64); err != nil {
-			return node.Caller{}, wire.Refuse(wire.Malformed, "%s must be a decimal number below 2^64", wire.RequestHeader)
-		}
-	}
-	if after := r.Header.Get(wire.AfterHeader); after != "" && p.Role == wire.RoleAdmin {
-		if c.After, err = wire.ParseCommandPoint(after); err != nil {
+	if p.Role == wire.RoleAdmin {
+		if c, err = withCommandHeaders(c, r.Header); err != nil {
 			return node.Caller{}, err
 		}
 	}
@@ -58,6 +53,26 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 		return a.withOrigin(c, r.Header)
 	}
 	return c, nil
+}
+
+// withCommandHeaders adds the headers that order an administrator's commands.
+func withCommandHeaders(c node.Caller, headers http.Header) (_ node.Caller, err error) {
+	if request := headers.Get(wire.RequestHeader); request != "" {
+		if c.Request, err = strconv.ParseUint(request, 10, 64); err != nil {
+			return c, wire.Refuse(wire.Malformed, "%s must be a decimal number below 2^64", wire.RequestHeader)
+		}
+	}
+	if since := headers.Get(wire.InsistHeader); since != "" {
+		sinceMs, err := strconv.ParseUint(since, 10, 64)
+		if err != nil {
+			return c, wire.Refuse(wire.Malformed, "%s must be the clock_ms of a refusal", wire.InsistHeader)
+		}
+		c.InsistsSinceMs = &sinceMs
+	}
+	if after := headers.Get(wire.AfterHeader); after != "" {
+		c.After, err = wire.ParseCommandPoint(after)
+	}
+	return c, err
 }
 
 // adminBeside gives the owner of the token in wire.AdminTokenHeader, or nil if the request has none.

@@ -159,6 +159,10 @@ func readJSON(w http.ResponseWriter, r *http.Request, limit int64, v any) error 
 	if err != nil {
 		return err
 	}
+	return decodeJSON(w, body, v)
+}
+
+func decodeJSON(w http.ResponseWriter, body []byte, v any) (err error) {
 	if err := reserve(w, decodedBytes(body)); err != nil {
 		return err
 	}

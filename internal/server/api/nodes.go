@@ -22,7 +22,8 @@ func (a *API) placement(w http.ResponseWriter, _ *http.Request, c node.Caller) e
 
 func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var p wire.Placement
-	if err := readJSON(w, r, maxSiteBody, &p); err != nil {
+	signed, err := readSigned(w, r, &p)
+	if err != nil {
 		return err
 	}
 	change := ledger.Change{Verb: ledger.Add, Node: ledger.Member{Name: r.PathValue("name"), Peer: p.Peer, Public: p.Public, Zone: p.Zone}}
@@ -32,7 +33,7 @@ func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) e
 	if p.Replace {
 		change.Verb, change.Revokes = ledger.Replace, p.Succession
 	}
-	return a.changeNodes(w, r, c, change)
+	return a.changeNodes(w, r, c, signed, change)
 }
 
 func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
@@ -44,12 +45,13 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if change.Revokes, err = numberIn(r, "succession"); err != nil {
 		return err
 	}
-	return a.changeNodes(w, r, c, change)
+	return a.changeNodes(w, r, c, wire.WholeRequest(r, bearerToken(r), nil), change)
 }
 
 func (a *API) setZones(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var z wire.NewZones
-	if err := readJSON(w, r, maxSiteBody, &z); err != nil {
+	signed, err := readSigned(w, r, &z)
+	if err != nil {
 		return err
 	}
 	if len(z.ZoneOf) == 0 || len(z.ZoneOf) > roster.MaxZones {
@@ -67,7 +69,7 @@ func (a *API) setZones(w http.ResponseWriter, r *http.Request, c node.Caller) er
 	if tooEarly != nil {
 		return tooEarly
 	}
-	serial, err := a.consents(r)
+	serial, err := a.node.Consents(signed, r.Header)
 	if err != nil {
 		return err
 	}
@@ -83,7 +85,7 @@ func numberIn(r *http.Request, parameter string) (uint64, error) {
 	return number, nil
 }
 
-func (a *API) changeNodes(w http.ResponseWriter, r *http.Request, c node.Caller, change ledger.Change) (err error) {
+func (a *API) changeNodes(w http.ResponseWriter, r *http.Request, c node.Caller, signed wire.SignedRequest, change ledger.Change) (err error) {
 	if change.Seen, err = numberIn(r, "epoch"); err != nil {
 		return err
 	}
@@ -91,7 +93,7 @@ func (a *API) changeNodes(w http.ResponseWriter, r *http.Request, c node.Caller,
 	if err := a.node.ReadCluster(c, func(*exchange.State) {}); err != nil {
 		return err
 	}
-	serial, err := a.consents(r)
+	serial, err := a.node.Consents(signed, r.Header)
 	if err != nil {
 		return err
 	}
@@ -104,9 +106,13 @@ func (a *API) changeNodes(w http.ResponseWriter, r *http.Request, c node.Caller,
 	return reply(w, a.node.Retirements(change), nil)
 }
 
-func (a *API) consents(r *http.Request) (serial uint64, _ error) {
-	signed := wire.SignedRequest{Method: r.Method, Path: r.URL.Path, TokenHash: wire.HashToken(bearerToken(r))}
-	return a.node.Consents(signed, r.Header.Get(wire.AuthorityHeader))
+// readSigned is readJSON for a request that the authority must have signed. It gives what the signature has to cover.
+func readSigned(w http.ResponseWriter, r *http.Request, v any) (wire.SignedRequest, error) {
+	body, err := readBody(w, r, maxSiteBody)
+	if err != nil {
+		return wire.SignedRequest{}, err
+	}
+	return wire.WholeRequest(r, bearerToken(r), body), decodeJSON(w, body, v)
 }
 
 const overrideRoute = "POST /v1/override"
@@ -117,7 +123,8 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, c node.Caller) er
 		tokenFromFile = new(wire.HashToken(bearerToken(r)))
 	}
 	var o wire.Override
-	if err := readJSON(w, r, maxSiteBody, &o); err != nil {
+	signed, err := readSigned(w, r, &o)
+	if err != nil {
 		return err
 	}
 	// A node without a majority cannot know whether the token has been replaced, so the token alone must not be enough.
@@ -129,8 +136,14 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, c node.Caller) er
 		}
 		guard.Vouch(r.Context(), wire.HashToken(bearerToken(r))) // the count may take long, and only the file may know this token
 	}
-	if _, err := a.consents(r); err != nil && o.Confirm {
+	if _, err := a.node.Consents(signed, r.Header); err != nil && o.Confirm {
 		return err
+	}
+	// The point is signed, so a copy of this request is of no use at a later loss of the majority.
+	if after, err := wire.ParseCommandPoint(r.Header.Get(wire.AfterHeader)); err == nil && o.Confirm {
+		if err := a.node.CheckPoint(*after); err != nil {
+			return err
+		}
 	}
 	plan, err := a.node.Override(r.Context(), o, tokenFromFile)
 	return reply(w, plan, err)

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/network/guard"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -35,5 +36,17 @@ func (a *API) recoverAdmin(w http.ResponseWriter, r *http.Request, _ node.Caller
 	if err := hash.UnmarshalText([]byte(r.PathValue("hash"))); err != nil || hash == (wire.Digest{}) {
 		return wire.Refuse(wire.Malformed, "the path must end with the new token's hash")
 	}
-	return noContent(w, a.node.RecoverAdmin(hash, r.Header.Get(wire.AfterHeader), r.Header.Get(wire.AuthorityHeader)))
+	revokeAdmins := r.URL.RawQuery == wire.RevokeAdminsQuery
+	if err := a.node.ConsentsToRecovery(wire.WholeRequest(r, bearerToken(r), nil), hash, revokeAdmins, r.Header); err != nil {
+		return err
+	}
+	if r.URL.RawQuery != "" && !revokeAdmins {
+		return wire.Refuse(wire.Malformed, "the only query of a recovery is %s", wire.RevokeAdminsQuery)
+	}
+	guard.Vouch(r.Context(), hash) // or a flood could have the connection closed between two tries
+	c, err := withCommandHeaders(node.Caller{}, r.Header)
+	if err != nil {
+		return err
+	}
+	return noContent(w, a.node.RecoverAdmin(c, hash, revokeAdmins))
 }
