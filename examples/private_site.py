@@ -38,8 +38,16 @@ def new_network(classes: int) -> torch.nn.Module:
     return torch.nn.Sequential(torch.nn.Linear(reference.shape[1], 32), torch.nn.Tanh(), torch.nn.Linear(32, classes))
 
 
+def make_noise_secret() -> None:
+    """Whoever found the generator's state could take the noise out, and `manual_seed` uses only 32 bits of a seed."""
+    header_bytes, twister_bytes = 24, 624 * 8  # as PyTorch saves the state
+    state = torch.get_rng_state()
+    state[header_bytes : header_bytes + twister_bytes] = torch.tensor(list(secrets.token_bytes(twister_bytes)))
+    torch.set_rng_state(state)
+
+
 def train_privately(teacher: torch.nn.Module) -> None:
-    torch.manual_seed(secrets.randbits(63))  # whoever knew the seed could take the noise out
+    make_noise_secret()
     records = torch.utils.data.TensorDataset(*(torch.from_numpy(data[name]).float() for name in ("features", "labels")))
     engine = opacus.PrivacyEngine(accountant="rdp")
     private, optimiser, batches = engine.make_private_with_epsilon(
@@ -70,18 +78,19 @@ def train_privately(teacher: torch.nn.Module) -> None:
 
 
 with logitx.Site(sys.argv[1]) as site:
-    classes = len(site.exchange.classes)
     if not saved.exists():
         if site.last_model() is not None:
             sys.exit(f"this site has uploaded before, and {saved} is missing; a new teacher would break the guarantee")
-        train_privately(new_network(classes))
+        train_privately(new_network(data["labels"].shape[1]))
+    weights = torch.load(saved)
+    classes = len(weights["2.bias"])  # it abstains from any that the operator has appended since
     teacher = new_network(classes).requires_grad_(False)
-    teacher.load_state_dict(torch.load(saved))
+    teacher.load_state_dict(weights)
 
     generation = site.generation()  # before training: it dates the student
     shards = site.assignments()
     items = torch.cat([reference[shard.rows] for shard in shards])
-    own, consensus = teacher(items).sigmoid(), torch.from_numpy(site.labels(shards))
+    own, consensus = teacher(items).sigmoid(), torch.from_numpy(site.labels(shards)[:, :classes])
     targets = torch.where(consensus.isnan(), own, (own + consensus) / 2)
     student = new_network(classes)
     student.load_state_dict(teacher.state_dict())

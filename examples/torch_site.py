@@ -18,7 +18,8 @@ with logitx.Site(sys.argv[1]) as site:
     generation = site.generation()  # before training: it dates the model
     shards = site.assignments()
     items = torch.cat([reference[shard.rows] for shard in shards])
-    consensus = torch.from_numpy(site.labels(shards))  # NaN where there is none yet
+    # It is NaN where there is none yet. The site abstains from classes that are appended.
+    consensus = torch.from_numpy(site.labels(shards)[:, : labels.shape[1]])
 
     def train(trust: float) -> torch.nn.Module:
         """`trust` is the weight of the consensus beside the site's own cases."""

@@ -56,6 +56,9 @@ def test_site(cluster: Cluster, script: str) -> None:
     assert all(v.receipts[0].id in printed for v in versions)
     assert macro_auroc(np.concatenate([v.probabilities for v in versions]), REFERENCE.labels[0]) > 0.7
 
+    cluster.admin("exchange", "set", script, "--add-class", "appended")
+    assert f"{script}:0:3:a" in python(interpreter, EXAMPLES / f"{script}.py", credentials, data)
+
 
 def test_student(cluster: Cluster, tmp_path: Path) -> None:
     data = exchange_with_data(cluster, "student")
@@ -143,6 +146,32 @@ def test_a_private_site_reads_its_records_once(cluster: Cluster, tmp_path: Path)
     assert version.number == 2
     assert len(set(version.receipts[0].positives)) == 1
 
+    cluster.admin("exchange", "set", "private", "--add-class", "appended")
+    assert "private:0:3:a" in python(TORCH_PYTHON, *arguments)
+
     (tmp_path / "teacher.pt").unlink()
     with pytest.raises(AssertionError, match="would break the guarantee"):
         python(TORCH_PYTHON, *arguments)
+
+
+REPLAY_THE_NOISE = """
+import runpy, sys, opacus, torch
+
+def in_place_of_training(**_):
+    noise = torch.randn(4)
+    torch.manual_seed(torch.initial_seed() % 2**32)
+    assert not torch.equal(noise, torch.randn(4)), "32 bits give the noise away"
+    assert abs(torch.randn(100_000).std() - 1) < 0.05
+    print("secret")
+    sys.exit()
+
+opacus.PrivacyEngine = in_place_of_training
+sys.argv.pop(0)
+runpy.run_path(sys.argv[0])
+"""
+
+
+def test_the_noise_of_a_private_site_follows_from_no_short_seed(cluster: Cluster, tmp_path: Path) -> None:
+    data, credentials = exchange_with_data(cluster, "noise"), cluster.enrol("noise", "site", "a")
+    arguments = EXAMPLES / "private_site.py", credentials, data, tmp_path / "teacher.pt"
+    assert "secret" in python(TORCH_PYTHON, "-c", REPLAY_THE_NOISE, *arguments)
