@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
@@ -11,9 +12,13 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
+// secret matches a token or an invitation's code.
+var secret = regexp.MustCompile(`(lx_)[A-Z2-7]{26,}|(` + wire.CodePrefix + `)[\w-]{26,}`)
+
 // Explain prints an error with its next step.
+// The error may quote a secret that was given in the wrong place, and people pass errors on, so that is hidden.
 func Explain(w io.Writer, err error) {
-	fmt.Fprintln(w, "logitx:", err)
+	fmt.Fprintln(w, "logitx:", secret.ReplaceAllString(err.Error(), "$1$2(hidden)"))
 	if refusal := wire.AsRefusal(err); refusal != nil && refusal.Next != "" {
 		fmt.Fprintln(w, "Next:", refusal.Next)
 	} else if _, ok := errors.AsType[*client.NoAnswer](err); ok {

@@ -1,11 +1,22 @@
 """The exception tree. A refused upload is not in it: that is an answer."""
 
+import re
 from collections.abc import Mapping
 from typing import Any
+
+_SECRET = re.compile(r"(lx_)[A-Z2-7]{26,}|(lxi1_)[\w-]{26,}")
+
+
+def without_secrets(message: str) -> str:
+    """Hides tokens and invitations. A message may quote one that was given in the wrong place, and be passed on."""
+    return _SECRET.sub(r"\1\2(hidden)", message)
 
 
 class LogitxError(Exception):
     """The root of every error that this package raises."""
+
+    def __init__(self, *args: object) -> None:
+        super().__init__(*(without_secrets(arg) if isinstance(arg, str) else arg for arg in args))
 
 
 class BadInputError(LogitxError, ValueError):

@@ -5,6 +5,7 @@ from __future__ import annotations
 import hashlib
 import json
 import operator
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -100,13 +101,15 @@ class Credentials:
     @classmethod
     def load(cls, path: Path) -> Credentials:
         try:
-            file = json.loads(path.read_text(encoding="utf-8"))
+            file = json.loads(path.read_bytes())
             if file["format"] != FORMAT:
                 raise CredentialsError(f"{path} has format {file['format']}; this release reads format {FORMAT}")
             if not file.get("exchange"):
                 raise CredentialsError(f"{path} names no exchange; use a file from `logitx site add` or `reader add`")
             if not file["addresses"] or not all(a.startswith("https://") for a in file["addresses"]):
                 raise CredentialsError(f"{path} must list the nodes' addresses, each starting with https://")
+            if not re.fullmatch(r"[!-~]+", file["token"]):  # httpx would refuse it, and quote it
+                raise CredentialsError(f"the token in {path} has a space or another character that no token has")
             x = file["exchange"]
             exchange = Exchange(
                 x["name"],
@@ -132,5 +135,7 @@ class Credentials:
                 x.get("manifest"),
                 x,
             )
-        except (OSError, ValueError, KeyError, TypeError) as error:
-            raise CredentialsError(f"cannot read credentials from {path}: {error!r}") from error
+        except (OSError, ValueError, KeyError, TypeError, AttributeError) as error:
+            why = f"it lacks {error}" if isinstance(error, KeyError) else str(error)
+            # The cause is left out, since it may hold the whole file.
+            raise CredentialsError(f"cannot read credentials from {path}: {why}") from None
