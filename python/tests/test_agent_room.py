@@ -179,7 +179,7 @@ def test_the_logs_of_a_running_agent_stay_within_what_is_reckoned(cluster: Clust
             for number in range(300):
                 with database.write() as db:
                     notes.put(db, "filler", str(number) * 4000)
-        logs = [log.stat().st_size for log in tmp_path.rglob("*.sqlite-wal")]
+        logs = [log.stat().st_size for kind in ("wal", "journal") for log in tmp_path.rglob(f"*.sqlite-{kind}")]
     assert len(logs) == 2
     assert max(logs) < 600_000
 

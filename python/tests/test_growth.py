@@ -6,6 +6,7 @@ from contextlib import closing
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 from steps import drain, outcomes, submit
 from test_agent import ITEMS, SHARDS, make_clinic
@@ -211,3 +212,23 @@ def test_uploads_that_are_sent_again_do_not_go_to_other_items(tmp_path: Path) ->
             site.standing()
             (answer,) = drain(site)
         assert not isinstance(answer, logitx.Receipt), "it counts for the other items"
+
+
+def test_an_appended_class_that_the_caller_gives_is_never_dropped(cluster: Cluster, tmp_path: Path) -> None:
+    truth = np.random.default_rng(0).integers(2, size=(200, 3))
+    np.save(tmp_path / "labels.npy", truth)
+    exchange = cluster.exchange("--validation-labels", tmp_path / "labels.npy")
+    cluster.run("exchange", "set", exchange, "--add-class", "c3")
+    with logitx.Site(cluster.enrol(exchange, tmp_path / "clinic.json")) as site:
+        table = pd.DataFrame(np.full((20, 4), 2.0), columns=list(site.exchange.classes))
+        with pytest.raises(logitx.BadInputError, match="c3"):
+            site.new_model(1, dict.fromkeys(table, 50), 4 * truth - 2)
+        for shard, (positives, validation) in enumerate(
+            [(None, 4 * truth - 2), ([50] * 3, None), (pd.Series([50] * 3), None)]
+        ):
+            model = site.new_model(1, positives, validation)
+            with pytest.raises(logitx.BadInputError, match="c3"):
+                site.submit(model, shard, logits=table)
+            site.submit(model, shard, logits=table[["c2", "c0", "c1"]])
+        assert [isinstance(answer, logitx.Receipt) for answer in drain(site)] == [True] * 3
+        assert site.standing().scored_revision

@@ -1,8 +1,13 @@
-"""Ctrl-C and forks at any moment. Each runs in a process of its own, since a failure is a hang."""
+"""Signals and forks at any moment. Each runs in a process of its own, since a failure is a hang."""
 
 import subprocess
 import sys
 from pathlib import Path
+
+import pytest
+
+import logitx
+from lab.cluster import Link
 
 INTERRUPT_EVERYWHERE = """
 import itertools, sys
@@ -66,6 +71,64 @@ with logitx.Site(sys.argv[1]) as site:
     site.flush()
     assert not site.pending and site.version(1).receipts
 """
+
+COPY_THE_FOLDER = """
+import os, shutil, subprocess, sys
+import numpy as np, logitx
+
+file, other = sys.argv[1:]
+site = logitx.Site(file)
+model = site.new_model(1)
+shutil.copytree(file + ".spool", file + ".copy")
+if other == "program":
+    subprocess.run([sys.executable, "-c", f"import logitx; logitx.Site({file!r}).close()"], check=True)
+elif os.fork() == 0:
+    os._exit(0)
+else:
+    os.wait()
+for shard in range(8):
+    site.submit(model, shard, logits=np.zeros((20, 3)))
+os._exit(0)
+"""
+
+HANDLE_A_SIGNAL_EVERYWHERE = """
+import signal, sys
+import numpy as np, logitx
+
+def report(*_):
+    answers.extend(site.flush(timeout_s=0))
+    try:
+        site.new_model(1)
+    except logitx.SpoolError as error:
+        errors.add(str(error))
+
+def trace(frame, event, _):
+    if frame.f_code.co_filename.endswith(("_spool.py", "_database.py")):
+        signal.raise_signal(signal.SIGUSR1)
+        return trace
+
+answers, errors = [], set()
+signal.signal(signal.SIGUSR1, report)
+with logitx.Site(sys.argv[1]) as site:
+    model = site.new_model(1)
+    sys.settrace(trace)
+    site.submit(model, 0, logits=np.zeros((20, 3)))
+    sys.settrace(None)
+    assert [answer.version for answer in answers + site.flush()] == [1]
+assert errors and all("signal handler" in error for error in errors), errors
+"""
+
+
+@pytest.mark.parametrize("other", ["fork", "program"])
+def test_a_program_that_copies_its_spool_and_is_killed_loses_nothing(file: Path, link: Link, other: str) -> None:
+    link.do("down")
+    subprocess.run([sys.executable, "-c", COPY_THE_FOLDER, file, other], check=True, timeout=150)
+    with logitx.Site(file) as site:
+        assert site.pending == 8
+
+
+def test_a_signal_handler_that_uses_the_site_at_every_step_of_submit_loses_nothing(file: Path) -> None:
+    subprocess.run([sys.executable, "-c", HANDLE_A_SIGNAL_EVERYWHERE, file], check=True, timeout=150)
 
 
 def test_ctrl_c_at_every_step_of_submit_lets_the_site_close(file: Path) -> None:

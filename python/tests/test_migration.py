@@ -11,7 +11,7 @@ from steps import assert_holds, drain, outcomes, submit
 from test_restore import without_authority
 
 import logitx
-from lab.cluster import Link, rewrite
+from lab.cluster import Cluster, Link, rewrite
 from logitx._exchange import Credentials
 
 BEFORE_14AAC4F5 = """
@@ -83,3 +83,29 @@ def test_an_updated_site_with_no_authority_keeps_its_generation_until_it_can_ask
         assert site.receipts() == receipts
         link.do("up")
         assert site.generation(timeout_s=60) == 1
+
+
+@pytest.mark.parametrize("was_converted", [False, True])
+def test_a_spool_opens_whose_owner_was_noted_with_an_appended_class(
+    cluster: Cluster, exchange: str, tmp_path: Path, was_converted: bool
+) -> None:
+    cluster.run("exchange", "set", exchange, "--add-class", "c3")
+    file = cluster.enrol(exchange, tmp_path / "clinic.json")
+    with logitx.Site(file) as site:
+        site.labels()
+        submit(site, 1, [0])
+        site._spool.remember("owner", [2, "clinic", exchange, ["c0", "c1", "c2", "c3"], 20])
+    if not was_converted:
+        as_format_1(file)
+    with logitx.Site(file) as site:
+        assert outcomes(drain(site)) == [(0, 1)]
+
+
+def test_another_sites_spool_is_not_converted(cluster: Cluster, exchange: str, file: Path, tmp_path: Path) -> None:
+    with logitx.Site(file) as site:
+        site.labels()
+    as_format_1(file)
+    with pytest.raises(logitx.SpoolError, match="belongs to"):
+        logitx.Site(cluster.enrol(exchange, tmp_path / "other.json"), spool=f"{file}.spool")
+    with closing(sqlite3.connect(f"{file}.spool/spool.sqlite")) as db:
+        assert json.loads(db.execute("SELECT value FROM notes WHERE name = 'owner'").fetchone()[0])[0] == 1

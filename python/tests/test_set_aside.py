@@ -7,7 +7,7 @@ import pytest
 from steps import drain, outcomes, submit
 
 import logitx
-from lab.cluster import Cluster
+from lab.cluster import Cluster, Link
 
 
 def test_a_withdrawn_site_s_uploads_count_once_it_is_admitted_again(
@@ -42,9 +42,9 @@ def test_a_forbidden_fixed_model_holds_up_no_other(cluster: Cluster, exchange: s
 def test_a_replaced_upload_waits_with_its_successor(cluster: Cluster, exchange: str, file: Path) -> None:
     cluster.run("exchange", "set", exchange, "--forbid-fixed-models")
     cluster.run("site", "withdraw", "clinic", "--exchange", exchange)
-    for seed, fixed in ((1, False), (2, True)):  # the second run cannot know that the first has sent nothing
+    for seed in (1, 2):  # the second run cannot know that the first has sent nothing
         with logitx.Site(file) as site:
-            submit(site, seed, [0], site.new_model(1, fixed=fixed))
+            submit(site, seed, [0], site.new_model(1, fixed=True))
             with pytest.raises(logitx.SetAsideError, match="withdrawn"):
                 site.flush(timeout_s=120)
     cluster.run("site", "withdraw", "clinic", "--exchange", exchange, "--undo")
@@ -80,3 +80,15 @@ def test_uploads_that_stay_set_aside_end_as_stale(cluster: Cluster, tmp_path: Pa
             submit(other, 1, [2], other.new_model(other.generation()))
             drain(other)
         assert outcomes(drain(site)) == [(0, "stale"), (1, "stale")]
+
+
+def test_a_forbidden_fixed_model_replaces_no_queued_upload_that_may_count(
+    cluster: Cluster, exchange: str, file: Path, link: Link
+) -> None:
+    cluster.run("exchange", "set", exchange, "--forbid-fixed-models")
+    link.do("down")
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        submit(site, 2, [0], site.new_model(1, fixed=True))
+        link.do("up")
+        assert outcomes(site.flush(60)) == [(0, 1)]

@@ -1,13 +1,17 @@
 """A spool whose sender is not that of the `Site` which waits."""
 
+import subprocess
+import sys
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 from steps import outcomes, submit
 
 import logitx
-from lab.cluster import Link, wait_for
+from lab.cluster import Cluster, Link, wait_for
 from logitx import _sender
+from logitx._database import Turn
 
 
 def test_flush_shortens_the_pauses_of_another_sites_sender(
@@ -24,3 +28,22 @@ def test_flush_shortens_the_pauses_of_another_sites_sender(
         link.do("up")
         with logitx.Site(file) as waiting:
             assert outcomes(waiting.flush(timeout_s=30)) == [(0, 1)]
+
+
+def test_a_site_with_an_old_token_lets_one_with_the_new_token_send(cluster: Cluster, exchange: str, file: Path) -> None:
+    with logitx.Site(file) as old:
+        submit(old, 1, [0])
+        assert outcomes(old.flush()) == [(0, 1)]
+        cluster.run("site", "rotate", "clinic", "--exchange", exchange, "--out", file)
+        with logitx.Site(file) as new:
+            submit(new, 2, [1])
+            assert outcomes(new.flush()) == [(1, 1)]
+
+
+def test_a_turn_is_kept_when_its_holder_reads_the_files(tmp_path: Path) -> None:
+    take = "import sys, pathlib, logitx._database as d; sys.exit(d.Turn(pathlib.Path(sys.argv[1])).take())"
+    with closing(Turn(tmp_path / "sender.lock")) as turn:
+        assert turn.take()
+        for path in tmp_path.iterdir():
+            path.read_bytes()
+        subprocess.run([sys.executable, "-c", take, tmp_path / "sender.lock"], check=True)

@@ -8,6 +8,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain, repeat
 
 from ._answers import Standing
 
@@ -32,7 +33,8 @@ class Adviser:
     def log_weights(self, standing: Standing, positives: Iterable[int]) -> None:
         """Advice is a warning only where a model has earned no weight in a class for which it has `positives`."""
         classes: dict[tuple[int, str], list[str]] = defaultdict(list)
-        for weight, count in zip(standing.weights, positives, strict=True):
+        # The model abstains from the classes that have been appended since.
+        for weight, count in zip(standing.weights, chain(positives, repeat(0)), strict=False):
             if weight.why:
                 unheard = count > 0 and weight.quality_weight == 0
                 classes[logging.WARNING if unheard else logging.INFO, weight.why].append(weight.name)

@@ -133,6 +133,7 @@ def parse_standing(body: Mapping[str, Any]) -> Standing:
     return Standing(**{**known_fields(Standing, body), "weights": weights, "warnings": warnings, "mutes": mutes})
 
 
-def is_undone_growth(reason: object, incarnations: int) -> bool:
-    """A client sends only what fits. So after a restore, these refusals last only until the operator appends again."""
-    return reason in ("wrong_shape", "unknown_shard") and incarnations > 1
+def waits_for_appending(refusal: Mapping[str, Any], incarnations: int = 0) -> bool:
+    """A client sends only what fits. So after a restore these are not final, though a node of release 0.2 says so."""
+    is_beyond = refusal.get("reason") in ("wrong_shape", "unknown_shard", "too_large")
+    return is_beyond and (incarnations > 1 or not refusal.get("final"))

@@ -6,12 +6,14 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from functools import cache
 from pathlib import Path
+from typing import BinaryIO
 
 from ._disk import make_folder, sync_names
 from ._errors import SpoolError
+from ._locks import lock
 from ._migration.databases import checksum_notes
 
 _BUSY_S = 60.0
@@ -20,6 +22,10 @@ _SMALL_LOG_PAGES = 128
 _SIGNS_OF_DAMAGE = ("malformed", "not a database", "Could not decode", "unsupported file format")
 _KNOCK_S = 2.5
 """Some file systems keep times only to two seconds."""
+INTERRUPTED = (
+    "this call has interrupted another that is using the spool, so it has done nothing; "
+    "let the signal handler set a flag, and make the call outside it"
+)
 
 
 class _Connection:
@@ -32,12 +38,18 @@ class _Connection:
 
     def __init__(self) -> None:
         self._lock = threading.RLock()
+        self._file_lock: BinaryIO | None = None
         with _registry_lock:
             _connections.add(self)
 
     def close(self) -> None:
         with self._lock:
             self._db.close()
+            self._unlock_file()
+
+    def _unlock_file(self) -> None:
+        if self._file_lock:
+            self._file_lock.close()
 
 
 _registry_lock = threading.RLock()
@@ -60,7 +72,7 @@ def _after_fork() -> None:
 
 def _after_fork_in_child() -> None:
     """SQLite keeps one record of file locks for a whole process. While the parent's connections were in it, the child's
-    own would rely on locks that it does not hold. No transaction is open, so closing them changes nothing on disk."""
+    own would rely on locks that it does not hold. It must not share the parent's other locks either."""
     for connection in _held_for_fork:
         with suppress(AttributeError, sqlite3.Error):  # one that was still to be opened has no _db
             connection.close()
@@ -76,28 +88,38 @@ Upgrade = Callable[[sqlite3.Connection], object]
 
 
 class Database(_Connection):
+    """A `durable` one has a rollback journal, so that its commits rest on no lock between transactions.
+
+    A write-ahead log is deleted by whoever takes itself for the file's last user, and later commits to it are lost.
+    """
+
     def __init__(self, path: Path, schema: str, *, durable: bool, upgrade: Upgrade = checksum_notes) -> None:
         super().__init__()
         self._path = path
+        self._durable = durable
         self._process = os.getpid()
         with self._lock, self._failures():
             make_folder(path.parent)
             self._db = sqlite3.connect(path, timeout=_BUSY_S, isolation_level=None, check_same_thread=False)
             self._db.row_factory = sqlite3.Row
-            self._use_write_ahead_log()
-            self._db.executescript(f"""
+        with self.read() as db:
+            if durable:
+                self._use_rollback_journal()
+            else:
+                self._use_write_ahead_log()
+            db.executescript(f"""
                 PRAGMA synchronous = {"FULL" if durable else "NORMAL"};
                 PRAGMA fullfsync = ON;
                 PRAGMA foreign_keys = ON;
                 PRAGMA journal_size_limit = 8000000;
                 BEGIN IMMEDIATE; {schema}""")
-            with self._db:
-                upgrade(self._db)
+            with db:
+                upgrade(db)
             if durable:
                 sync_names(path)
 
     def keep_log_small(self) -> None:
-        """However little the file holds, its write-ahead log would otherwise grow to 4 MB."""
+        """However little the file holds, its log or journal could otherwise grow to megabytes."""
         with self.read() as db:
             db.execute(f"PRAGMA wal_autocheckpoint = {_SMALL_LOG_PAGES}")
             db.execute(f"PRAGMA journal_size_limit = {SMALL_LOG_BYTES}")
@@ -105,15 +127,41 @@ class Database(_Connection):
     @contextmanager
     def read(self) -> Iterator[sqlite3.Connection]:
         check_process(self._process)
-        with self._lock, self._failures():
+        with self._lock, self._failures(), self._lock_file():
             yield self._db
 
     @contextmanager
     def write(self) -> Iterator[sqlite3.Connection]:
         """One transaction: all of it is on disk when the block ends, or none."""
-        with self.read() as db, db:
-            db.execute("BEGIN IMMEDIATE")
-            yield db
+        with self.read() as db:
+            if db.in_transaction:  # to fail any later would roll that one back, and its caller would never know
+                raise SpoolError(INTERRUPTED)
+            if self._durable:
+                self._use_rollback_journal()
+            with db:
+                db.execute("BEGIN IMMEDIATE")
+                yield db
+
+    def is_interrupted(self) -> bool:
+        """Whether this thread is in the midst of using a durable file, as a signal handler's may be."""
+        with self._lock:
+            return self._file_lock is not None and not self._file_lock.closed
+
+    def _lock_file(self) -> AbstractContextManager[object]:
+        if not self._durable or self.is_interrupted():
+            return nullcontext()
+        self._file_lock = lock(self._path, _BUSY_S)
+        if self._file_lock is None:
+            raise SpoolError(f"cannot use {self._path}: another process has had it locked for {_BUSY_S:g} s")
+        return self._file_lock
+
+    def _use_rollback_journal(self) -> None:
+        """An earlier release gives the file a write-ahead log, which stays while another process has it open."""
+        try:
+            self._db.execute("PRAGMA journal_mode = PERSIST")
+        except sqlite3.OperationalError as error:
+            if "locked" not in str(error):
+                raise
 
     def _use_write_ahead_log(self) -> None:
         """SQLite does not wait for this lock, which processes that start together compete for."""
@@ -181,7 +229,10 @@ def _definitions_of(schema: str) -> set[tuple[bytes, ...]]:
 
 
 class Turn(_Connection):
-    """A lock between processes that ends with its holder, however that dies. SQLite's works on every system."""
+    """A lock between processes that ends with its holder, however that dies.
+
+    It is SQLite's, which works on every system, and one that the holder cannot lose by reading the folder.
+    """
 
     def __init__(self, path: Path) -> None:
         super().__init__()
@@ -192,15 +243,27 @@ class Turn(_Connection):
 
     def take(self) -> bool:
         with self._lock:
+            if self._is_held:
+                return True
             try:
-                if not self._db.in_transaction:
+                self._file_lock = lock(self._path)
+                if self._file_lock:
                     self._db.execute("PRAGMA journal_mode = OFF")
                     self._db.execute("BEGIN IMMEDIATE")
-            except sqlite3.OperationalError as error:
-                if "locked" not in str(error):
+                    self._is_held = True
+            except (sqlite3.OperationalError, OSError) as error:
+                if isinstance(error, OSError) or "locked" not in str(error):
                     raise SpoolError(f"cannot lock the spool: {error}") from error
-            self._is_held = self._db.in_transaction
+            finally:
+                if not self._is_held:
+                    self._unlock_file()
             return self._is_held
+
+    def give_up(self) -> None:
+        with self._lock, suppress(sqlite3.ProgrammingError):  # it may be closed
+            self._is_held = False
+            self._db.rollback()
+            self._unlock_file()
 
     def knock(self) -> None:
         """Tells another holder that somebody waits. To open the file would end this process's locks on it."""

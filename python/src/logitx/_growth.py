@@ -15,7 +15,7 @@ from . import _disk as disk
 from ._errors import BadInputError, ManifestError
 from ._exchange import Credentials, Exchange
 from ._frames import checksum
-from ._values import Layout, names_of
+from ._values import Layout, names_of, positives_codes
 
 if TYPE_CHECKING:
     from ._reader import Reader
@@ -110,6 +110,26 @@ def earlier_columns(exchange: Exchange, *arrays: Any) -> tuple[str, ...] | None:
     return columns if width in exchange.earlier_class_counts and set(names or columns) == set(columns) else None
 
 
+def declared_for(exchange: Exchange, positives: Any, *validation: Any) -> tuple[Exchange, tuple[str, ...] | None]:
+    """The exchange as a model that names no classes knows it, and the model's columns if they are fewer than that has.
+
+    A program that was written before a class was appended gives arrays that lack it.
+    """
+    is_named = hasattr(positives, "keys") and names_of(positives.keys())  # such counts may leave out any class
+    columns = earlier_columns(exchange, *validation, None if is_named else positives)
+    if columns is None:
+        return exchange, None
+    if not is_named:
+        return dataclasses.replace(exchange, classes=columns), None
+    codes = zip(exchange.classes, positives_codes(positives, exchange.classes), strict=True)
+    if lacking := ", ".join(name for name, code in codes if code and name not in columns):
+        raise BadInputError(
+            f"positives has cases of {lacking}, which the validation predictions lack; give those a column for every "
+            "class that the model answers, even one that the validation set has no labels for"
+        )
+    return exchange, columns
+
+
 def layout_of(exchange: Exchange, columns: tuple[str, ...] | None, positives: bytes, *arrays: Any) -> Layout:
     """A model has the classes known when it was declared, and abstains from those that its arrays lack."""
     if len(positives) > len(exchange.classes):
@@ -118,8 +138,8 @@ def layout_of(exchange: Exchange, columns: tuple[str, ...] | None, positives: by
         if columns is None and earlier_columns(exchange, *arrays) is None:
             lacking = ", ".join(exchange.classes[len(positives) :])
             raise BadInputError(
-                f"the model was declared before {lacking} was known here, so its arrays have {len(positives)} "
-                "classes; to answer more, declare it again with new_model"
+                f"the model was declared before {lacking} was known here, or without it, so its arrays have "
+                f"{len(positives)} classes; to answer more, declare it again with new_model, for all of them"
             )
         exchange = dataclasses.replace(exchange, classes=exchange.classes[: len(positives)])
     if columns is None and (columns := earlier_columns(exchange, *arrays)):

@@ -15,11 +15,11 @@ from typing import Any
 
 from . import _revisions as revisions
 from ._advice import Adviser
-from ._answers import SET_ASIDE, is_undone_growth, parse_standing
+from ._answers import SET_ASIDE, parse_standing, waits_for_appending
 from ._backlog import Backlog, Upload
 from ._blocked import BlockedShards
 from ._database import Turn
-from ._errors import LogitxError, OverQuotaError, RefusedError, SetupError, UnreachableError
+from ._errors import LogitxError, OverQuotaError, RefusedError, UnreachableError
 from ._frames import frame, made_for
 from ._lanes import Lanes, ReplacedError, lookups
 from ._link import Link, SilenceError, is_verdict
@@ -106,7 +106,10 @@ class Sender:
                 self.wake.clear()
                 has_turn = self._may_send() and self._turn.take()
                 if not has_turn:
+                    self._turn.give_up()
                     self._must_ask_about_losses = False  # the sender that has the turn does that
+                    self._status_at = -math.inf
+                    self.fault = None
                 if not (has_turn and self._step()):
                     self._hurry.wait(max(_LINGER_S, self._gathers_until - time.monotonic()))
                     if time.monotonic() > self._attended_until:
@@ -179,7 +182,6 @@ class Sender:
         self._spool.observe(standing)
         if _is_level_0(standing):
             self._backlog.give_up_other_items()
-        self._spool.remember("fault", None)
         self._status, self._status_at, self.fault = standing, time.monotonic(), None
         self._must_ask_about_losses = False
         told = parse_standing(standing)
@@ -294,7 +296,7 @@ class Sender:
         try:
             answer = self._link.put(path, content, {"set": model["validation_set"]}, origin)
         except RefusedError as error:
-            if error.reason in SET_ASIDE or is_undone_growth(error.reason, self._spool.note("histories") or 0):
+            if error.reason in SET_ASIDE or waits_for_appending(error.args[0], self._spool.note("histories") or 0):
                 self._barred.add(model["id"])
                 return
             log.warning("revision %d was not scored on the validation set: %s", revision, error)
@@ -323,14 +325,11 @@ class Sender:
                 answers, failures = self._lanes.collect()
                 errors += failures
                 self._backlog.save(answers)
-            if isinstance(error, SetupError):
-                self._spool.remember("fault", [type(error).__name__, str(error)])  # for other processes
-            else:
-                self._spool.remember("fault", None)
         except LogitxError as another:
             error = another
         if self._closed.is_set():
             return
+        self._turn.give_up()  # another process may have a newer token, or a proxy that works
         self._link.pace.cut(timed_out=any(isinstance(e, SilenceError) for e in errors))
         self._status_at = -math.inf
         self._failures += 1
