@@ -1,4 +1,4 @@
-"""A case is new to the agent whenever one of its files is."""
+"""A table of cases is read rightly or refused, and a case is new whenever one of its files is."""
 
 import os
 from pathlib import Path
@@ -9,6 +9,9 @@ import pytest
 import logitx
 from lab import files
 from logitx._agent import cases
+from logitx._agent.problems import ProblemError
+
+XRAY = logitx.Exchange("xray", ("nodule", "effusion"), 1, 1)
 
 
 @pytest.mark.parametrize("header", ["a.hea", "segments.hea"])
@@ -22,3 +25,63 @@ def test_a_record_whose_signal_file_alone_changes_is_another_case(file: Path, tm
         assert cases.read(tmp_path / "cases.csv", reader.exchange) == before
         (tmp_path / "a.dat").write_bytes((tmp_path / "a.dat").read_bytes()[::-1])
         assert cases.read(tmp_path / "cases.csv", reader.exchange)[0].stamp != before[0].stamp
+
+
+def test_files_of_one_size_and_time_that_swap_names_are_other_cases(tmp_path: Path) -> None:
+    for name in "ab":
+        (tmp_path / name).write_text(name)
+        os.utime(tmp_path / name, (1, 1))
+    before = read(tmp_path, "file,label\na,nodule\nb,\n")
+    for old, new in ("ac", "ba", "cb"):
+        (tmp_path / old).rename(tmp_path / new)
+    after = cases.read(tmp_path / "cases.csv", XRAY)
+    assert all(ours.stamp != theirs.stamp for ours, theirs in zip(before, after, strict=True))
+
+
+def read(folder: Path, text: str, encoding: str = "utf-8") -> list[cases.Case]:
+    (folder / "cases.csv").write_bytes(text.encode(encoding))
+    return cases.read(folder / "cases.csv", XRAY)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16", "utf-16-be", "cp1252"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "file,patient,label\né.png,1,nodule\nb.png,2,\n./é.png,1,effusion\n",
+        "file,patient,nodule,effusion\né.png,1,1,\nb.png,2,0,0\né.png,,NA,1\nb.png,2,0,0\n",
+        "\n\nfile;patient;label\r\né.png;1;Nodule | effusion\r\nb.png;2;\r\n",
+        'sep=;\rOur "best, cases\r;;\rFile name;Patient ID;NODULE;Effusion\ré.png;1;1,0;Y\rb.png;2;0E+00;no\r',
+        'file\tpatient\tlabel\tRemarks\né.png\t1\tnodule|effusion\t"seen\ntwice"\nb.png\t2\t\tno nodule\n',
+        "file, patient, label\né.png, 1, nodule|effusion\nfile, patient, label\nb.png, 2\n",
+    ],
+)
+def test_a_table_gives_the_same_cases_however_it_was_saved(tmp_path: Path, text: str, encoding: str) -> None:
+    clean = read(tmp_path, "file,patient,nodule,effusion\né.png,1,1,1\nb.png,2,0,0\n")
+    assert [case.labels for case in clean] == [(1, 1), (0, 0)]
+    assert read(tmp_path, text, encoding) == clean
+
+
+@pytest.mark.parametrize(
+    ("text", "told"),
+    [
+        ("file,nodule\na,1\nb,0\na,0\n", "Rows 2 and 4 .* denies"),
+        ("file,label\na,nodule\na,\n", "Rows 2 and 3 .* denies"),
+        ("file,patient,label\na,1,\na,2,\n", "different patients"),
+        ("file,label\na,nodule,effusion\n", "Row 2 .* 'effusion' with no heading"),
+        ("file,label,,patient\na,nodule,effusion,1\n", "Row 2 .* 'effusion' outside"),
+        ("file,label,label 2\na,nodule,Effusion\n", "Row 2 .* 'Effusion' outside"),
+        ("file,label,Label\na,nodule,effusion\n", "could be the column 'label'"),
+        ("file,file,label\na,b,\n", "could be the column 'file'"),
+        ("file,nodule,Nodule\na,1,0\n", "could be the column 'nodule'"),
+        ('file,patient,label\na,1,\nb,"2,\nc,3,\n', "Row 3 .* quote"),
+        ('file,patient,label\na,"1,\nb,2",\nc,3,\n', "Row 2 .* quote"),
+        ('file,label,remarks\na,,"2 inches\nb,nodule,3"\n', "Row 2 .* quote"),
+        ("file,nodule,efusion\na,1,\n", "did you mean 'effusion'"),
+        ("file,nodule,fluid\na,1,0\n", "names 'fluid'"),
+        ("file,patient,label\na,#REF!,\n", "formula"),
+        ("PK\x03\x04", "has no column .*CSV"),
+    ],
+)
+def test_a_table_that_could_be_misread_is_refused_with_the_cause(tmp_path: Path, text: str, told: str) -> None:
+    with pytest.raises(ProblemError, match=told):
+        read(tmp_path, text)

@@ -1,11 +1,13 @@
-"""The site's own labelled cases: a table saved as CSV, with a row for each file."""
+"""The site's own labelled cases: a table saved as CSV, whose rows name their files."""
 
 from __future__ import annotations
 
-import csv
+import difflib
 import hashlib
-import io
+import os
+import re
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,19 +16,23 @@ import numpy as np
 from .._errors import BadInputError
 from .._exchange import Exchange
 from .._values import Doubles, places
-from . import records
+from . import records, sheet
+from .models import stamps
 from .problems import ProblemError
 
-_FILE, _PATIENT, _LABEL = "file", "patient", "label"
-_ANSWERS = {"1": 1.0, "1.0": 1.0, "yes": 1.0, "true": 1.0, "0": 0.0, "0.0": 0.0, "no": 0.0, "false": 0.0, "": np.nan}
+_FILE = "file", "path", "filename", "image", "image index"
+_PATIENT = "patient", "patient id", "patient code", "patient number", "patient no", "patients"
+_LABEL = "label", "labels"
+_MISSPELT = 0.8
+"""How like one of the known headings another must be, to be taken for a slip."""
 HELD_OUT_SHARE = 0.25
 
 
 @dataclass(frozen=True)
 class Case:
     path: Path
-    stamp: tuple[int, ...]
-    """The size and time of each of its files, which show when one has been replaced."""
+    stamp: tuple[object, ...]
+    """It changes whenever one of its files is written, replaced or renamed."""
     labels: tuple[float, ...]
     """1 or 0 for each of the exchange's classes, or NaN where the table does not say."""
     held_out: bool
@@ -37,96 +43,136 @@ def labels_of(cases: list[Case]) -> Doubles:
     return np.array([case.labels for case in cases], np.float64)
 
 
-def read(file: Path, exchange: Exchange) -> list[Case]:
-    headings, rows = _read_table(file)
-    if _FILE not in headings:
-        raise ProblemError(f'The first row of {file} must have the headings: "{_FILE}", and the name of each class.')
-    names = [heading for heading in headings if heading not in (_FILE, _PATIENT, _LABEL)]
-    if bool(names) == (_LABEL in headings):
-        raise ProblemError(
-            f'Beside "{_FILE}" and "{_PATIENT}", {file} must have either one column "{_LABEL}" or a column for each '
-            f"class that you label, out of: {', '.join(exchange.classes)}. Correct its first row."
-        )
-    if names:
-        _places(f"The first row of {file}", names, exchange)
-    table = {line: dict(zip(headings, [*cells, *[""] * len(headings)], strict=False)) for line, cells in rows}
-    paths = {line: Path(row[_FILE].replace("\\", "/")) for line, row in table.items()}
-    namesakes = Counter(path.name for path in set(paths.values()))
-    # A table that never names a class which was appended may be from before anybody looked for it.
-    named = {name.strip() for row in table.values() for name in row.get(_LABEL, "").split("|")}
-    appended = range(min(exchange.earlier_class_counts, default=len(exchange.classes)), len(exchange.classes))
-    unsought = [] if names else [column for column in appended if exchange.classes[column] not in named]
-    cases = []
-    for line, row in table.items():
-        where = f"Row {line} of {file}"
-        if not row[_FILE]:
-            raise ProblemError(f"{where} names no file. Fill it in, or delete the row.")
-        labels = _from_columns(where, row, exchange) if names else _from_label(where, row[_LABEL], exchange)
-        labels[unsought] = np.nan
-        if exchange.single_label:
-            if np.nansum(labels) != 1:
-                raise ProblemError(f"{where} must have exactly one class, since each item of {exchange.name} has.")
-            labels = np.nan_to_num(labels)
-        path = file.parent / paths[line]
-        # Files that are all called IM0001 must not all fall on one side.
-        name = path.name if namesakes[paths[line].name] == 1 else paths[line].as_posix()
-        draw = hashlib.sha256((row.get(_PATIENT) or name).encode()).digest()[0] / 256
-        stamp = tuple(number for part in (path, *records.further_files(path)) for number in _stamp(part))
-        cases.append(Case(path, stamp, tuple(labels.tolist()), held_out=draw < HELD_OUT_SHARE))
-    return cases
-
-
-def _read_table(file: Path) -> tuple[list[str], list[tuple[int, list[str]]]]:
+def read(file: Path, exchange: Exchange, warn: Callable[[str], None] = lambda _: None) -> list[Case]:
     try:
         content = file.read_bytes()
     except OSError as error:
         raise ProblemError(f"Cannot read the cases {file}: {error.strerror}. Check cases under [learn].") from error
-    try:
-        text = content.decode("utf-8-sig")
-    except UnicodeDecodeError:
-        text = content.decode("cp1252", errors="replace")  # what a spreadsheet on Windows saves
-    # In many countries a spreadsheet separates cells by semicolons.
-    delimiter = max(",;\t", key=text.partition("\n")[0].count)
-    try:
-        table = [
-            [cell.strip() for cell in row] for row in csv.reader(io.StringIO(text, newline=""), delimiter=delimiter)
-        ]
-    except csv.Error as error:
-        raise ProblemError(f"{file} is not a CSV file ({error}). In the spreadsheet, save it as CSV.") from error
-    rows = [(line, cells) for line, cells in enumerate(table, 1) if any(cells)]
-    if not rows:
-        return [], []
-    headings = [name.lower() if name.lower() in (_FILE, _PATIENT, _LABEL) else name for name in rows[0][1]]
-    while not headings[-1]:
-        headings.pop()
-    return headings, rows[1:]
+    table = _Table(sheet.parse(file, content, _FILE), exchange)
+    if table.ignored:
+        warn(f"These columns of {file} are not used, since they are no class: {table.ignored!r:.400}.")
+    by_file: dict[str, _Row] = {}
+    for row in map(table.row, table.lines):
+        key = os.path.normcase(os.path.normpath(file.parent / row.path))
+        by_file[key] = table.joined(by_file[key], row) if key in by_file else row
+    namesakes, unsought = Counter(row.path.name for row in by_file.values()), table.unsought([*by_file.values()])
+    cases = []
+    for row in by_file.values():
+        labels = row.labels
+        labels[unsought] = np.nan
+        if exchange.single_label:
+            if np.nansum(labels) != 1:
+                raise ProblemError(
+                    f"Row {row.line} of {file}, with any other row of its file, must have exactly one class, since "
+                    f"each item of {exchange.name} has."
+                )
+            labels = np.nan_to_num(labels)
+        path = file.parent / row.path
+        # Files that are all called IM0001 must not all fall on one side.
+        name = path.name if namesakes[row.path.name] == 1 else row.path.as_posix()
+        draw = hashlib.sha256((row.patient or name).encode()).digest()[0] / 256
+        stamp = tuple(stamps([path, *records.further_files(path)]).values())
+        cases.append(Case(path, stamp, tuple(labels.tolist()), held_out=draw < HELD_OUT_SHARE))
+    return cases
 
 
-def _from_columns(where: str, row: dict[str, str], exchange: Exchange) -> Doubles:
-    for name in exchange.classes:
-        if row.get(name, "").lower() not in _ANSWERS:
-            raise ProblemError(f"{where} has {row[name]!r} under {name}. Write 1 or 0, or nothing if it is not known.")
-    return np.array([_ANSWERS[row.get(name, "").lower()] for name in exchange.classes])
+@dataclass(frozen=True)
+class _Row:
+    line: int
+    path: Path
+    patient: str
+    labels: Doubles
 
 
-def _from_label(where: str, cell: str, exchange: Exchange) -> Doubles:
-    """The cell names the classes that the case has, with | between them. It has none of the others."""
-    labels = np.zeros(len(exchange.classes))
-    if cell:
-        labels[_places(where, [name.strip() for name in cell.split("|")], exchange)] = 1
-    return labels
+class _Table:
+    """Knows what each column of a sheet is for."""
 
+    def __init__(self, cells: sheet.Sheet, exchange: Exchange) -> None:
+        self._sheet, self._exchange = cells, exchange
+        self.lines = list(cells.rows)
+        self._file, self._patient, self._label = (cells.column(*names) for names in (_FILE, _PATIENT, _LABEL))
+        others = [i for i in range(len(cells.headings)) if i not in (self._file, self._patient, self._label)]
+        meant = {i: self._spelt(cells.headings[i]) for i in others}
+        self._classes = {
+            name: cells.only([i for i in others if meant[i] == name], name)
+            for name in exchange.classes
+            if name in meant.values()
+        }
+        self._unused = [i for i in others if i not in self._classes.values()]
+        self.ignored = [cells.headings[i] for i in self._unused if cells.headings[i]]
+        for column in filter(self._may_be_misspelt, self._unused):
+            self._places(f"The first row of {cells.file}", [cells.headings[column]])
+        if bool(self._classes) == (self._label is not None):
+            raise ProblemError(
+                f'Beside "file" and "patient", {cells.file} must have either one column "label" or a column for each '
+                f"class that you label, out of: {', '.join(exchange.classes)}. Correct its first row."
+            )
 
-def _places(where: str, names: list[str], exchange: Exchange) -> list[int]:
-    try:
-        return places(where, names, exchange.classes)
-    except BadInputError as error:
-        raise ProblemError(f"{error}. Correct the name, or remove it.") from error
+    def _spelt(self, name: str) -> str:
+        """As the exchange spells it, if it can be only one of its classes."""
+        if name in self._exchange.classes:
+            return name
+        alike = [known for known in self._exchange.classes if name and sheet.fold(known) == sheet.fold(name)]
+        return alike[0] if len(alike) == 1 else name
 
+    def _may_be_misspelt(self, column: int) -> bool:
+        """A column of remarks does no harm. One that has labels, or nearly a class's name, must not be passed over."""
+        cells = [row[column] for row in self._sheet.rows.values() if row[column]]
+        lacking = [sheet.fold(name) for name in self._exchange.classes if name not in self._classes]
+        is_close = difflib.get_close_matches(sheet.fold(self._sheet.headings[column]), lacking, 1, _MISSPELT)
+        return bool(is_close or not self.lines or (cells and None not in map(sheet.label, cells)))
 
-def _stamp(path: Path) -> tuple[int, int]:
-    try:
-        status = path.stat()
-    except OSError:
-        return 0, 0  # it is reported when it is read
-    return status.st_size, status.st_mtime_ns
+    def row(self, line: int) -> _Row:
+        where, name = f"Row {line} of {self._sheet.file}", self._sheet.text(line, self._file)
+        if not name:
+            raise ProblemError(f"{where} names no file. Fill it in, or delete the row.")
+        labels = self._from_columns(where, line) if self._classes else self._from_label(where, line)
+        return _Row(line, Path(name.replace("\\", "/")), self._sheet.text(line, self._patient), labels)
+
+    def _from_columns(self, where: str, line: int) -> Doubles:
+        labels = np.full(len(self._exchange.classes), np.nan)
+        for name, column in self._classes.items():
+            cell = self._sheet.rows[line][column]
+            if (label := sheet.label(cell)) is None:
+                raise ProblemError(
+                    f"{where} has {cell!r:.40} under {name}. Write 1 or 0, or nothing if it is not known."
+                )
+            labels[self._exchange.classes.index(name)] = label
+        return labels
+
+    def _from_label(self, where: str, line: int) -> Doubles:
+        """The cell names the classes that the case has, with | between them. It has none of the others."""
+        labels = np.zeros(len(self._exchange.classes))
+        names = [self._spelt(name.strip()) for name in self._sheet.text(line, self._label).split("|") if name.strip()]
+        if names:
+            labels[self._places(where, list(dict.fromkeys(names)))] = 1
+        for column in self._unused:
+            cell = self._sheet.rows[line][column]
+            further = {self._spelt(name.strip()) for name in re.split("[|,;]", cell)}
+            if further <= set(self._exchange.classes) and further - set(names):
+                raise ProblemError(
+                    f'{where} has {cell!r:.80} outside the column "label". Put all of its findings into that column, '
+                    "with | between them, or delete the other column."
+                )
+        return labels
+
+    def joined(self, first: _Row, second: _Row) -> _Row:
+        """A database exports a case with a row for each of its findings."""
+        where = f"Rows {first.line} and {second.line} of {self._sheet.file} name the same file"
+        if first.patient and second.patient and first.patient != second.patient:
+            raise ProblemError(f"{where}, but different patients. Correct one of them, or delete it.")
+        if (first.labels + second.labels == 1).any() if self._classes else first.labels.any() != second.labels.any():
+            raise ProblemError(f"{where}, and one denies a finding that the other has. Make them one row.")
+        return _Row(first.line, first.path, first.patient or second.patient, np.fmax(first.labels, second.labels))
+
+    def unsought(self, rows: list[_Row]) -> list[int]:
+        """A column `label` that never names an appended class may be from before anybody looked for it."""
+        x = self._exchange
+        appended = range(min(x.earlier_class_counts, default=len(x.classes)), len(x.classes))
+        return [] if self._classes else [c for c in appended if not any(row.labels[c] for row in rows)]
+
+    def _places(self, where: str, names: list[str]) -> list[int]:
+        try:
+            return places(where, names, self._exchange.classes)
+        except BadInputError as error:
+            raise ProblemError(f"{error}. Correct the name, or remove it.") from error
