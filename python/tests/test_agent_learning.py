@@ -126,3 +126,19 @@ def test_a_site_with_many_cases_does_not_take_a_worse_consensus_for_a_lucky_gain
             each = (np.logaddexp(0, alone) - np.logaddexp(0, shared) - judge.labels * (alone - shared)).sum(axis=1)
             gains.append(each.mean() / (each.std(ddof=1) / np.sqrt(len(each))))
     assert min(gains, default=np.inf) > 1, "a gain within its standard error was believed"
+
+
+@pytest.mark.parametrize("shards_with_c", [0, 1])
+def test_a_softmax_from_the_consensus_alone_gives_each_class_its_share(shards_with_c: int) -> None:
+    rng = np.random.default_rng(0)
+    features = rng.normal(size=(4, 200, 3)).astype(np.float32)
+    labelled = np.ones((4, 3), bool)
+    labelled[shards_with_c:, 2] = False
+    odds = np.exp(features) * labelled[:, None]
+    labels = odds / odds.sum(axis=2, keepdims=True)
+    consensus = head.Consensus(labelled, 3, single_label=True)
+    for shard in range(4):
+        consensus.add(shard, features[shard], labels[shard])
+    exchange = logitx.Exchange("x", ("a", "b", "c"), 4, 200, single_label=True)
+    given = np.exp(learner.from_consensus_alone(features[0], consensus, exchange).logits(features[0]))
+    assert given / given.sum(axis=1, keepdims=True) == pytest.approx(labels[0], abs=0.02)

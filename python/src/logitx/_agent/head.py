@@ -52,6 +52,7 @@ class Consensus:
         """`labelled` is shards x classes: where the consensus has labels."""
         self._single_label = single_label
         self._labelled = labelled
+        self._everywhere = np.asarray(labelled[labelled.any(axis=1)].all(axis=0))
         patterns, group_of = np.unique(labelled.T, axis=0, return_inverse=True)
         self.groups = [np.flatnonzero(group_of.ravel() == group) for group in range(len(patterns))]
         self.grams = [np.zeros((width + 1, width + 1)) for _ in self.groups]
@@ -65,7 +66,9 @@ class Consensus:
         p = probabilities[:, labelled].astype(np.float64).clip(1e-7, 1 - 1e-7)
         if self._single_label:
             targets = np.maximum(np.log(p), -_STRONGEST_LOGIT)
-            targets -= targets.mean(axis=1, keepdims=True)
+            # Only differences matter to a softmax, so all shards must measure them from the same classes.
+            origin = self._everywhere[labelled] | ~self._everywhere.any()
+            targets -= targets[:, origin].mean(axis=1, keepdims=True)
         else:
             targets = np.log(p / (1 - p)).clip(-_STRONGEST_LOGIT, _STRONGEST_LOGIT)
         x = _with_ones(features)
@@ -124,6 +127,9 @@ class Fitter:
         if not self._single_label:
             # Such a class must not come out as "certainly absent".
             weights[-1, (np.nansum(labels, axis=0) == 0) & (pull == 0)] = np.nan
+        elif not len(labels):
+            # Cases push down a class that they lack. With none, its logit would stay amid the others.
+            weights[-1, pull == 0] = unknown_logit(single_label=True)
         return Head(weights)
 
 
