@@ -7,8 +7,10 @@ from typing import Any
 import numpy as np
 import onnx
 import pytest
+from test_agent import SHARDS, make_clinic
 
-from lab import files
+from lab import agents, files
+from lab.cluster import Cluster
 from logitx._agent import models
 from logitx._agent.problems import ProblemError
 from logitx._agent.settings import ModelSettings, Preprocess
@@ -52,3 +54,30 @@ def test_a_model_that_contradicts_its_settings_is_refused(tmp_path: Path, stated
 )
 def test_a_model_that_says_the_same_in_other_words_or_nothing_is_run(tmp_path: Path, stated: dict[str, Any]) -> None:
     load(tmp_path, stated, Preprocess(mean=(0.5,), leads=("I", "II")))
+
+
+def test_another_standard_lead_is_no_spelling(tmp_path: Path) -> None:
+    with pytest.raises(ProblemError, match="states leads"):
+        load(tmp_path, {"preprocess": {"leads": ["I", "V1"]}}, Preprocess(leads=("I", "II")))
+
+
+def test_a_file_that_states_another_class_or_another_name_than_the_last_is_refused(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "a.onnx"\ngives = "logits"')
+
+    def state(*classes: str) -> None:
+        load(tmp_path, {"classes": classes}, Preprocess())
+
+    state("C1", "c0")
+    assert "is 'C1', and the settings take that for c2" in clinic.once(ok=False)
+    state("Lung nodule", "c0")
+    clinic.once()
+    state("Fracture", "c0")
+    assert "'Fracture'" in agents.command(tmp_path, "check", ok=False)
+    line = 'stated_classes = ["Fracture", "c0"]'
+    assert line in clinic.once(ok=False)
+    assert clinic.listed()["receipts"] == SHARDS
+    clinic.edit("site.toml", "[model]", f"[model]\n{line}")
+    clinic.once()

@@ -13,7 +13,7 @@ from .._answers import parse_standing
 from .._errors import LogitxError, ManifestError, UnreachableError
 from .._reader import OFFLINE_S, Reader
 from . import cases as case_table
-from . import devices, environment, export, items, models, records, trainers
+from . import environment, export, items, models, records, trainers
 from .context import Context
 from .downloads import Limits
 from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain
@@ -105,7 +105,7 @@ class _Trial:
         export.refuse_foreign(learner.export)
         if learner.cases is None:
             return "There are no cases, so the agent learns from the consensus alone, and uploads nothing into it."
-        cases = case_table.read(learner.cases, self._context.exchange)
+        cases = case_table.read(learner.cases, self._context.exchange, self._context.warn)
         found = [case for case in cases if case.path.is_file()]
         if len(found) < len(cases):
             first = next(case.path for case in cases if not case.path.is_file())
@@ -165,10 +165,10 @@ class _Trial:
         if settings.command and not settings.model.exists():
             context.warn("The files of the model are not all there yet, so the training command must write them.")
             return None
-        with closing(models.load(settings.model, settings.preprocess, context.top.threads)) as network:
-            if settings.upload:
-                export.refuse_echo(network)
-            return self._try_on_items(network)
+        network = context.network()
+        if settings.upload:
+            export.refuse_echo(network)
+        return self._try_on_items(network)
 
     def _try_on_items(self, network: models.Network) -> str:
         context, settings = self._context, self._settings
@@ -208,8 +208,6 @@ class _Trial:
 
     def _note_doubts(self, network: models.Onnx, paths: list[Path]) -> None:
         context, file, steps = self._context, self._settings.model.file, self._settings.preprocess
-        if network.lost_gpu:
-            context.warn(f"No GPU could be started, so {file} runs on the processor. {devices.ADVICE}")
         is_plain = (steps.scale, steps.mean, steps.std, steps.standardise) == (1, (0,), (1,), False)
         has_images = any(path.suffix.lower() != ".npy" and not records.is_record(path) for path in paths)
         if is_plain and has_images and "preprocess" not in network.metadata:

@@ -5,16 +5,19 @@ from __future__ import annotations
 import logging
 import time
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import asdict
 from typing import Any
 
 from .._errors import RefusedError, UnavailableShardsError, UnreachableError
 from .._exchange import Exchange
 from .._growth import grown
 from .._reader import OFFLINE_S, Reader
+from .._reference import Item
 from .._support import Counts
 from .._values import COARSE, FINE
-from . import devices, models
+from . import devices, models, stated
 from .outputs import Outputs, Table
+from .probe import Probe
 from .problems import TooManyUnreadableError, count, duration
 from .record import Record
 from .room import Room
@@ -56,6 +59,11 @@ class Context:
         """As in the record, but by a clock that is never set, and only for what this process has seen."""
         self.shards_wanted = settings.shards or self.exchange.shards
         """How many the settings and the coordinator allow. Items that have gone missing do not lower it."""
+        self.some_items: Sequence[Item] = ()
+        """Reference items to try a function on, once there are any."""
+        self._network: models.Network | None = None
+        self._probe: Probe | None = None
+        """It is None unless the network is a function that has been tried since it was loaded."""
         self._outputs: Outputs | None = None
         self._asked_at = time.monotonic()
 
@@ -69,10 +77,12 @@ class Context:
         return grown(self.client._credentials, self.described) is not self.client._credentials
 
     def close(self) -> None:
+        """Unloads the model. It is loaded again when it is next needed."""
+        if self._network:
+            self._network.close()
         if self._outputs:
-            self._outputs.network.close()
             self._outputs.close()
-            self._outputs = None
+        self._network = self._probe = self._outputs = None
 
     def save(self) -> None:
         self.record.save(self.settings.state)
@@ -225,20 +235,50 @@ class Context:
                 f"Lower shards in {self.top.file}, use a faster model, or ask the operator for a longer bound."
             )
 
-    def outputs(self) -> Outputs:
-        """Those of the model as its files are now."""
+    def network(self) -> models.Network:
+        """The model as its files are now."""
         settings = self.settings
-        if self._outputs is None or not self._outputs.network.is_current():
+        if self._network is None or not self._network.is_current():
             self.close()
-            network = models.load(settings.model, settings.preprocess, self.top.threads, self.on_wait)
-            try:
-                self._outputs = Outputs(settings.state, network, self.room)
-            except BaseException:
-                network.close()
-                raise
-        if isinstance(network := self._outputs.network, models.Onnx) and network.lost_gpu:
-            self.warn(f"No GPU could be started, so {settings.model.file} runs on the processor. {devices.ADVICE}")
+            self._network = models.load(settings.model, settings.preprocess, self.top.threads, self.on_wait)
+        if isinstance(network := self._network, models.Onnx):
+            stated.check_names(network.metadata, settings.model, self.exchange.classes, self.record.stated_classes)
+            if network.lost_gpu:
+                self.warn(f"No GPU could be started, so {settings.model.file} runs on the processor. {devices.ADVICE}")
+        return network
+
+    def _probed(self) -> models.Network:
+        network = self.network()
+        if self.settings.model.function and self._probe is None:
+            probe = Probe(**self.record.probe)
+            if probe.renew(network, self.settings.reference, self.some_items):
+                self._probe, self.record.probe = probe, asdict(probe)
+        return network
+
+    def edition(self) -> str:
+        """The name under which the present model is dated."""
+        digest = self._probed().files_digest
+        return Probe(**self.record.probe).edition_of(digest)
+
+    def outputs(self) -> Outputs:
+        """Those of the present model. Any that another gave are discarded."""
+        network = self._probed()
+        key = network.key
+        if self.settings.model.function:
+            key = models.fingerprint(key, self._probe and self._probe.logits)
+        if self._outputs and self._outputs.key != key:
+            self._outputs.close()
+            self._outputs = None
+        self._outputs = self._outputs or Outputs(self.settings.state, network, self.room, key)
         return self._outputs
+
+    def confirm(self) -> None:
+        """Raises if a function no longer gives what it did when it was loaded."""
+        if self._network and self._probe and not self._probe.still_holds(self._network, self.settings.reference):
+            raise models.ModelChangedError(
+                f"{self.settings.model.file} no longer gives what it gave for the same items a moment ago, so the "
+                "agent starts again. If this goes on, show it to the model's author."
+            )
 
     def accept(self, subject: str, table: Table) -> Table:
         """Notes the items that could not be read, and raises if they are too many for the rest to be of use."""

@@ -307,7 +307,7 @@ def noted_heads(context: Context, backbone: Network, notes: Mapping[str, Any]) -
 def export_stamp(file: Path) -> list[int]:
     """If something else writes the exported file, a round of learning tries it at once."""
     status = file.stat()
-    return [status.st_size, status.st_mtime_ns]
+    return [status.st_size, status.st_mtime_ns, status.st_ino, status.st_ctime_ns]
 
 
 def _is_as_it_was_left(context: Context, file: Path) -> bool:

@@ -51,8 +51,10 @@ class Table:
 class Outputs:
     """It holds those of one network. After a power cut it may lack the latest, which are then computed again."""
 
-    def __init__(self, folder: Path, network: Network, room: Room) -> None:
+    def __init__(self, folder: Path, network: Network, room: Room, key: str = "") -> None:
+        """A `key` takes the place of the network's own."""
         self.network = network
+        self.key = key or network.key
         self._room = room
         self._path = folder / "outputs.sqlite"
         try:
@@ -70,12 +72,12 @@ class Outputs:
         self._opened = Disposable(self._path, notes.SCHEMA + _SCHEMA)
         self._opened.keep_log_small()
         with self._opened.write() as db:
-            if notes.get(db, "network") != self.network.key:
+            if notes.get(db, "network") != self.key:
                 (wipes,) = db.execute("PRAGMA secure_delete").fetchone()
                 db.execute("PRAGMA secure_delete = OFF")  # to wipe the pages takes a log as large as the file
                 db.execute("DELETE FROM outputs")
                 db.execute(f"PRAGMA secure_delete = {wipes}")
-                notes.put(db, "network", self.network.key)
+                notes.put(db, "network", self.key)
                 notes.put(db, "seconds_per_item", None)
             self.seconds_per_item: float | None = notes.get(db, "seconds_per_item")
 

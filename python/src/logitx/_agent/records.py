@@ -213,7 +213,7 @@ def _compare(records: Iterable[tuple[Form | None, Path]], preprocess: Preprocess
         if form:
             examples.setdefault(form, path)
     for ((leads, rate_hz), path), ((its_leads, its_rate_hz), other) in itertools.combinations(examples.items(), 2):
-        if not preprocess.leads and _differ(leads, its_leads):
+        if not preprocess.leads and leads_differ(leads, its_leads):
             setting, what, its = "leads", f"the leads {', '.join(leads)}", ", ".join(its_leads)
         elif not preprocess.rate_hz and rate_hz != its_rate_hz:
             setting, what, its = "rate_hz", f"{rate_hz:g} Hz", f"{its_rate_hz:g} Hz"
@@ -225,7 +225,7 @@ def _compare(records: Iterable[tuple[Form | None, Path]], preprocess: Preprocess
         )
 
 
-def _differ(leads: Sequence[str], others: Sequence[str]) -> bool:
+def leads_differ(leads: Sequence[str], others: Sequence[str]) -> bool:
     """Two names may be spellings of one lead, unless both are standard or one has another place in the other record."""
     ours, theirs = [*map(_plain, leads)], [*map(_plain, others)]
     return len(ours) != len(theirs) or any(

@@ -77,5 +77,5 @@ def _triage_logits(
 
 def _key(context: Context, validation: Validation) -> str:
     lesson = context.record.lesson
-    model = lesson.get("weights") or lesson["export"] if context.settings.learner else context.outputs().network.key
+    model = lesson.get("weights") or lesson["export"] if context.settings.learner else context.outputs().key
     return fingerprint(model, validation.part, context.described.get("history"), context.described.get("identity"))

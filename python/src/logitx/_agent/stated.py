@@ -8,8 +8,10 @@ from typing import Any, TypeGuard
 
 import numpy as np
 
+from . import records
 from .problems import ProblemError
 from .settings import ModelSettings, Preprocess
+from .sheet import fold
 
 _NUMBERS = ("rate_hz", "size", "standardise", "scale", "mean", "std")
 
@@ -29,15 +31,34 @@ def check(metadata: Mapping[str, str], model: ModelSettings, preprocess: Preproc
     if not isinstance(steps, dict):
         return
     leads, fit = steps.get("leads"), steps.get("fit")
-    if _are_names(leads) and (
-        len(leads) != len(preprocess.leads or ()) or _is_reordered(leads, preprocess.leads or ())
-    ):
+    if _are_names(leads) and records.leads_differ(leads, preprocess.leads or ()):
         raise refuse("preprocess", "leads", leads)
     if fit in ("stretch", "crop", "pad") and fit != preprocess.fit:
         raise refuse("preprocess", "fit", fit)
     for key in _NUMBERS:
         if _numbers_differ(steps.get(key), getattr(preprocess, key)):
             raise refuse("preprocess", key, steps[key])
+
+
+def check_names(metadata: Mapping[str, str], model: ModelSettings, known: Sequence[str], last: dict[str, str]) -> None:
+    """A name other than the settings' passes for a spelling of it, unless it is a `known` class or is not the last one.
+
+    `last` has what earlier files called each of the settings' classes, and is brought up to date.
+    """
+    classes = _parsed(metadata, "classes")
+    if not _are_names(classes) or len(classes) != len(model.outputs):
+        return
+    names = {our: their for our, their in zip(model.outputs, classes, strict=True) if our}
+    for our, their in names.items() if tuple(classes) != model.stated_classes else ():
+        if their == our or (fold(their) == fold(our) and their not in known):
+            continue
+        if fold(their) in map(fold, known) or fold(their) != fold(last.get(our, their)):
+            raise ProblemError(
+                f"{model.file} states that one of its outputs is {their!r:.80}, and the settings take that for {our}. "
+                'Correct classes under [model], with "" for an output that is no class of the exchange. Only if both '
+                f"names mean the same, add this line there: stated_classes = {json.dumps(classes):.2000}"
+            )
+    last.update(names)
 
 
 def _parsed(metadata: Mapping[str, str], key: str) -> Any:
@@ -53,7 +74,7 @@ def _are_names(value: Any) -> TypeGuard[list[str]]:
 
 def _is_reordered(stated: Sequence[str], settings: Sequence[str]) -> bool:
     """A site may have had to spell the names otherwise, so only a name that both have can show another order."""
-    theirs, ours = ([name.strip().lower() for name in names] for names in (stated, settings))
+    theirs, ours = ([fold(name) for name in names] for names in (stated, settings))
     return any(their != our and their in ours for their, our in zip(theirs, ours, strict=True))
 
 

@@ -243,7 +243,7 @@ class Supply:
     def _check_room(self, here: set[int], shards: int) -> None:
         """A shard must leave room for its outputs and uploads, and for the next validation set."""
         context, x = self._context, self._context.exchange
-        width = len(context.settings.model.classes) or context.outputs().network.width
+        width = len(context.settings.model.classes) or context.network().width
         new_items, begun = self._new_items(shards), self._begun_bytes()
         all_items = self._new_items(len(here)) + new_items + 2 * self._own_cases()
         saved = all_items * (saved_bytes(width) + 4 * len(x.classes)) + _LOGS_BYTES

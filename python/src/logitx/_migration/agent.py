@@ -28,7 +28,8 @@ def upgrade_record(record: Record, learner: LearnerSettings | None, exchange: Ex
 def _note_content(record: Record, learner: LearnerSettings, exchange: Exchange) -> None:
     """The exported file was known only by its stamp."""
     with suppress(OSError):
-        if "export_content" not in record.lesson and record.lesson.get("export") == keeper.export_stamp(learner.export):
+        size_and_time = keeper.export_stamp(learner.export)[:2]
+        if "export_content" not in record.lesson and record.lesson.get("export") == size_and_time:
             record.lesson["export_content"] = export.content_of(learner.export, exchange)
 
 

@@ -1,0 +1,113 @@
+"""Knows a site's Python function by what it gives for a few reference items.
+
+A function may load its weights from anywhere, and its file may name another model's too. So its files show neither
+that it has changed nor that it has not. journal/knowing-a-function.md has the options.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import astuple, dataclass, field
+from pathlib import Path
+
+import numpy as np
+
+from .._errors import ManifestError
+from .._reference import File, Item
+from .._values import Doubles
+from .models import Network, fingerprint
+from .problems import UnreadableError
+
+_JITTER = 1 / 16
+"""In logits. It is half an upload's step, and about what two runs on a GPU may differ by."""
+_ROUNDING = 1e-4
+"""A function whose files have changed is the same model only if it differs by no more than this."""
+_MOST_LOGIT = 30.0
+_REPEATS = 3
+_NOISES = 3.0
+"""A function that draws random numbers has changed only if it differs by so many times as much as from itself."""
+_EDITIONS_KEPT = 100
+
+
+@dataclass
+class Probe:
+    """It is kept in the record, and is empty until there have been items to try."""
+
+    items: list[list[Sequence[str]]] = field(default_factory=list)
+    logits: str = ""
+    """What the function gave for them, in hexadecimal."""
+    key: str = ""
+    files_digest: str = ""
+    """Those of the network that gave it."""
+    edition: str = ""
+    """The name under which the model is dated."""
+    editions: dict[str, str] = field(default_factory=dict)
+    """Those of earlier models too, by their logits, so that weights which are put back have their old date."""
+
+    def edition_of(self, files_digest: str) -> str:
+        return self.edition if files_digest == self.files_digest else files_digest
+
+    def renew(self, network: Network, root: Path, offered: Sequence[Item]) -> bool:
+        """Tries a newly loaded function, on the `offered` items if the last ones are gone. Returns whether it could."""
+        now, edition = self._ask(network, root), self.edition_of(network.files_digest)
+        if now is None:
+            other = Probe([list(map(astuple, item.files)) for item in offered if _are_intact([item])])
+            if (now := other._ask(network, root)) is None:
+                return False
+            self.items = other.items
+        elif network.key == self.key:
+            if self._is_alike(now, network, root):
+                return True
+            edition = fingerprint(now.tobytes())
+        elif network.files_digest != self.files_digest:
+            edition = self.edition if self._gaps(now).max() <= _ROUNDING else fingerprint(now.tobytes())
+        self.logits = now.tobytes().hex()
+        self.key = network.key
+        self.files_digest = network.files_digest
+        self.edition = self.editions.setdefault(fingerprint(self.logits), edition)
+        self.editions = dict(list(self.editions.items())[-_EDITIONS_KEPT:])
+        return True
+
+    def still_holds(self, network: Network, root: Path) -> bool:
+        """A function may read its weights at every call."""
+        now = self._ask(network, root)
+        return now is not None and self._is_alike(now, network, root)
+
+    def _ask(self, network: Network, root: Path) -> Doubles | None:
+        """It is flat, and NaN for an item that the function fails on. It is None if that is so of all."""
+        items = [Item(root, tuple(File(*file) for file in files)) for files in self.items]
+        if not _are_intact(items):
+            return None
+        unread = np.full(network.width, np.nan)
+        rows = [unread if isinstance(row, UnreadableError) else row for row in network.run([i.path for i in items])]
+        given = np.array(rows, np.float64).ravel()
+        if network.settings.gives_probabilities:
+            p = given.clip(1e-5, 1 - 1e-5)
+            given = np.log(p / (1 - p))
+        return None if np.isnan(given).all() else given.clip(-_MOST_LOGIT, _MOST_LOGIT)
+
+    def _gaps(self, now: Doubles) -> Doubles:
+        return _gaps(np.frombuffer(bytes.fromhex(self.logits)), now)
+
+    def _is_alike(self, now: Doubles, network: Network, root: Path) -> bool:
+        gaps = self._gaps(now)
+        if gaps.max() <= _JITTER:
+            return True
+        repeats = (self._ask(network, root) for _ in range(_REPEATS))
+        noise = max((_gaps(now, again).mean() for again in repeats if again is not None), default=0)
+        return bool(gaps.mean() < _NOISES * noise)
+
+
+def _gaps(ours: Doubles, theirs: Doubles) -> Doubles:
+    """The distances where both have a number. If there is no such place, they are infinitely far apart."""
+    gaps = np.abs(ours - theirs) if len(ours) == len(theirs) else np.array([np.nan])
+    return np.array([np.inf]) if np.isnan(gaps).all() else gaps[~np.isnan(gaps)]
+
+
+def _are_intact(items: Sequence[Item]) -> bool:
+    try:
+        for item in items:
+            item.verify()
+    except ManifestError:
+        return False
+    return True

@@ -1,0 +1,110 @@
+"""A function is known by what it gives, wherever it keeps its weights."""
+
+import json
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from test_agent import SHARDS, Clinic, make_clinic
+
+from lab.cluster import Cluster
+from logitx._agent import agent, settings
+
+AT_IMPORT = """
+import pathlib
+BIAS = float((pathlib.Path("checkpoints") / "best weights.bin").read_text())
+def predict(paths): return [[0.0, BIAS] for _ in paths]
+"""
+AT_EACH_CALL = """
+import pathlib
+file = pathlib.Path("checkpoints") / "best weights.bin"
+def predict(paths):
+    if paths[-1].stem in ("031", "071", "111"):
+        file.write_text("-3")
+    return [[0.0, float(file.read_text())] for _ in paths]
+"""
+AGEING = "--generation", "1ms", "--staleness-bound", 8
+
+
+def with_function(cluster: Cluster, folder: Path, source: str, *flags: object) -> Clinic:
+    clinic = make_clinic(cluster, folder, *flags)
+    (folder / "triage.py").write_text(source)
+    (folder / "checkpoints").mkdir()
+    weigh(clinic, 2)
+    return clinic
+
+
+def weigh(clinic: Clinic, bias: float) -> None:
+    (clinic.folder / "checkpoints/best weights.bin").write_text(str(bias))
+
+
+def test_weights_under_any_name_are_noticed_by_a_running_agent_and_a_new_one(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = with_function(cluster, tmp_path, AT_IMPORT)
+    with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as running:
+        for bias in (2, -3):
+            weigh(clinic, bias)
+            assert running.once()
+            assert clinic.logit(0) == bias
+    weigh(clinic, 4)
+    for _ in range(2):
+        clinic.once()
+    assert (clinic.logit(0), clinic.listed()["receipts"]) == (4, 3 * SHARDS)
+
+
+def test_unnamed_weights_that_change_during_a_pass_are_not_mixed(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = with_function(cluster, tmp_path, AT_EACH_CALL)
+    clinic.once()
+    assert clinic.listed()["receipts"] == SHARDS
+    for shard in range(SHARDS):
+        assert clinic.version(shard).probabilities[:, 0] == pytest.approx(1 / (1 + np.exp(3)), abs=0.01)
+
+
+def test_a_function_with_noise_is_one_model_until_its_weights_change(cluster: Cluster, tmp_path: Path) -> None:
+    noisy = AT_IMPORT.replace("BIAS]", "rng.normal(BIAS, 0.3)]")
+    clinic = with_function(
+        cluster, tmp_path, f"import numpy\n{noisy}rng = numpy.random.default_rng(int(open('seed').read()))"
+    )
+    for seed, (bias, revisions) in enumerate([(2, 1), (2, 1), (-3, 2)]):
+        (tmp_path / "seed").write_text(str(seed))
+        weigh(clinic, bias)
+        clinic.once()
+        assert clinic.listed()["receipts"] == revisions * SHARDS
+
+
+def test_only_new_predictions_make_a_stale_function_fresh(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = with_function(cluster, tmp_path, AT_IMPORT + "def ecg(paths): return load('ecg.npy')", *AGEING)
+    np.save(tmp_path / "ecg.npy", 1)
+    clinic.once()
+    clinic.pass_generations(10)
+    np.save(tmp_path / "ecg.npy", 2)
+    assert "is stale" in clinic.once(ok=False)
+    weigh(clinic, -3)
+    clinic.once()
+    weigh(clinic, 2)
+    assert "is stale" in clinic.once(ok=False)
+
+
+TRAINING = """
+import os, shutil, sys
+if os.path.exists("trained"):
+    shutil.move("trained", "checkpoints/best weights.bin")
+sys.exit(os.path.exists("fail"))
+"""
+
+
+def test_a_commands_model_is_as_old_as_the_training_that_wrote_it(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = with_function(cluster, tmp_path, AT_IMPORT, *AGEING)
+    clinic.set(f"learn.command = {json.dumps([sys.executable, '-c', TRAINING])}")
+    clinic.edit("site.toml", "[model]", '[model]\nfiles = ["checkpoints/best weights.bin"]')
+    (tmp_path / "trained").write_text("-3")
+    (tmp_path / "fail").touch()
+    clinic.once(ok=False)
+    clinic.pass_generations(10)
+    clinic.once(ok=False)
+    (tmp_path / "fail").unlink()
+    assert "is stale" in clinic.once(ok=False)
+    clinic.edit("site.toml", "files =", "# files =")
+    (tmp_path / "trained").write_text("4")
+    clinic.once()
+    assert clinic.version(1).probabilities[0, 0] == pytest.approx(1 / (1 + np.exp(-4)), abs=0.01)
