@@ -109,3 +109,20 @@ def test_another_sites_spool_is_not_converted(cluster: Cluster, exchange: str, f
         logitx.Site(cluster.enrol(exchange, tmp_path / "other.json"), spool=f"{file}.spool")
     with closing(sqlite3.connect(f"{file}.spool/spool.sqlite")) as db:
         assert json.loads(db.execute("SELECT value FROM notes WHERE name = 'owner'").fetchone()[0])[0] == 1
+
+
+def as_release_0_2(file: Path) -> None:
+    with closing(sqlite3.connect(f"{file}.spool/spool.sqlite")) as db:
+        db.execute("ALTER TABLE models DROP COLUMN class_names")
+        db.execute("PRAGMA journal_mode = WAL")
+
+
+def test_a_spool_of_release_0_2_opens_whole(file: Path, link: Link) -> None:
+    link.do("down")
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+    as_release_0_2(file)
+    link.do("up")
+    with logitx.Site(file) as site:
+        submit(site, 1, [1], site.last_model())
+        assert sorted(outcomes(drain(site))) == [(0, 1), (1, 1)]

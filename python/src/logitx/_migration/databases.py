@@ -31,9 +31,9 @@ def checksum_notes(db: sqlite3.Connection) -> bool:
 
 
 def upgrade_spool(db: sqlite3.Connection, schema: str, directory: Path, credentials: Credentials) -> None:
+    _add_columns(db, schema)
     if not checksum_notes(db):
         return
-    _add_columns(db, schema)
     _add_checksums(db)
     cluster = notes.get(db, "cluster")
     if owner := notes.get(db, "owner"):
