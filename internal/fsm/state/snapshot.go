@@ -22,7 +22,9 @@ import (
 
 // A snapshot is a format byte, each row as two lengths, a key and a value, two zero lengths, and a CRC-32.
 const (
-	maxRowBytes = 64 << 20
+	// readStepBytes is the most memory that a damaged length can ask for ahead of the bytes that follow it.
+	// A row has no limit of its own, so that whatever has been saved can be restored.
+	readStepBytes = 16 << 20
 	// formatWithoutArchive is the first byte of a snapshot that leaves the archive out. No backup has it.
 	formatWithoutArchive = 0x80 | format
 
@@ -274,10 +276,15 @@ func eachStreamedRow(in *bufio.Reader, visit func(k, v []byte) error) error {
 	var sum uint32
 	var rows rowReader
 	read := func(n int) error {
-		buf = slices.Grow(buf[:0], n)[:n]
-		_, err := io.ReadFull(in, buf)
+		for buf = buf[:0]; len(buf) < n; {
+			have, step := len(buf), min(n-len(buf), readStepBytes)
+			buf = slices.Grow(buf, step)[:have+step]
+			if _, err := io.ReadFull(in, buf[have:]); err != nil {
+				return err
+			}
+		}
 		sum = crc32.Update(sum, crc32.IEEETable, buf)
-		return err
+		return nil
 	}
 	// Each read ends with the lengths of the next row, since a checksum of a few bytes is slow.
 	const lengthsBytes = 8
@@ -290,9 +297,6 @@ func eachStreamedRow(in *bufio.Reader, visit func(k, v []byte) error) error {
 		keyBytes, valueBytes := int(be.Uint32(lengths)), int(be.Uint32(lengths[4:]))
 		if keyBytes == 0 {
 			break
-		}
-		if keyBytes+valueBytes > maxRowBytes {
-			return errors.New("a row is impossibly long")
 		}
 		err := read(keyBytes + valueBytes + lengthsBytes)
 		k, v := buf[:keyBytes], buf[keyBytes:keyBytes+valueBytes:keyBytes+valueBytes]

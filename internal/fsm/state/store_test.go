@@ -195,3 +195,18 @@ func TestAWindowThatIsClosedAndOpenedAgainIsKept(t *testing.T) {
 		t.Error(diff)
 	}
 }
+
+// Appended classes have made such rows of validation labels.
+func TestASnapshotWithAVeryLongRowIsRestored(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	from, to, long := open(t, newFS()), open(t, newFS()), make([]byte, 65<<20)
+	check(from.Save(new(exchange.Changes), Position{Index: 1, Opaque: long}))
+	_, snapshot, err := from.Snapshot()
+	check(err)
+	defer snapshot.Close()
+	if _, at, err := to.Restore(snapshot); err != nil || len(at.Opaque) != len(long) {
+		t.Errorf("%d bytes were restored: %v", len(at.Opaque), err)
+	}
+}
