@@ -32,7 +32,7 @@ const moveShare = 16
 // Advise gives the site's plan for this generation. The caller remembers it, and Puts it.
 //
 // A site that has said what it holds is sent beyond that only as far as its capacity is larger.
-// A site that asks again in the generation of its last change, and says nothing new, gets the same plan.
+// A site that asks again in the generation of its last change, and says nothing new, gets the same plan, if that still fills its capacity.
 func (b *Board) Advise(site Site, ask Request, generation uint32) Plan {
 	b.Put(site)
 	old, plan := site.Plan, site.Plan
@@ -42,7 +42,8 @@ func (b *Board) Advise(site Site, ask Request, generation uint32) Plan {
 	}
 	// A returning site first shows that it is back: until then it is not counted, so neither would its moves be.
 	settled := old.Changed == generation || !site.Present
-	asBefore := old.First != 0 && plan.Equal(old)
+	// Appended shards can give a site more room although it says nothing new.
+	asBefore := old.First != 0 && plan.Equal(old) && old.Shards.Len() == b.capacity(site.Hospital, plan)
 	if settled && asBefore {
 		return old
 	}

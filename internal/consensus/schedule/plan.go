@@ -28,6 +28,11 @@ func (p Plan) Present(modelGeneration, oldestAccepted uint32) bool {
 	return max(modelGeneration, p.First) >= max(oldestAccepted, 1)
 }
 
+// Within reports whether the plan names only shards of an exchange that has so many.
+func (p Plan) Within(shards uint32) bool {
+	return p.Shards.within(shards) && p.Past.within(shards) && p.Held.within(shards)
+}
+
 // Lengthened gives the same plan for an exchange to which shards have been appended.
 func (p Plan) Lengthened(shards uint32) Plan {
 	p.Shards, p.Past = union(shards, p.Shards), union(shards, p.Past)
@@ -52,7 +57,7 @@ func (p Plan) Encode() []byte {
 }
 
 // DecodePlan is the inverse of Encode, and shares b's memory. What it cannot read is the zero Plan, so that
-// a change of format only makes sites ask afresh.
+// a change of format only makes sites ask afresh. The rules call it when shards are appended, so its results must never change.
 func DecodePlan(shards uint32, b []byte) Plan {
 	size := int(shards+7) / 8
 	if len(b) != planHeaderBytes+2*size && len(b) != planHeaderBytes+3*size || b[0] != planFormat {

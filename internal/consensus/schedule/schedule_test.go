@@ -312,3 +312,21 @@ func BenchmarkAsk(b *testing.B) {
 		})
 	}
 }
+
+func TestEverySiteWithRoomIsAdvisedTheAppendedShards(t *testing.T) {
+	for generations := range uint32(2) {
+		n := newNetwork(10, 14, 30, 0, 0)
+		n.Board = NewBoard(20)
+		n.generation += generations
+		for i := range n.all {
+			n.all[i].Plan = n.all[i].Plan.Lengthened(20)
+			n.Put(n.all[i])
+		}
+		for i := range n.all {
+			n.ask(i, Request{})
+			if got := n.all[i].Plan.Shards.Len(); got != 20 {
+				t.Fatalf("%d generations later, site %d is advised %d shards of 20", generations, i, got)
+			}
+		}
+	}
+}

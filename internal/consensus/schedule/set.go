@@ -24,6 +24,15 @@ func (s Set) Has(shard uint32) bool {
 	return int(shard/8) < len(s) && s[shard/8]&(1<<(shard%8)) != 0
 }
 
+func (s Set) within(shards uint32) bool {
+	for shard := shards; int(shard) < 8*len(s); shard++ {
+		if s.Has(shard) {
+			return false
+		}
+	}
+	return true
+}
+
 // Len counts the members.
 func (s Set) Len() int {
 	n := 0
