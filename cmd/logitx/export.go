@@ -24,7 +24,7 @@ administrator's or an auditor's credentials.
   calibrations.json  the scales and offsets of the calibrations that those receipts name
   manifest.json      the exchange, each shard's version number, and the other files' checksums
   uploads.npy        with --uploads: a row of bytes for each receipt, whose SHA-256 is the receipt's digest
-                     once the zeros are left out that stand for classes which the upload lacked
+  upload_lengths.npy with those, if classes have been appended: how many bytes of each row are the upload
 
 "logitx verify DIR" recomputes it. Without --uploads that works only while the cluster still has them.`,
 	}

@@ -29,6 +29,7 @@ const (
 	VersionsFile      = "versions.jsonl"
 	CalibrationsFile  = "calibrations.json"
 	UploadsFile       = "uploads.npy"
+	UploadLengthsFile = "upload_lengths.npy"
 )
 
 const (
@@ -40,6 +41,10 @@ const (
 // formatWithRules is that of an export in which a version has a rule above 0. A release that does not know the rules
 // then refuses it, and does not report its labels as wrong.
 const formatWithRules = 4
+
+// formatWithLengths is that of an export with the uploads of an exchange to which classes have been appended.
+// It has UploadLengthsFile, and zeros behind each upload that is shorter than its row.
+const formatWithLengths = 5
 
 // Manifest says what an export holds.
 type Manifest struct {
@@ -78,8 +83,11 @@ func (s Source) Save(ctx context.Context, dir string, uploads bool) (m Manifest,
 func save(in *stream, dir string) (m Manifest, err error) {
 	x, shape := in.Exchange, shapeOf(in.Exchange)
 	m = Manifest{Format: format, Cut: in.Cut, Versions: make([]uint64, x.Shards), SHA256: map[string]wire.Digest{}}
+	if in.Uploads && len(x.ClassCounts) > 0 {
+		m.Format = formatWithLengths
+	}
 	files := map[string]*output{}
-	for name, header := range headers(in.Cut) {
+	for name, header := range headers(m) {
 		f, createErr := create(filepath.Join(dir, name))
 		if createErr != nil {
 			return m, createErr
@@ -101,12 +109,15 @@ func save(in *stream, dir string) (m Manifest, err error) {
 	err = in.each(func(sh shard) error {
 		skipTo(sh.Shard)
 		if sh.Rule != wire.RuleOfLevel0 {
-			m.Format = formatWithRules
+			m.Format = max(m.Format, formatWithRules)
 		}
 		next, m.Versions[sh.Shard] = next+1, sh.Number
 		files[ProbabilitiesFile].write(probabilities(shape, sh.Present, sh.Labels))
 		for _, content := range sh.uploads {
-			files[UploadsFile].write(content)
+			files[UploadsFile].write(wire.Padded(content, shape.ContentBytes(), 0))
+			if lengths := files[UploadLengthsFile]; lengths != nil {
+				lengths.write(binary.LittleEndian.AppendUint32(nil, uint32(len(content))))
+			}
 		}
 		return json.NewEncoder(files[VersionsFile]).Encode(listOf(x.Name, sh.Version))
 	})
@@ -119,8 +130,8 @@ func save(in *stream, dir string) (m Manifest, err error) {
 }
 
 // headers has the bytes that each file of an export begins with.
-func headers(cut wire.Cut) map[string][]byte {
-	shape := shapeOf(cut.Exchange)
+func headers(m Manifest) map[string][]byte {
+	cut, shape := m.Cut, shapeOf(m.Exchange)
 	h := map[string][]byte{
 		VersionsFile:      nil,
 		CalibrationsFile:  nil,
@@ -128,6 +139,9 @@ func headers(cut wire.Cut) map[string][]byte {
 	}
 	if cut.Uploads {
 		h[UploadsFile] = npy.Header("|u1", cut.Receipts, shape.ContentBytes())
+	}
+	if m.Format == formatWithLengths {
+		h[UploadLengthsFile] = npy.Header("<u4", cut.Receipts, 1)
 	}
 	return h
 }

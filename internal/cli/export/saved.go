@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,8 +27,8 @@ func ReadManifest(dir string) (m Manifest, err error) {
 	switch {
 	case err != nil:
 		return m, fmt.Errorf("%s is not an export: %w", dir, err)
-	case m.Format < formatBeforeLevels || m.Format > formatWithRules:
-		return m, fmt.Errorf("the export in %s has format %d, and this release reads formats %d to %d", dir, m.Format, formatBeforeLevels, formatWithRules)
+	case m.Format < formatBeforeLevels || m.Format > formatWithLengths:
+		return m, fmt.Errorf("the export in %s has format %d, and this release reads formats %d to %d", dir, m.Format, formatBeforeLevels, formatWithLengths)
 	case len(m.Versions) != int(m.Exchange.Shards):
 		return m, fmt.Errorf("the manifest in %s does not have a version for each shard", dir)
 	}
@@ -39,7 +40,7 @@ func ReadManifest(dir string) (m Manifest, err error) {
 func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report, error) {
 	s.Exchange = m.Exchange.Name
 	r, files := newReport(), map[string]*bufio.Reader{}
-	for name, header := range headers(m.Cut) {
+	for name, header := range headers(m) {
 		f, err := os.Open(filepath.Join(dir, name))
 		if err != nil {
 			return r, err
@@ -84,7 +85,11 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 		var problem error
 		if m.Uploads {
 			for range sh.List {
-				sh.uploads = append(sh.uploads, take(files[UploadsFile], shape.ContentBytes()))
+				content := take(files[UploadsFile], shape.ContentBytes())
+				if lengths := files[UploadLengthsFile]; lengths != nil {
+					content = content[:min(int(binary.LittleEndian.Uint32(take(lengths, 4))), len(content))]
+				}
+				sh.uploads = append(sh.uploads, content)
 			}
 		} else if published, err := s.version(ctx, m.Exchange.Classes, sh.Shard, number); wire.IsRefusal(err, wire.TooOld) {
 			r.TooOld = append(r.TooOld, sh.Shard)

@@ -36,6 +36,7 @@ type Selection struct {
 // A shard is a version with exact labels and its list, and if they were asked for, the list's uploads.
 type shard struct {
 	*wire.Version
+	// uploads are as they were sent, and so may lack the classes that were appended later.
 	uploads []wire.Content
 	// calibrations has at least those that the list names.
 	calibrations calibrations
@@ -43,7 +44,7 @@ type shard struct {
 
 type calibrations map[wire.CalibrationID]*wire.Calibration
 
-// stream is one answer of the export route. It gives everything the classes of its Cut, so that an export's files are tables.
+// stream is one answer of the export route. It gives every version the classes of its Cut, so that an export's files are tables.
 type stream struct {
 	wire.Cut
 	parts    *wire.PartReader
@@ -117,8 +118,7 @@ func (s *stream) next() (sh shard, err error) {
 			return sh, err
 		}
 		_, content, _ := wire.ParseUpload(data)
-		content = content.Widened(sh.Shape)
-		if len(content) != sh.Shape.ContentBytes() {
+		if len(content.Widened(sh.Shape)) != sh.Shape.ContentBytes() {
 			return sh, errGarbled
 		}
 		sh.uploads = append(sh.uploads, content)

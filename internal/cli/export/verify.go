@@ -76,9 +76,11 @@ func recompute(cut wire.Cut, sh shard) (*blend.Labels, error) {
 	}
 	voices, uploads, sites := make([]blend.Upload, len(sh.List)), map[wire.Digest]wire.Content{}, map[string]bool{}
 	for i, l := range sh.List {
-		content := sh.uploads[i]
+		content := sh.uploads[i].Widened(shapeOf(x))
 		calibration := sh.calibrations[l.Calibration]
 		switch {
+		case len(content) != shapeOf(x).ContentBytes():
+			return nil, fmt.Errorf("the upload of %s has the impossible length %d", l.Site, len(content))
 		case sites[l.Site]:
 			return nil, fmt.Errorf("it lists %s twice", l.Site)
 		case l.Version > sh.Number:
