@@ -23,6 +23,11 @@ groups:
         expr: increase(logitx_mismatches_total[1h]) > 0 or (logitx_mismatches_total > 0 unless logitx_mismatches_total offset 1h)
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has found a node whose ledger or state differs from its own. Its log names that node."}
+      - alert: LogitxWorkHasPanicked
+        # The second half catches a panic that came before a node was first scraped.
+        expr: increase(logitx_panics_total[1h]) > 0 or (logitx_panics_total > 0 unless logitx_panics_total offset 1h)
+        labels: {severity: critical}
+        annotations: {summary: "A bug has ended some work on {{ $labels.instance }}, which may be the audit. logitx status names the work."}
       - alert: LogitxNodeOut
         expr: up{job="logitx"} unless on (instance) (logitx_ready{job="logitx"} == 1 unless on (instance) logitx_disk_full == 1)
         for: 5m

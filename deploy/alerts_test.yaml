@@ -86,6 +86,14 @@ tests:
     promql_expr_test:
       - {expr: *differ, eval_time: 90m, exp_samples: [{labels: '{}', value: 2}]}
 
+  - name: a panic is reported for an hour
+    interval: 1m
+    input_series:
+      - {series: 'logitx_panics_total{instance="a"}', values: 0x4 1x90}
+    promql_expr_test:
+      - {expr: &panicked 'count(ALERTS{alertstate="firing", alertname="LogitxWorkHasPanicked"})', eval_time: 7m, exp_samples: *once}
+      - {expr: *panicked, eval_time: 80m, exp_samples: []}
+
   - name: damage that is found during the first start is reported, for an hour
     interval: 1m
     input_series:

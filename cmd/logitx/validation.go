@@ -119,7 +119,7 @@ new set, or for at most the staleness bound. Predictions of the old set are refu
 		if err != nil {
 			return err
 		}
-		x, err = c.ReplaceValidationSet(ctx, x.Name, wire.ValidationSet{Name: *name, Labels: labels})
+		x, err = c.ReplaceValidationSet(ctx, x.Name, wire.ValidationSet{Name: *name, Labels: labels, Classes: uint32(len(x.Classes))})
 		if err != nil {
 			return err
 		}

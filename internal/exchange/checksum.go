@@ -79,6 +79,9 @@ func (p *Payload) hash(exchange uint32, untilMs uint64) uint64 {
 	for _, n := range [...]uint32{exchange, p.Shard, p.Site} {
 		b = binary.LittleEndian.AppendUint32(b, n)
 	}
+	if p.AppendedClasses > 0 {
+		b = binary.LittleEndian.AppendUint32(b, p.AppendedClasses)
+	}
 	return xxhash.Sum64(b)
 }
 

@@ -113,9 +113,8 @@ func (e *Exchange) endStaleOf(shard uint32, untilMs uint64, payloads []Payload, 
 			sh.warm(stale[k:min(k+WarmTogether, len(stale))], 2*len(e.Classes))
 		}
 		before, after := e.endInSlot(shard, int(i), Expired)
-		r := sh.receipt(int(i))
-		payloads[k] = Payload{r.Digest, shard, r.Site}
-		sites[k] = r.Site
+		payloads[k] = e.payloadAt(shard, int(i))
+		sites[k] = payloads[k].Site
 		rowsSum += after - before + payloads[k].hash(e.ID, untilMs)
 	}
 	return rowsSum

@@ -95,6 +95,20 @@ func (e *Exchange) freeSlotsOf(id, fromShard, toShard uint32) {
 	})
 }
 
+// mayRepeatFreed says whether a slot that has been freed may have given an upload its answer. Latest is nil if the site has no slot on the shard.
+func (e *Exchange) mayRepeatFreed(u *Upload, latest *Receipt) bool {
+	switch {
+	case !e.Sites[u.Site].Freed.mayHaveHad(u.Revision):
+		return false
+	case u.Generation < e.oldestAccepted():
+		return true
+	case e.state.Level < wire.Level2:
+		return false
+	}
+	// Only a slot's last receipt is sure to be stale. What it replaced, or superseded, can be of a later generation.
+	return e.freedOf(&e.shards[u.Shard]).End != 0 && (latest == nil || u.Revision < latest.FirstRevision)
+}
+
 func (f *FreedOfSite) mayHaveHad(revision uint64) bool {
 	return f.Version != 0 && revision <= f.Activity.HighestRevision
 }

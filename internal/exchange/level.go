@@ -61,8 +61,12 @@ func (s *State) raiseLevel(to wire.Level) {
 			e.drawKey()
 		}
 	}
+	reachesLevel2 := s.Level < wire.Level2 && to >= wire.Level2
 	s.Level = max(s.Level, to)
 	for _, e := range s.Exchanges {
+		if reachesLevel2 {
+			e.countAppendedClasses()
+		}
 		e.setReferenceLoss() // so that no site keeps the quality weights of the lower level
 	}
 }

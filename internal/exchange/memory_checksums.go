@@ -202,7 +202,8 @@ func (s *Site) checksum() checksum.Sum {
 // briefChecksum covers what is asked of every site by those who go through all of them.
 func (s *Site) briefChecksum() checksum.Sum {
 	return checksum.Sum(0).WithText(s.Name).WithText(s.Kind).WithText(s.Region).WithText(string(s.Findings.Fault.Kind)).WithText(string(s.Findings.Skill)).With(
-		checksum.Flag(s.Revoked), checksum.Flag(s.Withdrawn), uint64(s.pool), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, s.LostReceipts, s.Freed.Slots)
+		checksum.Flag(s.Revoked), checksum.Flag(s.Withdrawn), uint64(s.pool), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, s.LostReceipts, s.Freed.Slots) +
+		s.earlierRowsChecksum()
 }
 
 // uploadChecksum covers all of the profile that an ordinary upload depends on: see recogniseUploader.
@@ -216,6 +217,13 @@ func (s *Site) uploadChecksum() checksum.Sum {
 	}
 	for _, class := range s.DroppedClasses {
 		sum = sum.With(uint64(class))
+	}
+	return sum + s.earlierRowsChecksum()
+}
+
+func (s *Site) earlierRowsChecksum() (sum checksum.Sum) {
+	for _, rows := range s.EarlierRows {
+		sum = sum.With(uint64(rows.Classes), rows.Archived)
 	}
 	return sum
 }
@@ -254,7 +262,7 @@ func (e *Exchange) TestSitesBriefly() {
 
 func (s *Site) countChecksum() checksum.Sum {
 	return checksum.Sum(0).With(s.HighestRevision, uint64(s.ModelGeneration), uint64(s.UploadedIn), uint64(s.UploadedAtS), s.Receipts,
-		s.Live, s.Retained, s.Archived, s.Calibrations)
+		s.Live, s.Retained, s.AppendedClasses, s.Archived, s.Calibrations)
 }
 
 func (w *weighed) checksum() checksum.Sum {

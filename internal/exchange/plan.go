@@ -11,11 +11,22 @@ func (s *State) SetPlan(p SetPlan) *wire.Refusal {
 		return refusal
 	}
 	e := s.Exchanges[p.By.Exchange]
+	if p.Shards != 0 && p.Shards != e.Shards { // its node makes another
+		return nil
+	}
 	if site := e.Sites[p.By.ID]; site.Plans == p.After {
 		site.Plan, site.Plans = p.Plan, p.After+1
 		e.saveSite(p.By.ID)
 	}
 	return nil
+}
+
+// ShardsToState gives SetPlan.Shards for a plan that is made now.
+func (e *Exchange) ShardsToState() uint32 {
+	if e.state.Level < wire.Level2 {
+		return 0
+	}
+	return e.Shards
 }
 
 // Coverage counts a shard's live uploads within the bound, up to limit, and gives the generation of

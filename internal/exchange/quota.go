@@ -10,7 +10,8 @@ import (
 
 // A site's quota bounds the bytes that a node keeps because of that site: the payloads of its live receipts,
 // those of its ended receipts until their payload retention is over, and its rows in the archive. The state only
-// counts these three things (see Usage). Bytes follow from the counts, since all uploads of an exchange have one size.
+// counts these three things (see Usage). Bytes follow from the counts and the classes. From level 2 each is
+// charged for the classes that the exchange had when its charge began, and below that for those that it has now.
 //
 // The charges below are part of the rules. Every node must use the same ones, whatever its files really take.
 const (
@@ -43,6 +44,8 @@ const (
 type Usage struct {
 	// Live counts the site's live receipts, and Retained its payloads in the exchange's windows.
 	Live, Retained uint64
+	// AppendedClasses adds up appendedClassesOf the receipts of all those payloads.
+	AppendedClasses uint64
 	// Archived counts the rows that the site has ever given to the archive, forgotten ones too.
 	Archived uint64
 	// Calibrations counts those that were fitted to the site's models and are still kept.
@@ -54,6 +57,68 @@ type Usage struct {
 type ArchiveTotal struct {
 	Bucket   uint32 `json:"Era" hash:"Era"`
 	Archived uint64
+}
+
+// EarlierRows says that a site's rows were archived with so many classes, until its Usage.Archived had reached a number.
+type EarlierRows struct {
+	Classes  uint32
+	Archived uint64
+}
+
+// appendedClassesOf counts the classes of a receipt's weights that the exchange was not created with. It is 0 below level 2.
+func (e *Exchange) appendedClassesOf(weights []byte) uint32 {
+	if len(e.ClassCounts) == 0 || e.state.Level < wire.Level2 {
+		return 0
+	}
+	return uint32(len(weights)/2) - e.ClassCounts[0]
+}
+
+// countAppendedClasses is for when the state has just reached level 2. The payloads that are in windows by then count as having none.
+func (e *Exchange) countAppendedClasses() {
+	if len(e.ClassCounts) == 0 {
+		return
+	}
+	bySite := make([]uint64, len(e.Sites))
+	for number := range e.shards {
+		sh := &e.shards[number]
+		for i, r := range e.liveSlots(sh) {
+			bySite[r.Site] += uint64(e.appendedClassesOf(sh.weights(i, 2*len(e.Classes))))
+		}
+	}
+	for id, classes := range bySite {
+		e.count(uint32(id), func(s *Site) { s.AppendedClasses = classes })
+	}
+}
+
+// keepArchiveCharges follows the appending of classes.
+func (e *Exchange) keepArchiveCharges(classesBefore int) {
+	for id, site := range e.Sites {
+		if site.ArchivedReceipts() > 0 && e.state.Level >= wire.Level2 {
+			e.changeSite(uint32(id), func(s *Site) {
+				s.EarlierRows = append(slices.Clip(s.EarlierRows), EarlierRows{uint32(classesBefore), s.Archived})
+			})
+		}
+	}
+}
+
+// payloadsCharge is what a site is charged for all its payloads.
+func (e *Exchange) payloadsCharge(s *Site) uint64 {
+	shape := e.Shape()
+	if len(e.ClassCounts) > 0 && e.state.Level >= wire.Level2 {
+		shape.Classes = int(e.ClassCounts[0])
+	}
+	classBytes := uint64(shape.Items) + 1 // its values and its positives code
+	return (s.Live+s.Retained)*PayloadCharge(shape) + s.AppendedClasses*classBytes
+}
+
+// archiveCharge is what a site is charged for all its rows.
+func (e *Exchange) archiveCharge(s *Site) (bytes uint64) {
+	charged := s.Forgotten
+	for _, rows := range s.EarlierRows {
+		bytes += (rows.Archived - charged) * rowCharge(int(rows.Classes))
+		charged = rows.Archived
+	}
+	return bytes + (s.Archived-charged)*rowCharge(len(e.Classes))
 }
 
 // PayloadCharge is how many bytes of a quota one payload of this shape takes.
@@ -92,18 +157,18 @@ func (s *Site) ArchivedReceipts() uint64 { return s.Archived - s.Forgotten }
 // UsedBytes is how much of its quota a site has taken, and how much of that is in the archive.
 func (e *Exchange) UsedBytes(site uint32) (used, inArchive uint64) {
 	s := e.Sites[site]
-	inArchive = s.ArchivedReceipts() * rowCharge(len(e.Classes))
-	return (s.Live+s.Retained)*PayloadCharge(e.Shape()) + inArchive, inArchive
+	inArchive = e.archiveCharge(s)
+	return e.payloadsCharge(s) + inArchive, inArchive
 }
 
 // PayloadBytes is what all the sites are charged for the payloads that the exchange needs.
 func (e *Exchange) PayloadBytes() uint64 {
 	e.TestSitesBriefly()
-	var payloads uint64
+	var bytes uint64
 	for _, s := range e.Sites {
-		payloads += s.Live + s.Retained
+		bytes += e.payloadsCharge(s)
 	}
-	return payloads * PayloadCharge(e.Shape())
+	return bytes
 }
 
 // nearQuotaPercent is the use from which an operator is told. A site that is being refused hovers just below 100.
@@ -201,6 +266,9 @@ func (e *Exchange) refundForgotten() {
 			e.changeSite(uint32(id), func(s *Site) {
 				s.Forgotten = s.ArchiveTotals[0].Archived
 				s.ArchiveTotals = s.ArchiveTotals[1:]
+				for len(s.EarlierRows) > 0 && s.EarlierRows[0].Archived <= s.Forgotten {
+					s.EarlierRows = s.EarlierRows[1:]
+				}
 			})
 		}
 	}

@@ -104,6 +104,8 @@ type Sampled struct {
 	// Predictions are the site's newest, or nil. They need not be those of the model that made the upload.
 	// A sample's own upload has those whose score weighed it, while they are kept.
 	Predictions *Predictions
+	// ValidationItems is the size of the whole set that they are of.
+	ValidationItems int
 }
 
 // SameModel is true if the predictions are those of the model that made the upload.
@@ -214,7 +216,7 @@ func (e *Exchange) sampled(shard uint32, seat int) Sampled {
 	return Sampled{
 		Hospital: site.pool == wire.HospitalPool, Version: row.Version, Revision: row.Revision, Digest: row.Digest,
 		Positives: slices.Clone(weights[:len(e.Classes)]), Quality: slices.Clone(weights[len(e.Classes):]),
-		Predictions: e.testedPredictions(site),
-		Inherited:   score != nil && score.Revision != row.Revision,
+		Predictions: e.testedPredictions(site), ValidationItems: e.ValidationShape().Items,
+		Inherited: score != nil && score.Revision != row.Revision,
 	}
 }

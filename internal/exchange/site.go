@@ -56,6 +56,8 @@ type Profile struct {
 	// that are not yet forgotten and in which the site added rows, oldest first.
 	Forgotten     uint64         `json:",omitempty"`
 	ArchiveTotals []ArchiveTotal `json:",omitempty"`
+	// EarlierRows has an entry for each append of classes that came after a row which is not yet forgotten. It is empty below level 2.
+	EarlierRows []EarlierRows `json:",omitempty"`
 	// ReleasedBeforeS divides the site's receipts at its last erasure. Those with an earlier AcceptedAtS have no
 	// payload retention. To make that exact, a receipt from later in the erasure's own second is dated the next.
 	ReleasedBeforeS uint32 `json:",omitempty"`

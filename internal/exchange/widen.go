@@ -68,7 +68,7 @@ func (e *Exchange) widen(before int) {
 	for id := range uint32(len(e.Sites)) {
 		site := e.testedSite(id)
 		site.judgeLosses = nil
-		e.widenPredictions(id)
+		e.widenPredictions(id, before)
 		if len(site.Scores) == 0 && site.Triage.Serial == 0 {
 			continue
 		}
@@ -80,6 +80,7 @@ func (e *Exchange) widen(before int) {
 		e.saveSite(id)
 	}
 	e.widenTrend(before)
+	e.keepArchiveCharges(before)
 }
 
 // widenSlots gives each slot more room. No row changes, so none is saved again.
@@ -122,15 +123,24 @@ func (p Predictions) widened(classes int) *Predictions {
 	return &p
 }
 
-func (e *Exchange) widenPredictions(id uint32) {
+func (e *Exchange) widenPredictions(id uint32, before int) {
 	site, classes := e.Sites[id], len(e.Classes)
 	if e.testedPredictions(site) == nil {
 		return
 	}
-	p := site.predictions.widened(classes)
+	thinned := func(values []byte, items int) []byte {
+		if e.state.Level < wire.Level2 {
+			return values
+		}
+		return thinnedAgain(values, before, e.ValidationShape().Items, items)
+	}
+	narrow := *site.predictions
+	narrow.Values = thinned(narrow.Values, e.KeptItems(id))
+	p := narrow.widened(classes)
 	p.Earlier = slices.Clone(e.testedEarlier(site))
 	for i := range p.Earlier {
 		sample := &p.Earlier[i]
+		sample.Values = thinned(sample.Values, max(e.earlierItems(id, classes), fewestEarlierItems))
 		sample.Values = wire.Padded(sample.Values, len(sample.Values)/len(sample.Positives)*classes, 0)
 		sample.Positives = wire.Padded(sample.Positives, classes, 0)
 		sample.Bounds.Lowest = wire.Padded(sample.Bounds.Lowest, classes, 0)

@@ -29,7 +29,9 @@ func (n *Node) shareActivity(ctx context.Context) {
 		peers := n.otherMembers()
 		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 		// A peer that does not answer must not delay the next tick, which would then look like a pause of this node.
-		asking.Go(func() { n.learnActivity(ctx, peers[:min(len(peers), activityPeers)], true) })
+		asking.Go(func() {
+			_ = n.Panics.Run("the sharing of activity", func() { n.learnActivity(ctx, peers[:min(len(peers), activityPeers)], true) })
+		})
 		if !pace.Sleep(ctx, shareActivityEvery) {
 			return
 		}

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"context"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/consensus/schedule"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -30,15 +32,37 @@ func keyOf(e *exchange.Exchange) exchangeKey {
 	return exchangeKey{e.Clock().Incarnation, e.ID, e.Shards, uint32(len(e.Classes))}
 }
 
+// isCurrent is false once the exchange has changed its shape, or has gone.
+func (k exchangeKey) isCurrent(s *exchange.State) bool {
+	return int(k.exchange) < len(s.Exchanges) && !s.Exchanges[k.exchange].Deleted && keyOf(s.Exchanges[k.exchange]) == k
+}
+
+// forgetOldShapes drops the boards and censuses that nobody can ask for any more, until ctx ends.
+func (n *Node) forgetOldShapes(ctx context.Context) {
+	pace.Every(ctx, time.Second, func() { n.Machine.View(n.dropOldShapes) })
+}
+
+func (n *Node) dropOldShapes(s *exchange.State) {
+	for _, kept := range []*sync.Map{&n.boards, &n.censuses} {
+		for key := range kept.Range {
+			if !key.(exchangeKey).isCurrent(s) {
+				kept.Delete(key)
+			}
+		}
+	}
+}
+
 // position is all that one request reads of the state.
 type position struct {
 	board  *board
 	shards uint32
-	clock  wire.Generation
-	site   schedule.Site
-	plans  uint64
-	needs  []schedule.Need
-	roster []schedule.Site // nil if the board's is recent
+	// statedShards is as in exchange.SetPlan.
+	statedShards uint32
+	clock        wire.Generation
+	site         schedule.Site
+	plans        uint64
+	needs        []schedule.Need
+	roster       []schedule.Site // nil if the board's is recent
 }
 
 // Assign lists the shards that a site should run, neediest first. It answers only with a plan that the
@@ -60,7 +84,7 @@ func (n *Node) Assign(c Caller, stated wire.Capacity) (wire.Assignments, error) 
 		if attempt == 4 {
 			return wire.Assignments{}, wire.Refuse(wire.Unavailable, "other requests of site %s keep changing its plan", c.Name)
 		}
-		planned := &exchange.SetPlan{By: c.Principal, After: p.plans, Plan: plan.Encode()}
+		planned := &exchange.SetPlan{By: c.Principal, After: p.plans, Plan: plan.Encode(), Shards: p.statedShards}
 		if _, err := n.decideFor(c, exchange.Command{SetPlan: planned}); err != nil {
 			return wire.Assignments{}, err
 		}
@@ -90,10 +114,13 @@ func (n *Node) positionOf(e *exchange.Exchange, id uint32) position {
 	if !ok {
 		b, _ = n.boards.LoadOrStore(key, &board{Board: schedule.NewBoard(e.Shards)})
 	}
-	p := position{board: b.(*board), shards: e.Shards, clock: e.Clock(), plans: e.Sites[id].Plans}
+	p := position{board: b.(*board), shards: e.Shards, statedShards: e.ShardsToState(), clock: e.Clock(), plans: e.Sites[id].Plans}
 	describe := func(id uint32) schedule.Site {
 		s := e.Sites[id]
 		plan := schedule.DecodePlan(e.Shards, s.Plan)
+		if !plan.Within(e.Shards) { // below level 2, one that was made before an append may have been recorded after it
+			plan = schedule.Plan{}
+		}
 		present := s.Active() && plan.Present(s.ModelGeneration, p.clock.OldestAccepted)
 		return schedule.Site{ID: id, Hospital: s.Kind == wire.Hospital, Region: s.Region, Present: present, Plan: plan}
 	}

@@ -102,33 +102,43 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration, deadline t
 		latest.counted = make(chan struct{})
 		go latest.renew(n, key)
 	}
-	counted, timeout := latest.counted, time.After(time.Until(deadline))
+	counted := latest.counted
 	latest.Unlock()
 	n.Machine.View(func(s *exchange.State) {
 		if s.Slots() < slotsWorthAWait {
-			timeout = nil
+			deadline = deadline.Add(smallStateTimeout)
 		}
 	})
 	select {
 	case <-counted:
-	case <-timeout:
+	case <-time.After(time.Until(deadline)):
 	}
 	latest.Lock()
 	return latest.coverage, !latest.taken.IsZero() && latest.storedChecksum == latest.checksum()
 }
 
-// slotsWorthAWait are counted in milliseconds, so the answer for a small state need not depend on how busy the node is.
-const slotsWorthAWait = 100_000
+// slotsWorthAWait are mostly counted in milliseconds. They are given smallStateTimeout more, so that the answer for
+// a small state does not depend on how busy the node is.
+const (
+	slotsWorthAWait   = 100_000
+	smallStateTimeout = 2 * time.Second
+)
 
 func (l *latestCensus) renew(n *Node, key exchangeKey) {
-	count := n.countCensus(key)
+	var count *census.Census
+	var coverage wire.Coverage
+	err := n.Panics.Run("the count of who is on each shard", func() {
+		if count = n.countCensus(key); count != nil {
+			coverage = count.Result()
+		}
+	})
 	l.Lock()
 	defer l.Unlock()
 	close(l.counted)
 	l.counted = nil
 	l.taken = time.Time{}
-	if count != nil {
-		l.coverage = count.Result()
+	if count != nil && err == nil {
+		l.coverage = coverage
 		l.storedChecksum = l.checksum()
 		l.taken = time.Now()
 		l.visited = count.Visited
@@ -139,7 +149,7 @@ func (l *latestCensus) renew(n *Node, key exchangeKey) {
 func (n *Node) countCensus(key exchangeKey) (count *census.Census) {
 	for done, ok := false, true; !done; {
 		n.Machine.View(func(s *exchange.State) {
-			ok = int(key.exchange) < len(s.Exchanges) && keyOf(s.Exchanges[key.exchange]) == key
+			ok = key.isCurrent(s)
 			if !ok {
 				return
 			}

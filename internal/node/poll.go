@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/network/peer"
 	"github.com/lanternway/logitx/internal/wire"
@@ -14,6 +15,8 @@ import (
 
 // pollTimeout covers a handshake and a question between nodes 200 ms apart.
 const pollTimeout = 900 * time.Millisecond
+
+const pollJob = "the report of its status or activity"
 
 // poll puts one question to every node, for an operator who wants to hear even from a broken cluster.
 type poll[Q, A any] struct {
@@ -28,15 +31,15 @@ type polled[A any] struct {
 }
 
 func newPoll[Q, A any](n *Node, service string, own func(Q) A) poll[Q, A] {
-	answerPolls(n.Network, service, own)
+	answerPolls(n.Network, n.Panics, service, own)
 	return poll[Q, A]{n, service, own}
 }
 
-func answerPolls[Q, A any](network *peer.Network, service string, own func(Q) A) {
+func answerPolls[Q, A any](network *peer.Network, catcher *panics.Catcher, service string, own func(Q) A) {
 	network.Handle(service, func(_ string, c net.Conn) {
 		var q Q
 		if c.SetDeadline(time.Now().Add(pollTimeout)) == nil && json.NewDecoder(c).Decode(&q) == nil {
-			_ = json.NewEncoder(c).Encode(own(q)) // the asker reports a failure
+			_ = catcher.Try(pollJob, func() error { return json.NewEncoder(c).Encode(own(q)) }) // the asker reports a failure
 		}
 	})
 }
@@ -55,7 +58,8 @@ func (p poll[Q, A]) askAll(ctx context.Context, members []ledger.Member, q Q) []
 
 func (p poll[Q, A]) ask(ctx context.Context, m ledger.Member, q Q) (answer A, err error) {
 	if m.Name == p.n.Self.Name {
-		return p.own(q), nil
+		err = p.n.Panics.Run(pollJob, func() { answer = p.own(q) })
+		return answer, err
 	}
 	return askPeer[A](ctx, p.n.Network, m, p.service, q)
 }
@@ -79,7 +83,7 @@ const statusService = "status"
 
 // ServeStatus answers the other nodes' polls for a node that has no more than this to say.
 func ServeStatus(network *peer.Network, own wire.NodeStatus) {
-	answerPolls(network, statusService, func(struct{}) wire.NodeStatus { return own })
+	answerPolls(network, nil, statusService, func(struct{}) wire.NodeStatus { return own })
 }
 
 // AskStatus asks a node how it is, by its port for other nodes. The context must have a deadline.

@@ -23,10 +23,13 @@ func (n *Node) inspect(ctx context.Context) {
 		if inspector == nil {
 			inspector = quality.NewInspector(inspected{n})
 			inspector.Permit = n.Scheduler.Job(sched.Checks, "quality")
+			inspector.Panics = n.Panics
 		}
 		inContact, cancel := n.inContact()
 		defer cancel()
-		inspector.Round(inContact, time.Now())
+		if n.Panics.Run("the audit and the measuring of quality", func() { inspector.Round(inContact, time.Now()) }) != nil {
+			inspector = nil
+		}
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/fsm"
@@ -27,6 +28,7 @@ type readPath struct {
 	self      string
 	lists     ListThresholds
 	log       *slog.Logger
+	panics    *panics.Catcher
 	machine   *fsm.Machine
 	payloads  *payload.Store
 	copies    *replicate.Copies
@@ -45,13 +47,13 @@ type readPath struct {
 
 func newReadPath(n *Node) *readPath {
 	p := &readPath{
-		self: n.Self.Name, lists: n.Lists, log: n.Log, machine: n.Machine, payloads: n.Payloads, copies: n.Copies,
+		self: n.Self.Name, lists: n.Lists, log: n.Log, panics: n.Panics, machine: n.Machine, payloads: n.Payloads, copies: n.Copies,
 		ready: n.Ledger.Ready, whileInContact: n.whileInContact, patientPermit: n.patientPermit, linkIsLimited: n.Health.Limited,
 	}
 	p.cache.maxFollowedBytes = n.Lists.FollowedBytes
 	p.cache.byKey = map[cacheKey]*cachedShard{}
 	p.cold.blends = make(chan struct{}, coldBlendsAtOnce)
-	p.delegates = delegate.New(n.Network, p.blendForPeer)
+	p.delegates = delegate.New(n.Network, n.Panics, p.blendForPeer)
 	return p
 }
 

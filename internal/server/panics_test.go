@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/lanternway/logitx/internal/base/panics"
 )
 
 func TestAPanicEndsItsRequestAndIsLoggedOnce(t *testing.T) {
 	var log strings.Builder
 	var cause any
-	handler := logPanics(slog.New(slog.NewTextHandler(&log, nil)), http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(cause) }))
+	handler := reportPanics(panics.NewCatcher(slog.New(slog.NewTextHandler(&log, nil))), http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(cause) }))
 	for _, cause = range []any{http.ErrAbortHandler, "first", "second"} {
 		func() {
 			defer func() {
@@ -22,7 +24,7 @@ func TestAPanicEndsItsRequestAndIsLoggedOnce(t *testing.T) {
 		}()
 	}
 	got := log.String()
-	if strings.Count(got, PanicMessage) != 1 || !strings.Contains(got, "panic=first") || !strings.Contains(got, "panics_test.go") {
+	if strings.Count(got, panics.Message) != 1 || !strings.Contains(got, "panic=first") || !strings.Contains(got, "panics_test.go") {
 		t.Errorf("the log has %q", got)
 	}
 }

@@ -48,7 +48,7 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler *api.AP
 		}
 	}()
 	var handling sync.RWMutex
-	logged := logPanics(env.Log, handler)
+	logged := reportPanics(env.Panics, handler)
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if !handling.TryRLock() {

@@ -118,6 +118,9 @@ func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Part
 	classesByLength := map[int]int{}
 	for _, e := range exchanges {
 		classesByLength[e.Shape().ContentBytes()] = e.Shape().Classes
+		for _, classes := range e.ClassCounts {
+			classesByLength[e.ShapeWith(int(classes)).ContentBytes()] = int(classes)
+		}
 	}
 	payloads, err := payload.Open(env.FS, dir, payload.Options{Log: env.Log})
 	if err != nil {

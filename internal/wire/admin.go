@@ -125,6 +125,8 @@ type ValidationSet struct {
 	Name string `json:"name"`
 	// Labels is class-major, a 0 or 1 for each class and item.
 	Labels []byte `json:"labels"`
+	// Classes, unless it is 0, is how many the labels are for. Two classes of 300 items would else pass for three of 200.
+	Classes uint32 `json:"classes,omitempty"`
 }
 
 // Pin names the manifest of an exchange's reference set.

@@ -134,6 +134,20 @@ func (r *Refusal) With(name string, value uint64) *Refusal {
 	return r
 }
 
+// UntilAppended gives a copy that sets an upload aside, because appending shards or classes may make it fit.
+func (r *Refusal) UntilAppended() *Refusal {
+	c := *r
+	c.Final = false
+	c.RetryAfterMs = asideWait.Milliseconds()
+	c.Next = "send only the exchange's shards and classes, or keep this until the operator has appended what it needs"
+	return &c
+}
+
+// SetsAside is true if the reason is one that does, and of a refusal from UntilAppended.
+func (r *Refusal) SetsAside() bool {
+	return r.Reason.SetsAside() || !r.Final && (r.Reason == UnknownShard || r.Reason == WrongShape || r.Reason == TooLarge)
+}
+
 // Jittered returns a copy whose wait is spread from a half to one and a half times its own,
 // so that sites refused together do not return together.
 func (r *Refusal) Jittered() *Refusal {
@@ -165,5 +179,5 @@ func IsFinal(err error) bool {
 // IsDecided says whether err's chain has a refusal that is final, or sets the request aside.
 func IsDecided(err error) bool {
 	r := AsRefusal(err)
-	return r != nil && (r.Final || r.Reason.SetsAside())
+	return r != nil && (r.Final || r.SetsAside())
 }

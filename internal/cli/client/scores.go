@@ -36,7 +36,9 @@ func (c *Client) Score(ctx context.Context, exchange, set string, f wire.Frame, 
 
 // ReplaceValidationSet replaces an exchange's validation set, and describes the exchange as it then is.
 func (c *Client) ReplaceValidationSet(ctx context.Context, exchange string, set wire.ValidationSet) (wire.Exchange, error) {
-	return call[wire.Exchange](ctx, c, http.MethodPut, ExchangePath(exchange)+"/validation", set)
+	path := fmt.Sprintf("%s/validation?classes=%d", ExchangePath(exchange), set.Classes)
+	set.Classes = 0 // a node before release 0.3 refuses that field, and ignores the parameter
+	return call[wire.Exchange](ctx, c, http.MethodPut, path, set)
 }
 
 // answerTo sends a request once, and reads all of its answer.

@@ -321,7 +321,7 @@ func (u *Uploader) warnOfQuota(refusal *wire.Refusal) {
 
 // warnIfSetAside tells the user why uploads have been handed back with no final answer. The caller holds u.mu.
 func (u *Uploader) warnIfSetAside(refusal *wire.Refusal) {
-	if refusal == nil || !refusal.Reason.SetsAside() || time.Since(u.warnedOfAside) < quotaWarningEvery {
+	if refusal == nil || !refusal.SetsAside() || time.Since(u.warnedOfAside) < quotaWarningEvery {
 		return
 	}
 	u.warnedOfAside = time.Now()

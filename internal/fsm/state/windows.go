@@ -13,6 +13,8 @@ import (
 const (
 	payloadBytes   = len(wire.Digest{}) + 4 + 4 // and its shard and site
 	payloadsPerRow = 4096
+	// A payload's appended classes are kept in the bits of its shard that no shard needs.
+	shardBits = 20
 )
 
 func windowKey(ex uint32, untilMs uint64, first uint32) []byte {
@@ -39,7 +41,7 @@ func saveWindows(to rowWriter, c *exchange.Changes) error {
 		for some := range slices.Chunk(w.Payloads, payloadsPerRow) {
 			v = v[:0]
 			for _, p := range some {
-				v = be.AppendUint32(append(v, p.Digest[:]...), p.Shard)
+				v = be.AppendUint32(append(v, p.Digest[:]...), p.AppendedClasses<<shardBits|p.Shard)
 				v = be.AppendUint32(v, p.Site)
 			}
 			if err := to.Set(windowKey(w.Exchange, w.UntilMs, w.First), v, nil); err != nil {
@@ -64,7 +66,10 @@ func eachWindow(db pebble.Reader, visit func(exchange.Window)) error {
 		w.Payloads = slices.Grow(w.Payloads, len(v)/payloadBytes)
 		for p := range slices.Chunk(v, payloadBytes) {
 			numbers := p[len(wire.Digest{}):]
-			w.Payloads = append(w.Payloads, exchange.Payload{Digest: wire.Digest(p), Shard: be.Uint32(numbers), Site: be.Uint32(numbers[4:])})
+			shard := be.Uint32(numbers)
+			w.Payloads = append(w.Payloads, exchange.Payload{
+				Digest: wire.Digest(p), Shard: shard % (1 << shardBits), AppendedClasses: shard >> shardBits, Site: be.Uint32(numbers[4:]),
+			})
 		}
 		visit(w)
 		return nil

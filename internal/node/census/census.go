@@ -18,6 +18,9 @@ import (
 // stretch is about how many receipts and shards one call of Continue visits.
 const stretch = 4096
 
+// classesPerVisit is how many of a receipt's classes count as one visit.
+const classesPerVisit = 16
+
 // Census is a count of one exchange that is under way.
 type Census struct {
 	// Visited counts the receipts and shards so far. It is a measure of what the census has cost.
@@ -87,7 +90,7 @@ func (c *Census) Continue(e *exchange.Exchange) (done bool) {
 	for end := c.Visited + stretch; c.next < e.Shards && c.Visited < end; c.next++ {
 		c.count(e, c.next)
 		c.judge(e, c.next)
-		c.Visited += 1 + int(c.coverage.Sites[c.next])
+		c.Visited += 1 + int(c.coverage.Sites[c.next])*max(len(e.Classes)/classesPerVisit, 1)
 	}
 	c.coverage.Generation = e.Clock()
 	return c.next == e.Shards
@@ -104,6 +107,9 @@ func (c *Census) count(e *exchange.Exchange, shard uint32) {
 		}
 	}
 	c.coverage.Sites[shard] = uint32(len(c.rows))
+	if len(c.rows) == 0 { // the rest takes time for each class
+		return
+	}
 	c.headcount.Begin(classes, int(c.coverage.Hospitals[shard]))
 	c.sighted.Begin(classes, int(c.coverage.Hospitals[shard]))
 	for _, r := range c.rows {

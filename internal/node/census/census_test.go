@@ -165,3 +165,14 @@ func BenchmarkCensus(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed()/time.Microsecond)/float64(stretches), "µs/stretch")
 }
+
+// Counting each class of each empty shard took half a minute.
+func TestEmptyShardsCostNothingForEachClass(t *testing.T) {
+	n := newNetwork(t, exchange.MaxShards, exchange.MaxClasses, 1, 0, 1)
+	c := census.New(n.e)
+	for began := time.Now(); !c.Continue(n.e); {
+		if time.Since(began) > 10*time.Second {
+			t.Fatalf("only %d shards have been counted", c.Visited)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/network/idle"
 	"github.com/lanternway/logitx/internal/network/peer"
@@ -33,8 +34,10 @@ type Delegates struct {
 type address struct{ name, peer string }
 
 // New serves peers with do, which must not keep the job. All connections end with the network.
-func New(network *peer.Network, do func(*Job) (*blend.Labels, error)) *Delegates {
-	network.Handle(service, func(_ string, c net.Conn) { serve(c, do) })
+func New(network *peer.Network, catcher *panics.Catcher, do func(*Job) (*blend.Labels, error)) *Delegates {
+	network.Handle(service, func(_ string, c net.Conn) {
+		_ = catcher.Run("the blending for other nodes", func() { serve(c, do) }) // the peer sees the connection end
+	})
 	return &Delegates{network: network}
 }
 

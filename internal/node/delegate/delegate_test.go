@@ -3,11 +3,13 @@ package delegate
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/network/peer"
 	"github.com/lanternway/logitx/internal/network/peer/peertest"
@@ -30,7 +32,7 @@ func TestAJobArrivesWholeAndAFailureIsNoAnswer(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { network.Close() })
-		return New(network, func(got *Job) (*blend.Labels, error) {
+		return New(network, nil, func(got *Job) (*blend.Labels, error) {
 			if !cmp.Equal(got, job) {
 				return nil, errors.New("another job")
 			}
@@ -66,7 +68,7 @@ func TestTheLabelsOfAJobInWhichABitHasFlippedAreNotTaken(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { network.Close() })
-		return New(network, func(got *Job) (*blend.Labels, error) {
+		return New(network, nil, func(got *Job) (*blend.Labels, error) {
 			got.Uploads[0].Quality[0] ^= 1
 			return blend.NewLabels([]byte{1}, []byte{1, 2}), nil
 		}), network.Addr()
@@ -76,5 +78,20 @@ func TestTheLabelsOfAJobInWhichABitHasFlippedAreNotTaken(t *testing.T) {
 	job := &Job{Head{Classes: 1, Items: 1}, []blend.Upload{{Positives: []byte{1}, Quality: []byte{1}}}}
 	if _, err := asker.Ask(t.Context(), "holder", holder, job); err == nil {
 		t.Error("the labels of another list were taken")
+	}
+}
+
+func TestAJobThatPanicsEndsOnlyItsConnection(t *testing.T) {
+	authority, catcher := peertest.NewAuthority(t), panics.NewCatcher(slog.New(slog.DiscardHandler))
+	network, err := peer.Listen("holder", "127.0.0.1:0", authority.TLS("holder"), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer network.Close()
+	d := New(network, catcher, func(*Job) (*blend.Labels, error) { panic("a bug") })
+	job := &Job{Head{Classes: 1, Items: 1}, []blend.Upload{{Positives: []byte{1}, Quality: []byte{1}}}}
+	_, err = d.Ask(t.Context(), "holder", network.Addr(), job)
+	if count, _ := catcher.Caught(); err == nil || count == 0 {
+		t.Errorf("the job gave %v, and %d panics were counted", err, count)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
@@ -97,7 +98,7 @@ func auditOf(e *exchange.Exchange, last *audit) *audit {
 }
 
 // round reads payloads and takes them off the budget. It gives those who now fail.
-func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, budget *int, permit sched.Job) (failing []exchange.SiteClass) {
+func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, budget *int, permit sched.Job, catcher *panics.Catcher) (failing []exchange.SiteClass) {
 	var muted []exchange.SiteClass
 	view(source, e, func(e *exchange.Exchange) { muted = a.newlyMuted(e) })
 	for _, at := range muted {
@@ -111,7 +112,8 @@ func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, 
 		readers.Go(func() error {
 			release := permit()
 			defer release()
-			r.failed = a.read(ctx, source, r) != nil // it is tried again on the next pass, and the other shards go on
+			// One that fails is tried again on the next pass, and the other shards go on.
+			r.failed = catcher.Try(auditJob, func() error { return a.read(ctx, source, r) }) != nil
 			return nil
 		})
 	}
@@ -208,7 +210,8 @@ func (a *audit) unread(e *exchange.Exchange, shard uint32, most int) (r *reading
 			break
 		}
 		r.uploads = append(r.uploads, auditedUpload{
-			site: site, version: line.Version, digest: v.Digests[i], positives: line.Positives,
+			site: site, version: line.Version, digest: v.Digests[i],
+			positives:   wire.Padded(line.Positives, a.shape.Classes, 0), // the version may be from before a class was appended
 			calibration: e.Calibration(line.Calibration), losses: e.LossesBehind(site, line),
 		})
 	}

@@ -105,7 +105,7 @@ func TestTheAuditReadsEachUploadOnceAndKeepsToItsBudget(t *testing.T) {
 	a := auditOf(n.exchange(), nil)
 	for range 400 {
 		before := n.reads.Load()
-		a.round(t.Context(), n, n.exchange(), new(2), sched.Unlimited) // less than one shard has
+		a.round(t.Context(), n, n.exchange(), new(2), sched.Unlimited, nil) // less than one shard has
 		if read := n.reads.Load() - before; read > 2 {
 			t.Fatalf("a round has read %d uploads", read)
 		}
@@ -114,7 +114,7 @@ func TestTheAuditReadsEachUploadOnceAndKeepsToItsBudget(t *testing.T) {
 		t.Errorf("%d of 300 uploads were read, and the first site has %+v", n.reads.Load(), a.sites[0])
 	}
 	n.administer(exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "h0", Amendment: wire.Amendment{Withdraw: new(true)}}})
-	a.round(t.Context(), n, n.exchange(), new(roundBudget), sched.Unlimited)
+	a.round(t.Context(), n, n.exchange(), new(roundBudget), sched.Unlimited, nil)
 	if site := a.sites[0]; site.counted != 0 || site.balances[0] != 0 {
 		t.Errorf("a site with no live upload has %+v", site)
 	}
@@ -154,4 +154,14 @@ func TestWhatAllSitesLoseAlikeMutesNoneOfThem(t *testing.T) {
 		n.administer(exchange.AdminOp{Audit: n.Audit(4)})
 		n.wantMuted()
 	})
+}
+
+func TestTheAuditGoesOnOnceItHasLabelsOfAnAppendedClass(t *testing.T) {
+	n := auditedNetwork(t)
+	n.publish("c0", n.crude(n.Honest(9, 0.5)))
+	n.administer(exchange.AdminOp{Change: &wire.ExchangeChange{AddClasses: []string{"new"}}})
+	labels := n.Audit(4)
+	labels.Labels = append(labels.Labels, make([]byte, len(labels.Items))...)
+	n.administer(exchange.AdminOp{Audit: labels})
+	n.wantMuted("c0/class0")
 }

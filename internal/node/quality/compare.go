@@ -93,6 +93,9 @@ func (p *party) answers(class int) bool {
 	return p.Positives[class] != 0 && (p.scales == nil || p.Predictions.Positives[class] != 0)
 }
 
+// predictedItems is how many items of its validation predictions are kept.
+func (p *party) predictedItems() int { return len(p.Predictions.Values) / p.upload.classes }
+
 // standardise takes up the party's validation predictions, thinned to the items that all parties have.
 func (p *party) standardise(items int) {
 	classes := p.upload.classes
@@ -374,13 +377,13 @@ func compare(own *party, peers []*party) (c comparison, ok bool) {
 
 // chooseBasis finds the best basis for a comparison, and the peers that it can use.
 func chooseBasis(own *party, peers []*party) (basis, []*party) {
-	if own.Predictions == nil || len(own.Predictions.Values) < fewestItems*own.upload.classes {
+	if own.Predictions == nil || own.predictedItems() < fewestItems {
 		return basisNone, peers
 	}
 	var scored, notOlder, same []*party
 	for _, p := range peers {
-		// A peer's predictions can be thinned to match the site's, but not the other way round.
-		if p.Predictions != nil && len(p.Predictions.Values) >= len(own.Predictions.Values) {
+		// A peer's predictions must be thinned to the very items that the site's have.
+		if p.Predictions != nil && exchange.CanThin(p.ValidationItems, p.predictedItems(), own.predictedItems()) {
 			scored = append(scored, p)
 			if p.Revision >= p.Predictions.Revision {
 				notOlder = append(notOlder, p)

@@ -53,7 +53,7 @@ type figuresWatch struct {
 }
 
 // measureFigures adds to the round's report whatever has changed in all that follows from the validation labels.
-func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Time) {
+func (w *watch) measureFigures(report *exchange.RecordQuality, source Source, e *exchange.Exchange, now time.Time) {
 	f := &w.figures
 	if now.Before(f.nextAt) {
 		return
@@ -105,8 +105,8 @@ func (w *watch) measureFigures(source Source, e *exchange.Exchange, now time.Tim
 
 	f.figures.Generation = generation
 	if !f.isEndOf(trend) {
-		w.report.Figures = new(f.figures)
-		w.report.BestSites = f.bestSites
+		report.Figures = new(f.figures)
+		report.BestSites = f.bestSites
 	}
 	skills := map[uint32]wire.WarningKind{}
 	for site := range recorded {

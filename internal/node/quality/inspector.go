@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -44,6 +45,15 @@ const (
 	// unless its fault changes too.
 	ratioStep     = 0.1
 	ratioInterval = time.Minute
+
+	// panicBackoff is how long a job leaves alone an exchange on which it has panicked. It then starts there from nothing.
+	panicBackoff = 10 * time.Second
+)
+
+// An Inspector's jobs fail apart, since no clinic is trimmed while the audit is taken to protect the labels.
+const (
+	auditJob = "the audit"
+	watchJob = "the measuring of quality"
 )
 
 // Source is the node that an Inspector works for.
@@ -70,16 +80,37 @@ func view(source Source, e *exchange.Exchange, f func(*exchange.Exchange)) {
 type Inspector struct {
 	// Permit is taken for each look, and for each shard that is audited.
 	Permit sched.Job
+	Panics *panics.Catcher
 
 	source  Source
 	watches map[*exchange.Exchange]*watch
 	// audits outlast the watches, which are dropped whenever a report is refused.
 	audits map[*exchange.Exchange]*audit
+	// resumeAt has the jobs that are backing off after a panic.
+	resumeAt map[exchangeJob]time.Time
+}
+
+type exchangeJob struct {
+	exchange *exchange.Exchange
+	job      string
+}
+
+// attempt does a part of a job on one exchange, and says whether it got to its end. A panic stops no other job or exchange.
+func (in *Inspector) attempt(job string, e *exchange.Exchange, now time.Time, work func()) bool {
+	key := exchangeJob{e, job}
+	if now.Before(in.resumeAt[key]) {
+		return false
+	}
+	if in.Panics.Run(job, work) != nil {
+		in.resumeAt[key] = now.Add(panicBackoff)
+		return false
+	}
+	return true
 }
 
 // NewInspector makes an Inspector that has looked at nothing yet.
 func NewInspector(source Source) *Inspector {
-	return &Inspector{source: source, Permit: sched.Unlimited}
+	return &Inspector{source: source, Permit: sched.Unlimited, resumeAt: map[exchangeJob]time.Time{}}
 }
 
 // watch is what an Inspector remembers of one exchange.
@@ -89,8 +120,7 @@ type watch struct {
 	receipts uint64
 	figures  figuresWatch
 
-	// report and changed gather what this round has found.
-	report  exchange.RecordQuality
+	// changed gathers what this round has found.
 	changed map[uint32]exchange.Findings
 }
 
@@ -140,16 +170,23 @@ type task struct {
 
 // Round takes the looks that are due, goes on with the audits, measures the figures if they are due, and records what has changed.
 func (in *Inspector) Round(ctx context.Context, now time.Time) {
+	maps.DeleteFunc(in.resumeAt, func(_ exchangeJob, at time.Time) bool { return !now.Before(at) })
 	var tasks []*task
+	reports := map[*exchange.Exchange]*exchange.RecordQuality{}
 	in.source.View(func(s *exchange.State) {
 		watches, audits := map[*exchange.Exchange]*watch{}, map[*exchange.Exchange]*audit{}
 		for _, e := range s.Existing() {
-			w := cmp.Or(in.watches[e], new(watch))
-			watches[e] = w
-			tasks = w.begin(tasks, in.source, e, now)
-			if a := auditOf(e, in.audits[e]); a != nil {
-				audits[e] = a
-			}
+			reports[e] = &exchange.RecordQuality{Exchange: e.ID, After: e.QualityRecords}
+			in.attempt(watchJob, e, now, func() {
+				w := cmp.Or(in.watches[e], new(watch))
+				tasks = w.begin(tasks, in.source, e, now)
+				watches[e] = w
+			})
+			in.attempt(auditJob, e, now, func() {
+				if a := auditOf(e, in.audits[e]); a != nil {
+					audits[e] = a
+				}
+			})
 		}
 		in.watches, in.audits = watches, audits
 	})
@@ -160,24 +197,30 @@ func (in *Inspector) Round(ctx context.Context, now time.Time) {
 			t.watch.note(t, now)
 		}
 	}
-	in.audit(ctx)
-	for e, w := range in.watches {
-		w.measureFigures(in.source, e, now)
-		for _, site := range slices.Sorted(maps.Keys(w.changed)) {
-			w.report.Sites = append(w.report.Sites, exchange.SiteFindings{Site: site, Findings: w.changed[site]})
+	in.audit(ctx, now, reports)
+	for e, report := range reports {
+		if w := in.watches[e]; w != nil {
+			in.attempt(watchJob, e, now, func() { w.finish(report, in.source, e, now) })
 		}
-		if w.report.Figures == nil && len(w.report.Sites) == 0 && len(w.report.Failing) == 0 {
+		if report.Figures == nil && len(report.Sites) == 0 && len(report.Failing) == 0 {
 			continue
 		}
-		if err := in.source.Record(ctx, &w.report); err != nil {
+		if err := in.source.Record(ctx, report); err != nil {
 			delete(in.watches, e) // so that everything is measured again
 		}
 	}
 }
 
+// finish ends a round, and adds what it has found to the report.
+func (w *watch) finish(report *exchange.RecordQuality, source Source, e *exchange.Exchange, now time.Time) {
+	w.measureFigures(report, source, e, now)
+	for _, site := range slices.Sorted(maps.Keys(w.changed)) {
+		report.Sites = append(report.Sites, exchange.SiteFindings{Site: site, Findings: w.changed[site]})
+	}
+}
+
 // begin starts a round, and appends the exchange's looks that are due.
 func (w *watch) begin(tasks []*task, source Source, e *exchange.Exchange, now time.Time) []*task {
-	w.report = exchange.RecordQuality{Exchange: e.ID, After: e.QualityRecords}
 	w.changed = map[uint32]exchange.Findings{}
 	for len(w.sites) < len(e.Sites) {
 		// A new leader is to look at every site's latest upload before it looks at any at random.
@@ -226,7 +269,7 @@ func (in *Inspector) carryOut(ctx context.Context, tasks []*task) {
 				t := tasks[i]
 				release := in.Permit()
 				if ctx.Err() == nil { // else the look would count as failed, and be put off
-					t.verdict = new(t.run(ctx))
+					in.take(ctx, t)
 				}
 				release()
 				// Even a look that reads nothing has held the state's lock.
@@ -237,14 +280,22 @@ func (in *Inspector) carryOut(ctx context.Context, tasks []*task) {
 	working.Wait()
 }
 
+// take counts a look that panics as one whose reads have failed: the site keeps its findings, and is put off.
+func (in *Inspector) take(ctx context.Context, t *task) {
+	if in.Panics.Run(watchJob, func() { t.verdict = new(t.run(ctx)) }) != nil {
+		t.verdict = &verdict{fault: t.known}
+		t.failedReads++
+	}
+}
+
 // audit gives the exchanges that have audit labels a second budget like that of the looks. They take from it
 // in the random order of their map, so none is always last.
-func (in *Inspector) audit(ctx context.Context) {
+func (in *Inspector) audit(ctx context.Context, now time.Time, reports map[*exchange.Exchange]*exchange.RecordQuality) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	budget := roundBudget
 	for e, a := range in.audits {
-		in.watches[e].report.Failing = a.round(ctx, in.source, e, &budget, in.Permit)
+		in.attempt(auditJob, e, now, func() { reports[e].Failing = a.round(ctx, in.source, e, &budget, in.Permit, in.Panics) })
 	}
 }
 

@@ -25,6 +25,7 @@ type network struct {
 	inspector *Inspector
 	now       time.Time
 	revisions map[string]uint64
+	nonce     uint64
 	// abstention is true while sites are to abstain from the first class.
 	abstention bool
 	// fitLevel is the level at which models are fitted.
@@ -38,17 +39,25 @@ type network struct {
 }
 
 func newNetwork(t testing.TB, task *qualitytest.Task) *network {
+	return newNetworkAt(t, task, wire.NewestLevel)
+}
+
+func newNetworkAt(t testing.TB, task *qualitytest.Task, level wire.Level) *network {
 	n := &network{
-		fitLevel: wire.NewestLevel, TB: t, Task: task, state: exchange.New(), now: time.Unix(1e9, 0),
+		fitLevel: level, TB: t, Task: task, state: exchange.New(), now: time.Unix(1e9, 0),
 		revisions: map[string]uint64{}, payloads: map[wire.Digest]wire.Content{},
 	}
 	n.inspector = NewInspector(n)
-	n.state.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Level: wire.NewestLevel})
-	created := task.Exchange("x")
+	n.state.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Level: level})
+	n.create()
+	return n
+}
+
+func (n *network) create() {
+	created := n.Exchange("x")
 	created.GenerationPeriod = wire.Duration(time.Second)
 	created.ParticipationPercent = new(uint32(0))
 	n.administer(exchange.AdminOp{Create: &created})
-	return n
 }
 
 func (n *network) View(f func(*exchange.State)) { f(n.state) }
@@ -88,11 +97,12 @@ func (n *network) administer(a exchange.AdminOp) {
 	n.Helper()
 	a.By, _ = n.state.Principal(wire.HashToken("admin"))
 	a.Exchange = "x"
-	a.AdminOpID = exchange.AdminOpID{StampMs: n.state.ClockMs, Nonce: n.state.AuditEntries}
+	a.AdminOpID = exchange.AdminOpID{StampMs: n.state.ClockMs, Nonce: n.nonce}
+	n.nonce++
 	n.apply(exchange.Command{AdminOp: &a})
 }
 
-func (n *network) exchange() *exchange.Exchange { return n.state.Exchanges[0] }
+func (n *network) exchange() *exchange.Exchange { return n.state.Exchanges[len(n.state.Exchanges)-1] }
 
 // site enrols a site when it is first named. Names that begin with "h" are of hospitals.
 func (n *network) site(name string) exchange.Principal {
@@ -147,7 +157,7 @@ func (n *network) uploadFrom(generation uint32, name string, m qualitytest.Model
 		content := n.content(generation, m(shard))
 		n.payloads[content.Digest()] = content
 		record.Uploads = append(record.Uploads, exchange.Upload{
-			Site: by.ID, Serial: by.Serial, Shard: uint32(shard), Revision: n.revisions[name], Generation: content.Generation(),
+			Exchange: by.Exchange, Site: by.ID, Serial: by.Serial, Shard: uint32(shard), Revision: n.revisions[name], Generation: content.Generation(),
 			Digest: content.Digest(), Positives: content.Positives(n.Classes),
 		})
 	}

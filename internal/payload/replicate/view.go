@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/health"
 	"github.com/lanternway/logitx/internal/ledger/roster"
@@ -98,6 +99,8 @@ type gathering struct {
 	mu     sync.Mutex
 	wanted []int
 	got    map[int]bool
+	// panicked is a panic of use, which is raised again on the goroutine of the caller whose function that is.
+	panicked *panics.Error
 }
 
 // unpacking makes a user of contents one of stored forms.
@@ -110,8 +113,8 @@ func unpacking(use func(i int, content []byte)) func(int, []byte) bool {
 func (g *gathering) deliver(i int, stored []byte) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.got[i] {
-		g.got[i] = g.use(i, stored)
+	if !g.got[i] && g.panicked == nil {
+		g.panicked = panics.Catch(func() { g.got[i] = g.use(i, stored) })
 	}
 }
 
@@ -190,6 +193,9 @@ func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int,
 	}
 	cancel()
 	fetches.Wait()
+	if g.panicked != nil {
+		panic(g.panicked)
+	}
 	if ctx.Err() != nil {
 		why = ctx.Err()
 	}

@@ -127,7 +127,7 @@ func (a *API) changeExchange(w http.ResponseWriter, r *http.Request, c node.Call
 	if err := readJSON(w, r, maxAdminBody, &change); err != nil {
 		return err
 	}
-	if err := a.node.Administer(c, exchange.AdminOp{Change: &change}); err != nil {
+	if err := a.node.ChangeExchange(c, &change); err != nil {
 		return err
 	}
 	return a.exchange(w, r, c)

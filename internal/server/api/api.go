@@ -141,6 +141,8 @@ func New(n *node.Node, log *slog.Logger) *API {
 		_, err := n.Barrier()
 		return err
 	}
+	a.Metrics.Panics = n.Panics
+	a.Metrics.Watch(a.reportPanics)
 	a.Metrics.Watch(a.report)
 	a.Metrics.Watch(a.reportSurvival)
 	a.Metrics.Watch(a.reportQuality)

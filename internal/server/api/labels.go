@@ -26,20 +26,12 @@ const (
 
 // labels gives the newest versions of many shards. For a student in Python, a request costs far more than its labels.
 func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) error {
-	config, err := a.node.ExchangeConfig(c)
-	if err != nil {
-		return err
-	}
 	params := r.URL.Query()
 	form, err := wire.ParseLabelForm(cmp.Or(params.Get("labels"), wire.ExactLabels.String()))
 	if err != nil {
 		return err
 	}
 	stride, err := wire.ParseStep(params.Get("step"), form)
-	if err != nil {
-		return err
-	}
-	cells, err := wire.ParseSketch(params.Get("sketch"), form, config.Shape())
 	if err != nil {
 		return err
 	}
@@ -50,6 +42,20 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 			return wire.Refuse(wire.Malformed, "shards must be numbers with commas between them, unlike %.40q", field)
 		}
 		queries = append(queries, node.Query{Shard: uint32(shard), Labels: form})
+	}
+	// One barrier serves all the shards. Each takes a round trip to the leader, and on a busy node many turns in the
+	// scheduler's queue, so a barrier for each would make this the first request that a flood starves.
+	barrier, err := a.node.AdmitRead(c)
+	if err != nil {
+		return err
+	}
+	config, err := a.node.ExchangeConfigAfter(barrier, c)
+	if err != nil {
+		return err
+	}
+	cells, err := wire.ParseSketch(params.Get("sketch"), form, config.Shape())
+	if err != nil {
+		return err
 	}
 	if limit := min(maxLabelShards, maxLabelValues/config.Shape().Values()); len(queries) > limit {
 		return wire.Refuse(wire.TooLarge, "%d shards; the limit is %d", len(queries), limit).With("limit", uint64(limit))
@@ -63,12 +69,6 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 		partBytes += shape.Values()
 	}
 	if err := reserve(w, 2*len(queries)*partBytes); err != nil {
-		return err
-	}
-	// One barrier serves all the shards. Each takes a round trip to the leader, and on a busy node many turns in the
-	// scheduler's queue, so a barrier for each would make this the first request that a flood starves.
-	barrier, err := a.node.AdmitRead(c)
-	if err != nil {
 		return err
 	}
 	permit := a.node.ReadPermit(r.Context(), c)
@@ -101,7 +101,10 @@ func (l *labelsRequest) readSideBySide(ctx context.Context) error {
 	reads.SetLimit(labelsAtOnce)
 	for i := range l.queries {
 		reads.Go(func() error {
-			err := l.readPart(failed, i, resizeOrPutOff)
+			var err error
+			if panicked := l.api.node.Panics.Run("a read of labels", func() { err = l.readPart(failed, i, resizeOrPutOff) }); panicked != nil {
+				return wire.Refuse(wire.Unavailable, "%v", panicked)
+			}
 			if errors.Is(err, errPutOff) {
 				putOff[i] = true
 				return nil

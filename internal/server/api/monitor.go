@@ -45,6 +45,11 @@ func (a *API) scrape(w http.ResponseWriter, r *http.Request, _ node.Caller) erro
 	return nil
 }
 
+func (a *API) reportPanics(r metrics.Report) {
+	count, _ := a.node.Panics.Caught()
+	r.Counter("panics_total", "The times that a bug has ended a request or some background work. The node has gone on.", float64(count))
+}
+
 // report gives what this node knows without asking another.
 func (a *API) report(r metrics.Report) {
 	own, payloads := a.node.OwnStatus(), a.node.Payloads.Stats()

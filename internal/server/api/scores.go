@@ -57,7 +57,7 @@ func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Cal
 	var refusal *wire.Refusal
 	if p.frame, refusal = frames.Read(make([]byte, p.shape.ContentBytes())); refusal != nil {
 		if p.classes > p.shape.Classes {
-			refusal = a.unlessAppended(c, p.shape.Classes, refusal)
+			refusal = a.unlessAppended(c, p.shape.Classes, untilAppended(refusal, r.UserAgent()))
 		}
 		return p, refusal
 	}
@@ -79,7 +79,14 @@ func (a *API) replaceValidationSet(w http.ResponseWriter, r *http.Request, c nod
 	if err := readJSON(w, r, maxAdminBody, &set); err != nil {
 		return err
 	}
-	if err := a.node.Administer(c, exchange.AdminOp{Validation: &set}); err != nil {
+	if stated := r.URL.Query().Get("classes"); stated != "" {
+		classes, err := strconv.ParseUint(stated, 10, 32)
+		if err != nil {
+			return wire.Refuse(wire.Malformed, "classes=%.40q; it takes the number of classes that the labels are for", stated)
+		}
+		set.Classes = uint32(classes)
+	}
+	if err := a.node.ReplaceValidationSet(c, set); err != nil {
 		return err
 	}
 	return a.exchange(w, r, c)

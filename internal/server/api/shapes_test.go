@@ -68,3 +68,43 @@ func TestClassesAreAppendedWhileAStreamIsOpen(t *testing.T) {
 		t.Errorf("a number of classes that the exchange never had gets %v", got)
 	}
 }
+
+func TestWhatAnAppendCanMakeFitIsSetAsideAndNotFinallyRefused(t *testing.T) {
+	credentials := cluster.StartTest(t, cluster.Options{Nodes: 1}).Admin()
+	r, admin := newUploadRig(t, credentials, "x"), need(client.New(credentials, client.Options{}))
+	defer admin.Close()
+	wide, wider := wire.Shape{Classes: 3, Items: rigShape.Items}, wire.Shape{Classes: 100, Items: rigShape.Items}
+	frames := [][]byte{frame(3, 1, rigShape, 0, wire.Plain), frame(0, 1, wide, 0, wire.Plain), frame(1, 1, wider, 0, wire.Plain)}
+	lookup := need(json.Marshal(wire.Lookups{Uploads: []wire.Lookup{{Shard: 3, Revision: 1, Generation: 1}}}))
+	lookUp := func(header ...string) *wire.Refusal {
+		var answers wire.Answers
+		_, body := r.do(0, "POST", "/lookups", lookup, header...)
+		need(0, json.Unmarshal(body, &answers))
+		return answers.Answers[0].Refusal
+	}
+	for agent, want := range map[string][]wire.Reason{
+		"logitx-python/0.3.0": {wire.UnknownShard, wire.UnknownShard, wire.WrongShape, wire.TooLarge},
+		"logitx-python/0.2.0": slices.Repeat([]wire.Reason{wire.Leap}, 4),
+		"logitx-python":       slices.Repeat([]wire.Reason{wire.Leap}, 4),
+	} {
+		refusals := []*wire.Refusal{lookUp("User-Agent", agent)}
+		for _, f := range frames {
+			var a wire.Answer
+			_, body := r.do(0, "POST", "/uploads", f, "User-Agent", agent)
+			need(0, json.Unmarshal(body, &a))
+			refusals = append(refusals, a.Refusal)
+		}
+		for i, got := range refusals {
+			if got.Reason != want[i] || got.Final || !wire.IsDecided(got) {
+				t.Errorf("%s gets %+v, want %s", agent, got, want[i])
+			}
+		}
+	}
+	if got := lookUp(wire.ForHeader, wire.MadeFor{Identity: 1}.String()); got.Reason != wire.WrongExchange {
+		t.Errorf("an upload that no append would help gets %+v", got)
+	}
+	need(admin.ChangeExchange(t.Context(), "x", wire.ExchangeChange{Shards: 4, AddClasses: []string{"new"}}))
+	if got := r.upload(0, frames[:2]...); !slices.Equal(got, []string{"1", "1"}) {
+		t.Errorf("after the append they get %v", got)
+	}
+}

@@ -50,6 +50,11 @@ func (a *API) lookups(w http.ResponseWriter, r *http.Request, c node.Caller) err
 		return wire.Refuse(wire.TooLarge, "%d lookups; the limit is %d", len(l.Uploads), wire.MaxLookups).With("limit", wire.MaxLookups)
 	}
 	answers, err := a.node.Lookup(c, l.Uploads)
+	for i, answer := range answers {
+		if answer.Refusal != nil && answer.Refusal.Reason == wire.UnknownShard {
+			answers[i].Refusal = untilAppended(answer.Refusal, r.UserAgent())
+		}
+	}
 	return reply(w, wire.Answers{Answers: answers}, err)
 }
 

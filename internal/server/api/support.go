@@ -13,11 +13,15 @@ import (
 // support says who stands behind each class of many versions. A reader names the versions whose labels it holds,
 // since the newest may be others by now.
 func (a *API) support(w http.ResponseWriter, r *http.Request, c node.Caller) error {
-	config, err := a.node.ExchangeConfig(c)
+	queries, err := parseSupportQueries(r.URL.Query())
 	if err != nil {
 		return err
 	}
-	queries, err := parseSupportQueries(r.URL.Query())
+	barrier, err := a.node.AdmitRead(c)
+	if err != nil {
+		return err
+	}
+	config, err := a.node.ExchangeConfigAfter(barrier, c)
 	if err != nil {
 		return err
 	}
@@ -26,10 +30,6 @@ func (a *API) support(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	classes := len(config.Classes)
 	answerBytes := compressorBytes + copiesOfAnswer*len(queries)*wire.SupportBytes(classes)
 	if err := reserve(w, answerBytes); err != nil {
-		return err
-	}
-	barrier, err := a.node.AdmitRead(c)
-	if err != nil {
 		return err
 	}
 	permit := a.node.ReadPermit(r.Context(), c)

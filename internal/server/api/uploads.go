@@ -43,6 +43,9 @@ type pending struct {
 
 func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
 	p.stream.admitted.Free(len(*p.content), p.admitted)
+	if refusal != nil && refusal.Reason == wire.UnknownShard {
+		refusal = untilAppended(refusal, p.stream.userAgent)
+	}
 	p.settle(version, refusal)
 }
 
@@ -64,12 +67,13 @@ func (p *pending) settle(version uint64, refusal *wire.Refusal) {
 
 // uploadStream is one request: a goroutine reads its frames, while another writes their answers in order.
 type uploadStream struct {
-	api      *API
-	admitted *admission.Stream
-	caller   node.Caller
-	shape    wire.Shape
-	buffers  *sync.Pool
-	order    chan *pending // nil is the end
+	api       *API
+	admitted  *admission.Stream
+	caller    node.Caller
+	userAgent string
+	shape     wire.Shape
+	buffers   *sync.Pool
+	order     chan *pending // nil is the end
 	// wake tells the writer of an answer or of the end. An arrival does not wake it, as it would have nothing to write.
 	wake   chan struct{}
 	pulsed pulsed
@@ -132,7 +136,7 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	}
 
 	s := &uploadStream{
-		api: a, admitted: admitted, caller: c, order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
+		api: a, admitted: admitted, caller: c, userAgent: r.UserAgent(), order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
 	}
 	if wantsPulses {
 		s.pulsed.wake = s.wakeWriter

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/common/expfmt"
 
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -26,6 +27,9 @@ const scrapesAtOnce = 2
 
 // Metrics counts one node's work, and serves it over HTTP.
 type Metrics struct {
+	// Panics keeps a panic in the reading of some values from failing the scrape, which has to tell of that panic.
+	Panics *panics.Catcher
+
 	registry *prometheus.Registry
 	// scrapes has a place for each scrape that is being worked out.
 	scrapes chan struct{}
@@ -120,7 +124,9 @@ func (m *Metrics) Route(pattern string) func(began time.Time) {
 func (m *Metrics) Refused(reason wire.Reason) { m.refusals.WithLabelValues(string(reason)).Inc() }
 
 // Watch adds values that are read at each scrape.
-func (m *Metrics) Watch(read func(Report)) { m.registry.MustRegister(watcher(read)) }
+func (m *Metrics) Watch(read func(Report)) {
+	m.registry.MustRegister(watcher(func(r Report) { _ = m.Panics.Run("the metrics", func() { read(r) }) }))
+}
 
 type watcher func(Report)
 

@@ -293,7 +293,7 @@ func (r *run) judge() *Result {
 	record, verdict := r.load.Recorder().Record(), r.verdict
 	if r.cluster != nil {
 		for _, line := range r.cluster.Panics() {
-			r.violate("P4", "request panicked", "%s", line)
+			r.violate("P4", "node panicked", "%s", line)
 		}
 		for _, crash := range r.cluster.Crashes() {
 			r.violate("P4", "node stopped", "node %d stopped by itself: %s", crash.Node, crash.Detail)

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/ledger/replica"
-	"github.com/lanternway/logitx/internal/server"
 )
 
 const logEndLines = 60
@@ -49,8 +49,8 @@ func (c *Cluster) SnapshotsRestored() int {
 // Mismatches returns every line in which a node has ever logged that replicas differ.
 func (c *Cluster) Mismatches() []string { return c.linesWith(replica.MismatchMessage) }
 
-// Panics returns every line in which a node has ever logged that a request panicked.
-func (c *Cluster) Panics() []string { return c.linesWith(server.PanicMessage) }
+// Panics returns every line in which a node has ever logged a panic that it has survived.
+func (c *Cluster) Panics() []string { return c.linesWith(panics.Message) }
 
 func (c *Cluster) linesWith(message string) (lines []string) {
 	for _, n := range c.all() {

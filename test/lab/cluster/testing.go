@@ -2,7 +2,7 @@ package cluster
 
 import "testing"
 
-// StartTest starts a cluster that ends with the test. The test fails if a node crashes, and then shows the logs.
+// StartTest starts a cluster that ends with the test. The test fails if a node crashes or panics, and then shows the logs.
 // Its TestMain must call RunIfNode. Under -short it skips the test.
 func StartTest(t testing.TB, options Options) *Cluster {
 	t.Helper()
@@ -14,6 +14,9 @@ func StartTest(t testing.TB, options Options) *Cluster {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
+		for _, line := range c.Panics() {
+			t.Error(line)
+		}
 		if t.Failed() {
 			for _, n := range c.all() {
 				t.Logf("the log of %s ends:\n%s", n.address.Name, n.logEnd())
