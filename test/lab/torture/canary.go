@@ -103,7 +103,12 @@ func (c *canary) upload(ctx context.Context, via *client.Client, node int, shard
 
 // uploadOnce sends one upload of a site, whose exchange has one class, to one node.
 func uploadOnce(ctx context.Context, via *client.Client, node int, site wire.Credentials, upload wire.Frame) (*wire.Receipt, error) {
-	frame := wire.AppendFrame(nil, upload, 1, wire.Plain)
+	return uploadClasses(ctx, via, node, site, upload, 1)
+}
+
+// uploadClasses is uploadOnce for an upload of any number of classes.
+func uploadClasses(ctx context.Context, via *client.Client, node int, site wire.Credentials, upload wire.Frame, classes int) (*wire.Receipt, error) {
+	frame := wire.AppendFrame(nil, upload, classes, wire.Plain)
 	request, err := via.NewRequest(ctx, node, http.MethodPost, client.ExchangePath(site.Exchange.Name)+"/uploads", bytes.NewReader(frame))
 	if err != nil {
 		return nil, err

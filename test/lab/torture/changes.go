@@ -56,6 +56,15 @@ func changingSchedule(seed uint64) Schedule {
 
 // keepDeleting deletes an exchange and creates it again until the result is called, which says what went wrong.
 func keepDeleting(ctx context.Context, credentials wire.Credentials) (stop func() error) {
+	var last uint64
+	return keepDoing(ctx, credentials, time.Second, func(ctx context.Context, admin *client.Client) (err error) {
+		last, err = useAndDelete(ctx, admin, last)
+		return err
+	})
+}
+
+// keepDoing repeats a step, after a pause each time, until it fails or the result is called.
+func keepDoing(ctx context.Context, credentials wire.Credentials, pause time.Duration, step func(context.Context, *client.Client) error) (stop func() error) {
 	ctx, giveUp := context.WithCancel(ctx)
 	going, finish := context.WithCancel(ctx)
 	result := make(chan error, 1)
@@ -64,8 +73,8 @@ func keepDeleting(ctx context.Context, credentials wire.Credentials) (stop func(
 		if err == nil {
 			defer admin.Close()
 		}
-		for last := uint64(0); err == nil && pace.Sleep(going, time.Second); {
-			last, err = useAndDelete(ctx, admin, last)
+		for err == nil && pace.Sleep(going, pause) {
+			err = step(ctx, admin)
 		}
 		result <- err
 	}()

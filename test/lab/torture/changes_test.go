@@ -8,7 +8,7 @@ import (
 )
 
 func TestExchangesChangeWhileNodesFailUnderLoad(t *testing.T) {
-	for _, first := range []uint64{FirstChanging, FirstChanging + FirstZoned} {
+	for _, first := range []uint64{FirstChanging, FirstChanging + FirstZoned, FirstGrowing} {
 		s := Schedules(first, 1, regexp.MustCompile("changes"))[0]
 		t.Run(fmt.Sprint(s.Seed), func(t *testing.T) {
 			if o := playHere(t, s, nil); len(o.Violations) > 0 {

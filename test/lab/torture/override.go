@@ -77,6 +77,9 @@ func (p *play) judgeDisaster(c *cluster.Cluster) {
 	for _, evidence := range s.disproved {
 		o.violate("status", "survives", "%s", evidence)
 	}
+	for _, line := range c.Panics() {
+		o.violate("P4", "node panicked", "%s", line)
+	}
 	for _, crash := range c.Crashes() {
 		o.violate("P4", "node stopped", "node %d stopped by itself: %s", crash.Node, crash.Detail)
 	}

@@ -188,6 +188,14 @@ func (p *play) faults(ctx context.Context, c *cluster.Cluster, start time.Time) 
 			}
 		}()
 	}
+	if len(p.Changes) > 0 && p.Seed >= FirstGrowing {
+		stopGrowing := keepDoing(ctx, c.Admin(), growingPause, newGrowth(p.Seed).step)
+		defer func() {
+			if err := stopGrowing(); err != nil {
+				p.outcome.violate("P2", "growth", "%v", err)
+			}
+		}()
+	}
 	if p.script != nil {
 		p.script(s)
 	} else {
