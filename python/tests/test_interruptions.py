@@ -103,7 +103,7 @@ def report(*_):
         errors.add(str(error))
 
 def trace(frame, event, _):
-    if frame.f_code.co_filename.endswith(("_spool.py", "_database.py")):
+    if frame.f_code.co_filename.endswith(("_spool.py", "_database.py", "_locks.py")):
         signal.raise_signal(signal.SIGUSR1)
         return trace
 

@@ -6,7 +6,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from functools import cache
 from pathlib import Path
 from typing import BinaryIO
@@ -97,6 +97,7 @@ class Database(_Connection):
         super().__init__()
         self._path = path
         self._durable = durable
+        self._is_in_use = False
         self._process = os.getpid()
         with self._lock, self._failures():
             make_folder(path.parent)
@@ -127,8 +128,14 @@ class Database(_Connection):
     @contextmanager
     def read(self) -> Iterator[sqlite3.Connection]:
         check_process(self._process)
-        with self._lock, self._failures(), self._lock_file():
-            yield self._db
+        with self._lock, self._failures():
+            is_nested = self._is_in_use
+            try:
+                self._is_in_use = True  # first, or a signal handler could wait for the lock that its own thread has
+                with self._lock_file() if self._durable and not is_nested else nullcontext():
+                    yield self._db
+            finally:
+                self._is_in_use = is_nested
 
     @contextmanager
     def write(self) -> Iterator[sqlite3.Connection]:
@@ -143,13 +150,11 @@ class Database(_Connection):
                 yield db
 
     def is_interrupted(self) -> bool:
-        """Whether this thread is in the midst of using a durable file, as a signal handler's may be."""
+        """Whether this thread is in the midst of using the file, as a signal handler's may be."""
         with self._lock:
-            return self._file_lock is not None and not self._file_lock.closed
+            return self._is_in_use
 
-    def _lock_file(self) -> AbstractContextManager[object]:
-        if not self._durable or self.is_interrupted():
-            return nullcontext()
+    def _lock_file(self) -> BinaryIO:
         self._file_lock = lock(self._path, _BUSY_S)
         if self._file_lock is None:
             raise SpoolError(f"cannot use {self._path}: another process has had it locked for {_BUSY_S:g} s")
