@@ -155,6 +155,7 @@ class Database(_Connection):
             return self._is_in_use
 
     def _lock_file(self) -> BinaryIO:
+        self._unlock_file()  # Ctrl-C may have left it locked
         self._file_lock = lock(self._path, _BUSY_S)
         if self._file_lock is None:
             raise SpoolError(f"cannot use {self._path}: another process has had it locked for {_BUSY_S:g} s")
