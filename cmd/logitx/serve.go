@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/goingdown"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/disk/diskwatch"
@@ -63,6 +64,7 @@ with another node, so that it can come back even while a third is dead. deploy/l
 		defer stopSignals()
 		ctx, goingDown, stopWatching := server.WatchMachine(signalled)
 		defer stopWatching()
+		goingdown.Repeat()
 		err = server.Run(ctx, cfg, server.Env{Profiles: *profiles, MachineGoingDown: goingDown})
 		if signalled.Err() != nil {
 			slog.Info("stopped", "reason", context.Cause(signalled).Error())

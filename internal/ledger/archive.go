@@ -84,7 +84,8 @@ func (l *Ledger) fetchArchive(archive Archive) error {
 	index, took := archive.BeginFetch()
 	lacked, _ := archive.LackedVolumes()
 	isCurrent := l.applied.Load() >= index // or the members may be those from before the snapshot
-	members := l.Membership().Members
+	// A member that an override has written off must discard its archive before it can return.
+	members := slices.DeleteFunc(slices.Clone(l.Membership().Members), func(m roster.Member) bool { return m.WrittenOff })
 	mayHaveMore := map[string]bool{}
 	for _, volume := range lacked {
 		var failures []error

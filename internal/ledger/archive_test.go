@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
 // gappedArchive always lacks one volume, and takes none until it is released.
@@ -18,6 +19,7 @@ type gappedArchive struct {
 	machine  atomic.Pointer[machine]
 	released <-chan struct{}
 	givers   atomic.Pointer[[]string]
+	tookAll  atomic.Bool
 }
 
 func (*gappedArchive) SnapshotBytes() int64                { return 0 }
@@ -25,7 +27,8 @@ func (*gappedArchive) LackedVolumes() ([]uint32, bool)     { return []uint32{0},
 func (*gappedArchive) FinishArchive(context.Context) error { return errors.New("it has a gap") }
 
 func (a *gappedArchive) BeginFetch() (uint64, func([]string, bool) error) {
-	return 0, func(givers []string, _ bool) error {
+	return 0, func(givers []string, all bool) error {
+		a.tookAll.Store(all)
 		a.givers.Store(&givers)
 		return nil
 	}
@@ -80,4 +83,24 @@ func TestMoreArchiveCanBeFetchedUntilAllWhoAnswerHaveGiven(t *testing.T) {
 	}
 	restart(absent)
 	c.until("the node that is back counts again", func() bool { return taker.CanFetchMoreArchive(want) })
+}
+
+func TestAGapInTheArchiveWaitsForNoMemberThatAnOverrideHasWrittenOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	c := newCluster(t, 3, 0)
+	c.settle()
+	for _, n := range c.nodes {
+		n.kill()
+	}
+	survivor, archive := c.nodes[0], new(gappedArchive)
+	survivor.archive = archive
+	survivor.start()
+	c.until("the override is allowed", func() bool { _, err := survivor.PlanOverride(); return err == nil })
+	if archive.tookAll.Load() {
+		t.Fatal("nodes that are merely down count as having given all")
+	}
+	c.must(survivor.Override(t.Context(), nil, []byte("overridden"), roster.Remains{Silent: []string{c.nodes[1].Name, c.nodes[2].Name}}))
+	c.until("the gap holds up no change of members", archive.tookAll.Load)
 }

@@ -51,6 +51,7 @@ func (l *Ledger) scrubLog() {
 // repairState replaces the machine by a peer's whenever its files are bad. The node keeps its log and its vote.
 func (l *Ledger) repairState() {
 	wasDamaged, pause := false, minReplacePause
+	var nextTryAt time.Time
 	for pace.Sleep(l.ctx, damagePoll) {
 		damaged := l.cfg.StateDamage() != nil
 		if !damaged && !wasDamaged {
@@ -63,7 +64,7 @@ func (l *Ledger) repairState() {
 			r.SetStateDamaged(damaged)
 			source, found = r.StateSource()
 		})
-		if !damaged || !found {
+		if !damaged || !found || time.Now().Before(nextTryAt) {
 			continue
 		}
 		err := l.replaceState(source)
@@ -71,7 +72,7 @@ func (l *Ledger) repairState() {
 			pause = minReplacePause
 		} else if l.ctx.Err() == nil {
 			l.cfg.Log.Warn("could not replace the damaged state", "from", source.Name, "error", err, "next_try_in", pause)
-			pace.Sleep(l.ctx, pause)
+			nextTryAt = time.Now().Add(pause) // with no sleep, since the files may read again meanwhile
 			pause = min(2*pause, maxReplacePause)
 		}
 	}

@@ -50,7 +50,9 @@ func (n *Node) RecoverAdmin(c Caller, hash wire.Digest, revokeAdmins bool) error
 	for i := range answers {
 		later := c
 		later.Serial += uint32(i)
-		copies.Go(func() { answers[i] = n.Administer(later, exchange.AdminOp{AdminTokenHash: &hash, RevokeAdmins: revokeAdmins}) })
+		copies.Go(func() {
+			answers[i] = n.Administer(later, exchange.AdminOp{AdminTokenHash: &hash, RevokeAdmins: revokeAdmins})
+		})
 	}
 	copies.Wait()
 	err = wire.Refuse(wire.Unavailable, "the administrator's token has been replaced meanwhile")

@@ -1,11 +1,13 @@
 package memory
 
 import (
+	"log/slog"
 	"os"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,8 +23,15 @@ func LockIfResident(mapped []byte, from, to int) bool {
 	part := mapped[from-from%page : to]
 	resident := make([]byte, (len(part)+page-1)/page)
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&resident[0])))
+	if errno == unix.EPERM || errno == unix.ENOSYS {
+		warnOfFilter()
+	}
 	return errno == 0 && !slices.ContainsFunc(resident, func(flags byte) bool { return flags&1 == 0 }) && unix.Mlock(part) == nil
 }
+
+var warnOfFilter = sync.OnceFunc(func() {
+	slog.Warn("reads cost more than they need to, because the system call mincore is forbidden; add it to SystemCallFilter in the service's unit")
+})
 
 // Total is how many bytes this process could have: the machine's, or less if a control group says so. It is 0 if that is unknown.
 func Total() int64 {

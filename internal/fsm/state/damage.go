@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,6 +38,9 @@ func (s *Store) Damage() error {
 
 func (d *database) damaged() error {
 	if why := d.damage.Load(); why != nil {
+		return *why
+	}
+	if why := d.reads.unreadable.Load(); why != nil {
 		return *why
 	}
 	return nil
@@ -164,11 +168,15 @@ const (
 type readWatch struct {
 	vfs.FS
 	counters *integrity.Counters
+	// unreadable is a reason to replace the database, but only until the scrub can read every file again.
+	unreadable atomic.Pointer[error]
 
 	mu   sync.Mutex
 	last error
 	// failed has the files that the scrub has yet to hear of.
 	failed map[string]bool
+	// everFailed has those too of which it has heard.
+	everFailed sync.Map
 }
 
 // note passes on the result of reading a file or directory.
@@ -177,6 +185,7 @@ func (w *readWatch) note(path string, err error) error {
 		return err
 	}
 	w.counters.ReadErrors.Add(1)
+	w.everFailed.Store(path, true)
 	w.mu.Lock()
 	w.last = err
 	w.failed[path] = true
@@ -189,6 +198,17 @@ func (w *readWatch) lastFailure() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.last
+}
+
+// leaveToScrub has the scrub check a file, if a read of it has ever failed. Pebble may have taken that for corruption.
+func (w *readWatch) leaveToScrub(path string) bool {
+	if _, failed := w.everFailed.Load(path); !failed {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failed[path] = true
+	return true
 }
 
 // takeFailed returns the files with a failed read since the last call.

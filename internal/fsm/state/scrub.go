@@ -31,7 +31,7 @@ func (s *Store) StartScrub(every time.Duration) {
 
 func (s *Store) startScrub(d *database) {
 	if s.scrubEvery > 0 {
-		sc := &scrub{store: s, db: d, every: s.scrubEvery}
+		sc := &scrub{store: s, db: d, every: s.scrubEvery, lasting: map[string]bool{}}
 		d.readers.Go(sc.run)
 	}
 }
@@ -41,6 +41,8 @@ type scrub struct {
 	store *Store
 	db    *database
 	every time.Duration
+	// lasting has the files that have kept failing, and have not been read since.
+	lasting map[string]bool
 }
 
 func (sc *scrub) run() {
@@ -50,11 +52,13 @@ func (sc *scrub) run() {
 	scheduler := integrity.Scrub[string]{
 		Every: sc.every, RetryAfter: retryScrubAfter, Failing: &sc.store.Counters.Failing,
 		Files: func() []string {
-			if sc.db.damaged() != nil {
+			if sc.db.damage.Load() != nil {
 				stop()
 				return nil
 			}
-			return sc.files()
+			files := sc.files()
+			sc.noteRecovery(files)
+			return files
 		},
 		Suspects: func() []string { return slices.Collect(maps.Keys(sc.db.reads.takeFailed())) },
 		Check:    func(path string, failingSince time.Time) bool { return sc.judge(path, sc.check(path), failingSince) },
@@ -111,6 +115,7 @@ func (sc *scrub) judge(path string, err error, failingSince time.Time) (done boo
 	gone := errors.Is(err, iofs.ErrNotExist)
 	switch {
 	case err == nil, sc.db.closing.Err() != nil, !slices.Contains(sc.files(), path):
+		delete(sc.lasting, path)
 	case errors.Is(err, ErrDamaged):
 		sc.store.condemn(sc.db, err)
 	case gone, !errors.Is(err, integrity.ErrUnreadable) && pebble.IsCorruptionError(err):
@@ -129,6 +134,18 @@ func (sc *scrub) noteFailure(path string, err error, failingSince time.Time) {
 	if failingSince.IsZero() {
 		sc.store.log.Warn("a file of the saved state cannot be read; it will be tried again", "file", path, "error", err)
 	} else if integrity.BlamesDisk(err) && time.Since(failingSince) >= integrity.LastingAfter(sc.every) {
-		sc.store.condemn(sc.db, fmt.Errorf("%s keeps failing: %w", path, err))
+		sc.lasting[path] = true
+		why := fmt.Errorf("%s keeps failing: %w", path, err)
+		if sc.db.reads.unreadable.Swap(&why) == nil {
+			sc.store.log.Error("the saved state has a bad file", "directory", sc.db.dir, "error", why)
+		}
+	}
+}
+
+// noteRecovery takes that verdict back. Storage that all nodes share fails for all of them, and then none could replace another's state.
+func (sc *scrub) noteRecovery(files []string) {
+	maps.DeleteFunc(sc.lasting, func(path string, _ bool) bool { return !slices.Contains(files, path) })
+	if len(sc.lasting) == 0 && sc.db.closing.Err() == nil && sc.db.reads.unreadable.Swap(nil) != nil {
+		sc.store.log.Info("every file of the saved state can be read again", "directory", sc.db.dir)
 	}
 }

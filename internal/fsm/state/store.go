@@ -187,21 +187,17 @@ func (s *Store) replace(keepArchive bool, fill func(*database) error) error {
 	if err := s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)); err != nil {
 		return err
 	}
+	var db *database
+	var err error
 	if keepArchive {
-		if err := errors.Join(s.db.flush(), s.db.Checkpoint(s.fs.PathJoin(s.dir, name))); err != nil {
-			return err
-		}
+		db, err = s.shareArchive(name)
+	} else {
+		db, err = s.openDB(name, false)
 	}
-	db, err := s.openDB(name, keepArchive)
 	if err != nil {
 		return err
 	}
-	if keepArchive {
-		err = db.Excise(db.closing, pebble.KeyRange{Start: []byte{0}, End: []byte{kindArchived}})
-	}
-	if err == nil {
-		err = fill(db)
-	}
+	err = fill(db)
 	if err == nil {
 		err = s.keepIfDamaged(s.db)
 	}
@@ -227,6 +223,30 @@ func (s *Store) replace(keepArchive bool, fill func(*database) error) error {
 	}
 	s.removeOthers()
 	return nil
+}
+
+// errNotShared says that a new database could not be given the files of the current one. Pebble reads some files
+// for that alone, such as its note of the options, so the rows may still be fit to copy.
+var errNotShared = errors.New("the files of the archive cannot be shared")
+
+// shareArchive makes a database that has the archive of the current one, and no other row.
+func (s *Store) shareArchive(name string) (*database, error) {
+	if err := s.db.flush(); err != nil {
+		return nil, err
+	}
+	if err := s.db.Checkpoint(s.fs.PathJoin(s.dir, name)); isFull(err) || integrity.IsShortage(err) {
+		return nil, err // a copy would need far more
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNotShared, err)
+	}
+	db, err := s.openDB(name, true)
+	if err != nil {
+		return nil, err
+	}
+	if err := db.Excise(db.closing, pebble.KeyRange{Start: []byte{0}, End: []byte{kindArchived}}); err != nil {
+		return nil, errors.Join(err, db.close(), s.fs.RemoveAll(db.dir))
+	}
+	return db, nil
 }
 
 // keepIfDamaged writes the file that keeps a damaged database from being removed. The caller syncs the directory.
@@ -308,8 +328,9 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 			return nil, d.classify(err)
 		}
 	}
+	manifests := &manifestFS{FS: d.reads, log: s.log, abandoned: s.abandoned}
 	opts := &pebble.Options{
-		FS: d.reads, DisableWAL: true, ReadOnly: s.readOnly, ErrorIfNotExists: mustExist, FormatMajorVersion: pebbleFormat,
+		FS: manifests, DisableWAL: true, ReadOnly: s.readOnly, ErrorIfNotExists: mustExist, FormatMajorVersion: pebbleFormat,
 		// Memtables are charged to the cache, so it must be larger than two of them to hold anything.
 		Logger: pebbleLog{s.log}, CacheSize: 96 << 20, MemTableSize: memTableBytes,
 		MemTableStopWritesThreshold: 1000, // commit waits instead
@@ -330,6 +351,7 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 		return nil, d.classify(err)
 	}
 	d.DB = db
+	manifests.waits.Store(true)
 	_ = s.fs.RemoveAll(s.fs.PathJoin(d.dir, incomingDir)) // it only takes space
 	d.closing, d.stop = context.WithCancel(context.Background())
 	return d, nil
@@ -340,7 +362,9 @@ func (s *Store) listener(d *database) *pebble.EventListener {
 	var loggedAt atomic.Pointer[time.Time]
 	return &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			s.condemn(d, fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+			if !d.reads.leaveToScrub(info.Path) {
+				s.condemn(d, fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+			}
 		},
 		BackgroundError: func(err error) {
 			if last := loggedAt.Load(); last == nil || time.Since(*last) > backgroundErrorGap {

@@ -13,6 +13,8 @@ type Answer struct {
 	// Voter is the node's replica id if its own log shows it to be a voter and its
 	// disk is not known to be lost: that is, if it could be elected. Otherwise it is 0.
 	Voter uint64 `json:",omitzero"`
+	// Stranded says that the node's own roll call waits for a silent voter, so that it cannot stand for election.
+	Stranded bool `json:",omitzero"`
 	// Pending names the voters of memberships in its log that it does not know to be committed.
 	Pending []string `json:",omitempty"`
 }
@@ -50,6 +52,24 @@ func (f *Fence) Hear(name string, question uint64, a Answer) {
 		f.call.answers = map[string]Answer{}
 	}
 	f.call.answers[name] = a
+}
+
+// PassOverStranded keeps the uncommitted entries of stranded voters out of this round, if the others are a majority.
+// Nobody could be elected with those entries. It is only for a disk that has forgotten nothing, and so could do without their answers.
+func (f *Fence) PassOverStranded(m *roster.Membership) {
+	canStand := func(member *roster.Member) bool {
+		a := f.call.answers[member.Name]
+		return a.Voter == member.Replica && !a.Stranded
+	}
+	if !m.IsQuorum(canStand) {
+		return
+	}
+	for name, a := range f.call.answers {
+		if a.Stranded {
+			a.Voter = 0
+			f.call.answers[name] = a
+		}
+	}
 }
 
 // Count ends the round if all have answered, this node too. m is the newest membership

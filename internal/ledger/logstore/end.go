@@ -23,10 +23,14 @@ func (s *Store) End() End {
 	return End{Segment: s.segments[len(s.segments)-1].salt, Record: s.number}
 }
 
+// endMark follows each record in a reused file, until the next record, which is longer, overwrites it.
+// Without it, zeros from the file's earlier use would pass for a broken record.
+const endMark = "the log ends.\n\n\n"
+
 // brokenRecords is the least number of records that were begun in what follows a segment's last whole one.
 // A crash leaves at most one, since a record is synced before the next is begun.
 //
-// Other bytes there are no sign of a record: a reused file ends with what it had before. Zeros are one, since
+// Other bytes there are no sign of a record: a reused file ends with endMark and what it had before. Zeros are one, since
 // they may have taken the place of a salt, or of its last bytes.
 func brokenRecords(tail []byte, salt uint64) int {
 	const tellingZeros = 64

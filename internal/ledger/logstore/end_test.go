@@ -59,3 +59,18 @@ func TestAStartTellsWhatItHasDroppedFromTheEnd(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatAReusedFileHadBeforeIsNoBrokenRecord(t *testing.T) {
+	d, disk := &twin{rand: rand.New(rand.NewPCG(1, 0))}, vfs.NewCrashableMem()
+	s, _ := open(t, disk, "/log")
+	for i := range 1000 {
+		d.Base.Index += uint64(len(d.Entries)) // so that each full segment is reused
+		d.Entries = nil
+		entries := d.append(1)
+		clear(entries[0].GetData())
+		must(t, s.Save([]replica.Write{{State: d.State, Entries: entries}}, marker.Stamps{}))
+		if _, found := open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "/log"); found.Torn || !same(found.Disk, d.Disk) {
+			t.Fatalf("after write %d, a start finds %+v", i, found)
+		}
+	}
+}

@@ -75,6 +75,8 @@ type Store struct {
 	segments []segment // oldest first
 	file     vfs.File  // the last segment; nil until the first Save
 	offset   int64
+	// reusedBytes is the size that the file had from its earlier use, or 0.
+	reusedBytes int64
 	// next is the segment that a rotation which failed had begun, and perhaps given a spare's file.
 	next *segment
 
@@ -103,14 +105,17 @@ func (s *Store) Save(writes []replica.Write, stamps marker.Stamps) error {
 	}
 	current := &s.segments[len(s.segments)-1]
 	s.buffer = r.appendTo(s.buffer[:0], current.salt)
+	r.end = s.offset + int64(len(s.buffer))
+	if r.end < s.reusedBytes {
+		s.buffer = append(s.buffer, endMark...)
+	}
 	if _, err := s.file.WriteAt(s.buffer, s.offset); err != nil {
 		return failure("writing the log", err)
 	}
 	if err := s.file.SyncData(); err != nil {
 		return fmt.Errorf("syncing the log: %w", err)
 	}
-	s.offset += int64(len(s.buffer))
-	r.end = s.offset
+	s.offset = r.end
 	s.salvage = nil
 	if cap(s.buffer) > maxKeptBufferBytes {
 		s.buffer = nil
@@ -192,12 +197,17 @@ func (s *Store) rotate() error {
 	if err != nil {
 		return failure("starting a segment of the log", err)
 	}
+	info, err := file.Stat()
+	if err != nil {
+		return errors.Join(failure("starting a segment of the log", err), file.Close())
+	}
 	if s.file != nil {
 		err = s.file.Close()
 	}
 	s.segments = append(s.segments, *s.next)
 	s.file = file
 	s.offset = 0
+	s.reusedBytes = info.Size()
 	s.next = nil
 	return errors.Join(err, s.directory.Sync())
 }

@@ -148,6 +148,14 @@ func (r *Replica) excuseSilent() {
 			r.fence.Hear(name, r.fence.Question(), fence.Answer{Term: last.Term, Commit: last.Commit})
 		}
 	}
+	if !r.notes.Torn { // or a stranded node may have the very entries that this one has dropped
+		r.fence.PassOverStranded(r.known)
+	}
+}
+
+// isStranded says whether this node's roll call cannot end until a silent node is back, or an operator vouches.
+func (r *Replica) isStranded() bool {
+	return r.fence.Silent() && !r.vouched && !r.trustsOwnDisk() && slices.ContainsFunc(r.fence.Absent(), r.isSilent)
 }
 
 // hearsMajority says whether the voters whose recollections this process is facing could elect a leader.

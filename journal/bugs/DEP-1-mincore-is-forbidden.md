@@ -1,0 +1,9 @@
+# DEP-1. Under its systemd unit, a node never used its mappings
+
+State: fixed.
+
+**How it showed.** A reading of our assumptions about libraries found that `@system-service` lacks `mincore` in systemd 252. Every deployed node so paid for ordinary reads, and said nothing.
+
+**Fix.** The unit allows the call, and a node logs once if it is forbidden. This was not run under systemd itself.
+
+**Test.** `TestTheServiceAllowsEverySystemCallThatIsMadeByNumber`.
