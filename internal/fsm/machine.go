@@ -283,8 +283,15 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 
 	m.mu.Lock()
 	st := m.state
+	var erasedBeforeMs uint64
 	for i, c := range commands {
-		entries[i].Result = st.Apply(c)
+		outcome := st.Apply(c)
+		entries[i].Result = outcome
+		if c.Erases() && outcome.Refusal == nil {
+			erasedBeforeMs = st.ClockMs + 1
+		} else if c.Genesis != nil || c.BeginIncarnation != nil { // these repeat what a restore has undone
+			erasedBeforeMs = max(erasedBeforeMs, st.ErasedBeforeMs())
+		}
 		if c.Tick != nil {
 			m.checks = append(m.checks, latestCheck(st))
 		}
@@ -306,7 +313,7 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	if err != nil {
 		panic(err) // the ledger has just encoded it
 	}
-	m.uses.add(usesAt{uses: uses, first: first, last: mark.Index, cutoffMs: st.CutoffMs()}, st, members)
+	m.uses.add(usesAt{uses: uses, first: first, last: mark.Index, cutoffMs: st.CutoffMs(), erasedBeforeMs: erasedBeforeMs}, st, members)
 	if unsaved > maxUnsaved+int(m.savingExpired.Load())/expiredPerUnsaved {
 		_ = m.Saved(func(*state.Store) error { return nil }) // as in Run
 	}

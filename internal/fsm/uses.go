@@ -46,6 +46,8 @@ type usesAt struct {
 	uses        []exchange.Use
 	first, last uint64
 	cutoffMs    uint64
+	// erasedBeforeMs is 0 unless the entries have erased something.
+	erasedBeforeMs uint64
 	// held is the partitions whose uses count here.
 	held ledger.Partitions
 	// shifted takes up or lets go of the payloads in partitions that the entries gave to this node or took from it.
@@ -116,11 +118,22 @@ func (q *uses) countAt(at usesAt) {
 			}
 		}
 	}
+	if at.erasedBeforeMs != 0 {
+		q.erase(at.erasedBeforeMs)
+	}
 	// Only now, with every use up to this entry counted, is an unused payload known to be unused.
 	if at.last >= q.collectFrom && time.Now().After(q.collectAfter) {
 		q.payloads.Collect(at.cutoffMs)
 	}
 	q.counted.Store(at.last)
+}
+
+// erase allows a step of the clock for the stamp of a copy that was on its way here.
+func (q *uses) erase(beforeMs uint64) {
+	if beforeMs != 0 {
+		beforeMs += exchange.MaxStepMs
+	}
+	q.payloads.Erase(beforeMs)
 }
 
 // whole says whether the entries up to index have been counted, and every payload that they need is here.
@@ -190,6 +203,7 @@ func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Members
 			holder.Flush()
 		}
 	})
+	q.erase(st.ErasedBeforeMs())
 	if st.CheckIntact() == nil { // or the pass may have stopped short, and the node would seem to have all that it needs
 		q.counted.Store(index)
 	}

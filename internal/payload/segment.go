@@ -33,6 +33,8 @@ type segment struct {
 	syncedBytes atomic.Pointer[int64]
 	// faulty counts the copies here that are marked in part.faulty.
 	faulty atomic.Int32
+	// suspicions counts the reasons to think that the file has erased payloads: see erase.go.
+	suspicions atomic.Uint32
 	// coldness is how many more quick reads it takes until the segment is no longer cold: see inTurn.
 	coldness atomic.Int32
 	// coldReads has a token for each of its reads that is in the store's queue or beyond it.
@@ -44,16 +46,18 @@ type segment struct {
 
 	writer         vfs.File
 	end            int64    // where the next write goes
+	recordsEnd     int64    // where the last record ends
 	recordBytes    int64    // of all its records, dead ones too
 	inheritedBytes int64    // the file's size when it was taken over from a dead segment
 	oldest, newest uint64   // stamps
 	records        []record // until the index is on disk
 	unindexed      bool
 
-	sweptAt     time.Time
-	sweptCutoff uint64
-	sparseSince uint64    // the cutoff at which it became worth compacting, or 0
-	createdAt   time.Time // zero if it was on the disk at Open
+	sweptAt      time.Time
+	sweptCutoff  uint64
+	eraseTriedAt time.Time
+	sparseSince  uint64    // the cutoff at which it became worth compacting, or 0
+	createdAt    time.Time // zero if it was on the disk at Open
 }
 
 // count adds an entry to the segment's totals, or takes it away.
@@ -78,6 +82,7 @@ func (g *segment) note(records []record) {
 	for i := range records {
 		r := &records[i]
 		g.recordBytes += int64(r.bytes())
+		g.recordsEnd = max(g.recordsEnd, int64(r.offset)+int64(r.bytes()))
 		g.oldest, g.newest = min(g.oldest, r.stamp), max(g.newest, r.stamp)
 	}
 }
@@ -108,6 +113,8 @@ type spare struct {
 	mark  uint64
 	bytes int64
 	since time.Time
+	// retired is set if it may have erased payloads, and is only to be removed.
+	retired bool
 }
 
 func (ss *segments) init() { ss.byID.Store(&map[uint32]*segment{}) }
@@ -164,7 +171,7 @@ func (ss *segments) takeIdle(wanted func(*segment) bool) []*segment {
 func (ss *segments) popSpare() (sp spare, ok bool) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if n := len(ss.spares); n > 0 {
+	if n := len(ss.spares); n > 0 && !ss.spares[n-1].retired {
 		sp, ok, ss.spares = ss.spares[n-1], true, ss.spares[:n-1]
 	}
 	return sp, ok
@@ -174,6 +181,14 @@ func (ss *segments) pushSpare(sp spare) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	ss.spares = append(ss.spares, sp)
+}
+
+func (ss *segments) retireSpares() {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	for i := range ss.spares {
+		ss.spares[i].retired = true
+	}
 }
 
 // takeUnwantedSpares takes all if space is tight, and otherwise at most the oldest: removing a file can hold up

@@ -1,0 +1,87 @@
+package payload
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// finishErasure is settle, as if a long time passed between the segments too.
+func (s *Store) finishErasure() {
+	for range 4 * (s.Stats().Segments + 1) {
+		s.nextEraseAt = time.Time{}
+		for _, g := range s.segments.all() {
+			g.eraseTriedAt = time.Time{}
+		}
+		s.settle()
+	}
+}
+
+func isInAFile(t *testing.T, fs vfs.FS, item Item) bool {
+	names, err := fs.List(testDir)
+	must(t, err)
+	return slices.ContainsFunc(names, func(name string) bool {
+		f, err := fs.Open(fs.PathJoin(testDir, name))
+		must(t, err)
+		defer f.Close()
+		content, err := io.ReadAll(f)
+		must(t, err)
+		return bytes.Contains(content, item.Data)
+	})
+}
+
+func TestAnErasedPayloadThatWasPinnedLeavesTheFileToWhichItWasCopied(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openStill(t, fs)
+	items := newItems(20, 1000)
+	must(t, s.Put(items, 1))
+	recount(s, 0, items[2:]...)
+	unpin := s.Pin(digests(items[:1]), Firm)
+	s.Erase(5)
+	s.Collect(6)
+	s.finishErasure()
+	requireHas(t, s, true, items[0])
+	if isInAFile(t, fs, items[1]) {
+		t.Error("a pin has held up the erasure of another payload")
+	}
+	unpin()
+	s.finishErasure()
+	requireHas(t, s, true, items[2:]...)
+	if isInAFile(t, fs, items[0]) {
+		t.Error("the payload has outlasted its pin")
+	}
+
+	copied := s.Stats().CompactedBytes
+	s.Release(items[2].Digest, 7)
+	s.Collect(8)
+	s.finishErasure()
+	if s.Stats().CompactedBytes != copied {
+		t.Error("a payload that ended after the erasure had its file rewritten")
+	}
+}
+
+func TestAnErasedPayloadLeavesTheEndOfAReusedFile(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openStill(t, fs)
+	recount(s, 0)
+	erased, fresh := newItems(40, 1000), newItem(1000)
+	must(t, s.Put(erased, 1))
+	s.Collect(2)
+	s.settle()
+	must(t, s.Put([]Item{fresh}, 9))
+	s.Hold(fresh.Digest, 0, 1)
+	if s.Stats().Payloads != 1 || !isInAFile(t, fs, erased[39]) {
+		t.Fatal("no file has been reused")
+	}
+	s.Erase(5)
+	s.Collect(6)
+	s.finishErasure()
+	requireHas(t, s, true, fresh)
+	if isInAFile(t, fs, erased[39]) {
+		t.Error("it is still there")
+	}
+}
