@@ -211,17 +211,23 @@ func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err er
 	if h := s.db.head.Load(); withoutArchive && s.db.damaged() == nil && h.Archived > 0 {
 		shared = h
 	}
+	fill := func(db *database) error {
+		err := readRows(db, in)
+		if err == nil && withoutArchive {
+			err = s.inheritArchive(db, shared)
+		}
+		if err == nil {
+			st, at, err = db.load()
+		}
+		return err
+	}
 	if err == nil {
-		err = s.replace(shared != nil, func(db *database) error {
-			err := readRows(db, in)
-			if err == nil && withoutArchive {
-				err = s.inheritArchive(db, shared)
-			}
-			if err == nil {
-				st, at, err = db.load()
-			}
-			return err
-		})
+		err = s.replace(shared != nil, fill)
+	}
+	if errors.Is(err, errNotShared) {
+		s.log.Warn("the archive will be copied", "error", err)
+		shared = nil
+		err = s.replace(false, fill)
 	}
 	if err != nil {
 		return nil, Position{}, fmt.Errorf("restoring the state from a snapshot: %w", err)
