@@ -127,13 +127,15 @@ func recordChange(cmd *cobra.Command, dir, cluster string, after wire.Retirement
 
 // interruptedOverride gives the incarnation of the override after which the refusing node serves,
 // if its files are still to be written, or else 0.
-// The note in the authority's file is a command's last step. But a restore, or a repeat that names another member, raises that note too.
-func interruptedOverride(err error, dir string, file *config.Node, noted uint32) uint32 {
-	refusal := wire.AsRefusal(err)
-	if refusal == nil || file == nil {
+// The note in the authority's file is a command's last step. But a restore raises that note too.
+func interruptedOverride(plan wire.OverridePlan, err error, dir string, file *config.Node, noted uint32) uint32 {
+	incarnation := plan.Incarnation
+	if refusal := wire.AsRefusal(err); refusal != nil {
+		incarnation = uint32(refusal.Numbers["overridden"])
+	}
+	if plan.Possible || file == nil {
 		return 0
 	}
-	incarnation := uint32(refusal.Numbers["overridden"])
 	if incarnation > noted || config.AwaitsReinstatement(dir, file, wire.FirstSuccessionIn(incarnation)) {
 		return incarnation
 	}

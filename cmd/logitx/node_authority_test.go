@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/config"
@@ -55,10 +56,12 @@ func TestNoChangeOfNodesIsMadeWithoutTheAuthority(t *testing.T) {
 		t.Fatalf("the cluster has %d members", members)
 	}
 
+	before, _ := wire.IncarnationAt(time.Now(), 0)
 	d.run("node remove node3 --dir safe --timeout 2m")
+	after, _ := wire.IncarnationAt(time.Now(), 0)
 	d.run("renew --dir safe safe/node1.json")
 	// A number from the clock has the second above the epoch.
-	if revoked := must(config.Load(d.file("safe/node1.json"))).SignedRetirements()["node3"]; revoked == 0 || revoked >= 1<<wire.EpochBits {
+	if revoked := must(config.Load(d.file("safe/node1.json"))).SignedRetirements()["node3"]; revoked <= wire.FirstSuccessionIn(before) || revoked >= wire.FirstSuccessionIn(after+1) {
 		t.Errorf("node1 tells clients that the certificates of node3 below %d have ended", revoked)
 	}
 }

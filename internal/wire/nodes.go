@@ -154,6 +154,7 @@ type OverridePlan struct {
 	LiveUploads int `json:"live_uploads"`
 	LostUploads int `json:"lost_uploads"`
 	// Incarnation is the one that the override has begun, if it was confirmed.
+	// If none is possible, it is that of the override at this node by which it serves, if any.
 	Incarnation uint32 `json:"history,omitzero"`
 }
 
