@@ -83,6 +83,10 @@ class Cluster:
         cluster = json.loads((self.directory / "node1.json").read_text())["cluster"]
         for marker in Path("/dev/shm").glob(f"logitx-{cluster}-*"):
             shutil.rmtree(marker)
+        for log in [self.directory.parent / f"{self.directory.name}.log", *self.directory.glob("node*.log")]:
+            for line in log.read_text(errors="replace").splitlines():
+                if "a bug in logitx has ended" in line:  # a node outlives such a panic, so nothing else may show it
+                    raise RuntimeError(f"{log}: {line}")
 
     def run(self, *args: object) -> str:
         env = {**os.environ, "LOGITX_CREDENTIALS": str(self.admin)}

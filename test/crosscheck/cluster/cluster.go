@@ -94,6 +94,9 @@ func SetMarkerDir(file, dir string) error {
 func (c *Cluster) Stop() {
 	c.kill(c.all())
 	for _, n := range c.all() {
+		if log, _ := os.ReadFile(c.path(n, ".log")); strings.Contains(string(log), "a bug in logitx has ended") {
+			c.keep(fmt.Errorf("node%d has outlived a panic: see %s", n+1, c.path(n, ".log")))
+		}
 		syscall.Unmount(c.path(n, ""), 0)
 		os.Remove(c.path(n, ".disk"))
 		os.RemoveAll(c.path(n, ""))

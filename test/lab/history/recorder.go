@@ -86,7 +86,11 @@ func (r *Recorder) attempt(a Attempt, answer *wire.Answer, err error) {
 			r.Garbled(a.Call, "receipt %+v for %+v", answer.Receipt, a.Upload)
 		}
 	case answer.Refusal != nil && answer.Receipt == nil:
-		a.Outcome = r.failure(a.Call, answer.Refusal)
+		if answer.Refusal.Reason == wire.UnknownShard { // it sets an upload aside, but is final from a node before release 0.3
+			a.Outcome = Refused(wire.UnknownShard)
+		} else {
+			a.Outcome = r.failure(a.Call, answer.Refusal)
+		}
 	default:
 		r.Garbled(a.Call, "the answer to %+v is not exactly one of a receipt and a refusal", a.Upload)
 	}
