@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +13,7 @@ import (
 	"github.com/lanternway/logitx/internal/cli/audit"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
+	"github.com/lanternway/logitx/internal/cli/manifest"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -53,8 +53,8 @@ The command changes nothing in the cluster, and draws other items each time.`,
 		if reference.ValidationItems == 0 {
 			return fmt.Errorf("exchange %s has no validation set, which an audit needs\nNext: give it one with \"logitx exchange replace-validation\"", args[0])
 		}
-		if *folder != "" && isInside(*folder, *out) {
-			return fmt.Errorf("%s is in the folder that the sites are given; write it elsewhere", *out)
+		if err := manifest.CheckOutside(*out); err != nil {
+			return err
 		}
 		if !cmd.Flags().Changed("per-shard") {
 			*perShard = reference.UsualPerShard()
@@ -75,12 +75,6 @@ The command changes nothing in the cluster, and draws other items each time.`,
 	})
 }
 
-func isInside(folder, file string) bool {
-	folder, _ = filepath.Abs(folder)
-	file, _ = filepath.Abs(file)
-	return strings.HasPrefix(file, folder+string(filepath.Separator))
-}
-
 func auditLoadCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "load NAME FILE", Short: "Add the labels in a CSV file to the audit", Args: console.Arguments(2),
@@ -95,6 +89,9 @@ for a generation, and for four times as long each further time. docs/guides/qual
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		reference, err := referenceOf(ctx, c, args[0], *folder)
 		if err != nil {
+			return err
+		}
+		if err := manifest.CheckOutside(args[1]); err != nil {
 			return err
 		}
 		labels, ignored, err := reference.ReadTable(args[1])

@@ -84,6 +84,9 @@ func exchangeCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if created, err = validation.pin(ctx, c, created); err != nil {
+			return err
+		}
 		warnOfRareClasses(cmd, x.Classes, x.ValidationLabels)
 		return printExchange(cmd.OutOrStdout(), created, *asJSON)
 	})

@@ -92,7 +92,7 @@ The items are in the order of their paths, or of the rows of --csv. No cluster i
 		if len(validationItems) > 0 {
 			built.Validation, err = manifest.BuildValidation(args[0], wire.InitialValidationSet, validationItems, chosen.with...)
 			if err != nil {
-				return err
+				return errors.Join(err, manifest.Abandon(args[0]))
 			}
 		}
 		return built.print(cmd.OutOrStdout(), *asJSON)
@@ -237,6 +237,10 @@ func describeValidationItems(cmd *cobra.Command, root string, x wire.Exchange) (
 	}
 	if err == nil && v.Items != int(x.ValidationItems) {
 		err = fmt.Errorf("the manifest lists %d items of the validation set %s, and exchange %s has labels for %d", v.Items, v.Set, x.Name, x.ValidationItems)
+	}
+	if err == nil && x.ValidationManifest != (wire.Digest{}) && x.ValidationManifest != v.Digest {
+		err = fmt.Errorf("the manifest's list of the validation set %s is not the one that the labels of exchange %s are for\n"+
+			"Next: put that list back, or list these items under a new --set and give their labels to \"logitx exchange replace-validation\"", v.Set, x.Name)
 	}
 	return v, err
 }

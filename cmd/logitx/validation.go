@@ -22,7 +22,11 @@ import (
 )
 
 // validationFlags say where the labels of a validation set are.
-type validationFlags struct{ file, manifest string }
+type validationFlags struct {
+	file, manifest string
+	// joined is the list of items in whose order a table's labels have been read.
+	joined *wire.ValidationManifest
+}
 
 func newValidationFlags(cmd *cobra.Command) *validationFlags {
 	var v validationFlags
@@ -34,6 +38,9 @@ func newValidationFlags(cmd *cobra.Command) *validationFlags {
 
 // read gives the labels of a set, for an exchange with these settings.
 func (v *validationFlags) read(cmd *cobra.Command, set string, x wire.Settings) ([]byte, error) {
+	if err := manifest.CheckOutside(v.file); err != nil {
+		return nil, err
+	}
 	if v.manifest != "" {
 		return v.readTable(cmd, set, x)
 	}
@@ -59,7 +66,7 @@ func (v *validationFlags) readTable(cmd *cobra.Command, set string, x wire.Setti
 	if strings.EqualFold(filepath.Ext(v.file), ".npy") {
 		return nil, fmt.Errorf("%s is an array, which has no names to join with the manifest\nNext: give a table, or leave out --manifest if the rows are in the manifest's order", v.file)
 	}
-	files, err := manifest.ValidationItems(v.manifest, set)
+	files, digest, err := manifest.ValidationItems(v.manifest, set)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no manifest of the validation set %s\nNext: write one with \"logitx manifest build --validation\" or \"logitx manifest add-validation\"", v.manifest, set)
 	} else if err != nil {
@@ -73,7 +80,16 @@ func (v *validationFlags) readTable(cmd *cobra.Command, set string, x wire.Setti
 	if blanks := bytes.Count(all, []byte{wire.NotLabelled}); blanks > 0 {
 		cmd.PrintErrf("logitx: %d of the %d labels are blank or have no row, and no model is scored on those\n", blanks, len(all))
 	}
+	v.joined = &wire.ValidationManifest{Set: set, Digest: digest}
 	return all, nil
+}
+
+// pin ties the labels that an exchange has just taken to their items, so that no later list can take their place.
+func (v *validationFlags) pin(ctx context.Context, c *client.Client, x wire.Exchange) (wire.Exchange, error) {
+	if v.joined == nil {
+		return x, nil
+	}
+	return c.ChangeExchange(ctx, x.Name, wire.ExchangeChange{ValidationManifest: v.joined})
 }
 
 func warnOfIgnoredColumns(cmd *cobra.Command, headings []string, exchange string) {
@@ -121,6 +137,9 @@ new set, or for at most the staleness bound. Predictions of the old set are refu
 		}
 		x, err = c.ReplaceValidationSet(ctx, x.Name, wire.ValidationSet{Name: *name, Labels: labels, Classes: uint32(len(x.Classes))})
 		if err != nil {
+			return err
+		}
+		if x, err = validation.pin(ctx, c, x); err != nil {
 			return err
 		}
 		warnOfRareClasses(cmd, x.Classes, labels)

@@ -23,6 +23,8 @@ const (
 
 var otherFileColumns = []string{"path", "filename", "image", "image index"}
 
+func fileColumns() []string { return append([]string{FileColumn}, otherFileColumns...) }
+
 // A Set is the items and classes that a table may speak of.
 type Set struct {
 	Classes     []string
@@ -37,7 +39,7 @@ type Set struct {
 
 // Read gives the labels that a table has. It also gives the headings that it has passed over.
 func (s Set) Read(file string) (labels wire.AuditChange, ignored []string, err error) {
-	keys := append([]string{FileColumn}, otherFileColumns...)
+	keys := fileColumns()
 	if s.Numbered > 0 {
 		keys = append(keys, ItemColumn)
 	}
@@ -46,9 +48,8 @@ func (s Set) Read(file string) (labels wire.AuditChange, ignored []string, err e
 		return labels, nil, err
 	}
 	key, find := s.finder(t)
-	columns := make([]int, len(s.Classes))
+	columns := t.Columns(s.Classes)
 	for class, name := range s.Classes {
-		columns[class] = t.Column(name, "'"+name) // as a name that looks like a formula is written
 		if columns[class] == key {
 			columns[class] = -1
 		}
@@ -116,7 +117,10 @@ func (s Set) labelsOf(t *sheet.Table, row sheet.Row, columns []int) []byte {
 // finder gives the column that names the items, and a function that looks up a row's or notes a fault.
 func (s Set) finder(t *sheet.Table) (key int, find func(sheet.Row) (uint64, bool)) {
 	files, numbers := t.Column(FileColumn, otherFileColumns...), t.Column(ItemColumn)
-	if all := s.Numbered; all > 0 && numbers >= 0 && (files < 0 || s.Files == nil) {
+	if all := s.Numbered; all > 0 && numbers >= 0 && files < 0 {
+		if heading := t.Headings[numbers]; heading != ItemColumn && countsRows(t, numbers) {
+			t.Fault(0, "the column %q counts the rows; if those are really the items' numbers, which begin with 0, head it %q", heading, ItemColumn)
+		}
 		return numbers, func(row sheet.Row) (uint64, bool) {
 			item, err := strconv.ParseUint(strings.TrimSuffix(row.Cell(numbers), ".0"), 10, 64)
 			if err != nil || item >= all {
@@ -159,6 +163,15 @@ func (s Set) finder(t *sheet.Table) (key int, find func(sheet.Row) (uint64, bool
 		}
 		return item, found
 	}
+}
+
+func countsRows(t *sheet.Table, column int) bool {
+	for i, row := range t.Rows {
+		if row.Cell(column) != strconv.Itoa(i+1) {
+			return false
+		}
+	}
+	return len(t.Rows) > 1
 }
 
 // plainPath is the same for the ways in which Windows, macOS and a drawn audit spell one path.

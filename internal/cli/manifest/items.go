@@ -1,5 +1,7 @@
 package manifest
 
+import "github.com/lanternway/logitx/internal/wire"
+
 // Items gives the path of every item of the reference set under root, in the order of the shards and their rows.
 func Items(root string) (items []string, err error) {
 	top, err := hashIndex(root)
@@ -20,14 +22,14 @@ func Items(root string) (items []string, err error) {
 	return items, nil
 }
 
-// ValidationItems gives the paths of a validation set's items, in the order in which sites predict them.
-func ValidationItems(root, set string) ([]string, error) {
+// ValidationItems gives the paths of a validation set's items, in the order in which sites predict them, and the digest of that list.
+func ValidationItems(root, set string) ([]string, wire.Digest, error) {
 	file, err := hash(root, validationName(set))
 	if err != nil {
-		return nil, err
+		return nil, wire.Digest{}, err
 	}
 	part, err := read(root, file)
-	return appendItems(nil, part), err
+	return appendItems(nil, part), file.digest, err
 }
 
 func appendItems(items []string, part []line) []string {

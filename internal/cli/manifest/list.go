@@ -13,7 +13,7 @@ import (
 )
 
 // ListFolder gives the files under root whose names match the pattern, in the byte order of their paths.
-// Hidden files and folders, and the manifest, are left out.
+// Hidden files and folders, the manifest, and the further files of WFDB records are left out.
 func ListFolder(root, pattern string) (items []string, err error) {
 	err = fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || name == "." {
@@ -33,7 +33,19 @@ func ListFolder(root, pattern string) (items []string, err error) {
 		return nil, fmt.Errorf("listing %s: %w", root, err)
 	}
 	slices.Sort(items)
-	return items, nil
+	return withoutPartsOfRecords(root, items), nil
+}
+
+// withoutPartsOfRecords leaves out the files that a WFDB header among the items names, such as its segments' headers.
+func withoutPartsOfRecords(root string, items []string) []string {
+	named := map[string]bool{}
+	for _, item := range items {
+		files, _ := furtherFiles(root, item, nil) // hashItems reports a bad header, if it is taken
+		for _, file := range files {
+			named[file] = true
+		}
+	}
+	return slices.DeleteFunc(items, func(item string) bool { return named[item] })
 }
 
 // Under divides items into those in a subfolder and the others.

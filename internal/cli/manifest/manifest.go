@@ -60,6 +60,9 @@ func Build(ctx context.Context, root string, items []string, itemsPerShard int, 
 	return buildAfter(ctx, root, nil, items, itemsPerShard, with)
 }
 
+// Abandon undoes a Build, so that it can be repeated.
+func Abandon(root string) error { return os.Remove(filepath.Join(root, indexName)) }
+
 // buildAfter writes the shards that follow those of an index.
 func buildAfter(ctx context.Context, root string, earlier []line, items []string, itemsPerShard int, with []string) (Summary, error) {
 	if err := checkItems(items, itemsPerShard); err != nil {
@@ -154,7 +157,7 @@ func hashItems(root string, items, with []string) ([]line, error) {
 			part = append(part, l)
 		}
 	}
-	return part, nil
+	return part, refuseLabels(root, part)
 }
 
 // Describe checks every part under root against the index. It does not read the items.

@@ -45,6 +45,9 @@ func Pack(ctx context.Context, root, out string) (Packed, error) {
 		if err != nil {
 			return err
 		}
+		if err := refuseLabels(root, files); err != nil { // an earlier release may have written the manifest
+			return err
+		}
 		size, err := packListing(root, out, parts[i], files)
 		total.Add(size)
 		return err

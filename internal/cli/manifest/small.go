@@ -2,7 +2,6 @@ package manifest
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"golang.org/x/image/draw"
@@ -45,8 +45,16 @@ func DescribeSmall(root string, original Validation) (*wire.SmallCopy, error) {
 	if err != nil {
 		return nil, err
 	}
-	if whole, err := Describe(root); err != nil || whole.Shards != m.Shards {
-		return nil, cmp.Or(err, errors.New(`the small copy lacks some shards; run "logitx manifest pack --small" again, and then this`))
+	top, err := hashIndex(root)
+	if err != nil {
+		return nil, err
+	}
+	shards, err := read(root, top)
+	if err != nil {
+		return nil, err
+	}
+	if len(shards) != m.Shards || slices.ContainsFunc(shards, func(shard line) bool { return !isShrunk(root, shard) }) {
+		return nil, errors.New(`the small copy lacks some shards, or was made of other items; run "logitx manifest pack --small" again, and then this`)
 	}
 	pin := &wire.SmallCopy{Manifest: m.Digest}
 	if original.Items == 0 {
@@ -64,7 +72,7 @@ func DescribeSmall(root string, original Validation) (*wire.SmallCopy, error) {
 	return pin, nil
 }
 
-// isShrunk goes by the original's digest, since a validation set's name can come back with other items.
+// isShrunk goes by the original's digest, since a shard's number or a validation set's name can come back with other items.
 func isShrunk(root string, original line) bool {
 	of, _ := os.ReadFile(originalsDigestFile(root, original))
 	return string(of) == original.digest.String()

@@ -61,6 +61,18 @@ func Labels(file []byte, classes int) ([]byte, error) {
 	return labels, nil
 }
 
+// AreLabels says whether Labels would take a file for some number of classes, and find both a 0 and a 1 in it.
+func AreLabels(file []byte) bool {
+	header, _, _ := split(file)
+	shape := shapePattern.FindStringSubmatch(header)
+	if shape == nil {
+		return false
+	}
+	classes, _ := strconv.Atoi(shape[2])
+	labels, err := Labels(file, classes)
+	return err == nil && slices.Contains(labels, 0) && slices.Contains(labels, 1)
+}
+
 const magic = "\x93NUMPY"
 
 // Is says whether a file begins as a .npy file does.

@@ -52,7 +52,17 @@ func (r Row) Cell(column int) string {
 
 // Open reads the table in a file. Its headings are the first row that has one of the keys, as Fold compares them.
 func Open(path string, keys ...string) (*Table, error) {
-	text, err := readText(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return Read(file, path, keys...)
+}
+
+// Read is Open for the content of the file at path.
+func Read(content io.Reader, path string, keys ...string) (*Table, error) {
+	text, err := readText(content, path)
 	if err != nil {
 		return nil, err
 	}
@@ -75,13 +85,8 @@ func Open(path string, keys ...string) (*Table, error) {
 	return t, nil
 }
 
-func readText(path string) (string, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, encoding.BOMOverride(encoding.UTF8.NewDecoder())), maxBytes+1))
+func readText(content io.Reader, path string) (string, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(content, encoding.BOMOverride(encoding.UTF8.NewDecoder())), maxBytes+1))
 	if err != nil {
 		return "", err
 	}
@@ -146,7 +151,36 @@ func (t *Table) Column(name string, others ...string) int {
 	exact := func(heading string) bool { return heading == name }
 	folded := func(heading string) bool { return isOneOf(heading, []string{name}) }
 	other := func(heading string) bool { return isOneOf(heading, others) }
-	for _, matches := range []func(string) bool{exact, folded, other} {
+	return t.find(name, exact, folded, other)
+}
+
+// Columns is Column for each of some names, and gives no column to two of them. Names that Fold takes for one must be spelt exactly.
+func (t *Table) Columns(names []string) []int {
+	alike := map[string][]string{}
+	for _, name := range names {
+		alike[Fold(name)] = append(alike[Fold(name)], name)
+	}
+	columns := make([]int, len(names))
+	for i, name := range names {
+		if len(alike[Fold(name)]) == 1 {
+			columns[i] = t.Column(name)
+		} else { // a name that looks like a formula is written behind an apostrophe
+			columns[i] = t.find(name, func(heading string) bool {
+				return heading == name || heading == "'"+name && !slices.Contains(names, heading)
+			})
+		}
+	}
+	for column, heading := range t.Headings {
+		if meant := alike[Fold(heading)]; len(meant) > 1 && !slices.Contains(columns, column) {
+			t.Fault(t.headingLine, "the heading %q could mean any of %q; spell it exactly", heading, meant)
+		}
+	}
+	return columns
+}
+
+// find tries some ways of matching a heading, in order.
+func (t *Table) find(name string, ways ...func(heading string) bool) int {
+	for _, matches := range ways {
 		column := slices.IndexFunc(t.Headings, matches)
 		if column < 0 {
 			continue
@@ -175,12 +209,15 @@ func (t *Table) Text(row Row, column int) string {
 	return cell
 }
 
+// formattedDigit matches 0 and 1 as spreadsheets and NumPy write them, such as "1,00" and "1.000e+00".
+var formattedDigit = regexp.MustCompile(`^([01])([.,]0*)?(e[+-]?0+)?$`)
+
 // Label reads a cell that says whether an item is of a class. An empty cell is not known, and anything unclear is a fault.
 func (t *Table) Label(row Row, column int) (present, known bool) {
-	switch cell := row.Cell(column); strings.ToLower(cell) {
-	case "1", "1.0", "1,0", "1.00", "1,00", "yes", "y", "true":
+	switch cell := row.Cell(column); formattedDigit.ReplaceAllString(strings.ToLower(cell), "$1") {
+	case "1", "yes", "y", "true":
 		return true, true
-	case "0", "0.0", "0,0", "0.00", "0,00", "no", "n", "false":
+	case "0", "no", "n", "false":
 		return false, true
 	case "", "na", "n/a", "#n/a", "nan", "null", "?":
 	default:

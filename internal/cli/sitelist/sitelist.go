@@ -5,6 +5,7 @@ package sitelist
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -22,8 +23,8 @@ var (
 	regionHeadings = []string{"region", "district", "province", "county"}
 )
 
-// notRegions are what a spreadsheet or a person puts where there is no value, folded.
-var notRegions = []string{"na", "nan", "null", "none", "unknown"}
+// noValue matches what a program or a person puts where there is no value. Nan is a province, and NaN is not.
+var noValue = regexp.MustCompile(`^(NA|na|<NA>|NaN|nan|(?i:#?n[/.]a\.?|\(?(null|none|unknown)\)?))$`)
 
 // Options say what the table leaves open.
 type Options struct {
@@ -67,6 +68,7 @@ type reader struct {
 	Options
 	name, kind, region int
 	regions            Regions
+	enrolledRegions    map[string]bool
 	plan               Plan
 }
 
@@ -87,8 +89,12 @@ func Read(path string, enrolled []wire.Site, options Options) (Plan, error) {
 		table.Fault(0, "it lists no sites")
 	}
 	byName := map[string]*wire.Site{}
+	r.enrolledRegions = map[string]bool{}
 	for i, site := range enrolled {
 		byName[site.Name] = &enrolled[i]
+		if site.Region != "" {
+			r.enrolledRegions[site.Region] = true
+		}
 	}
 	total := len(enrolled)
 	for _, row := range table.Rows {
@@ -158,14 +164,16 @@ func (r *reader) regionOf(row sheet.Row, enrolled *wire.Site) string {
 		return enrolled.Region
 	}
 	typed := r.Text(row, r.region)
-	if key := sheet.Fold(typed); key == "" || slices.Contains(notRegions, key) {
-		typed = ""
+	meant := typed
+	if sheet.Fold(typed) == "" || noValue.MatchString(typed) && !r.enrolledRegions[typed] {
+		meant = ""
 		if r.Region != nil {
-			typed = *r.Region
+			meant = *r.Region
 		}
 	}
-	region := r.regions.Spell(typed)
-	if region != norm.NFC.String(typed) && region != "" {
+	typed = cmp.Or(typed, meant)
+	region := r.regions.Spell(meant)
+	if region != norm.NFC.String(typed) {
 		r.plan.Respelled[typed] = region
 	}
 	if len(region) > wire.MaxRegionBytes {
@@ -174,9 +182,9 @@ func (r *reader) regionOf(row sheet.Row, enrolled *wire.Site) string {
 	return region
 }
 
-// checkClinicsHaveRegions takes a gap in a column that is otherwise in use for a mistake, which would give that clinic a voice of its own.
+// checkClinicsHaveRegions refuses a gap, which would give that clinic a voice of its own, unless neither the table nor the exchange has regions.
 func (r *reader) checkClinicsHaveRegions() {
-	if r.Region != nil || !slices.ContainsFunc(r.plan.Sites, func(s Site) bool { return s.Region != "" }) {
+	if r.Region != nil || r.region < 0 && len(r.enrolledRegions) == 0 {
 		return
 	}
 	for _, site := range r.plan.Sites {

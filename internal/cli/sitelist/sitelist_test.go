@@ -39,7 +39,6 @@ func TestASheetAsPeopleSaveItEnrolsTheSameNetwork(t *testing.T) {
 
 func TestColumnsMayBeLeftOutWhenNothingElseCouldBeThem(t *testing.T) {
 	for text, want := range map[string]string{
-		"name,kind\na,clinic\n": "a clinic ", "name,kind,region\na,clinic,\n": "a clinic ",
 		"name\nmercy\n": "mercy hospital North", "name,region\nmercy,x\n": "mercy hospital x", "name,kind\nmercy,clinic\n": "mercy clinic North",
 	} {
 		if got, err := read(t, text, Options{Update: true}, wire.Site{Name: "mercy", Kind: wire.Hospital, Region: "North"}); got != want || err != nil {
@@ -82,5 +81,21 @@ func TestATablePastTheLimitOfSitesIsRefusedBeforeAnythingIsWritten(t *testing.T)
 	}
 	if _, err := read(t, "name,kind\na,clinic\nb,clinic\n", Options{}, enrolled...); err == nil || !strings.Contains(err.Error(), "limit of 65536") {
 		t.Errorf("one site too many gives %v", err)
+	}
+}
+
+func TestNoRegionIsGuessedOrTakenForAGap(t *testing.T) {
+	mercy := wire.Site{Name: "mercy", Kind: wire.Clinic, Region: "NA"}
+	for _, text := range []string{"name,kind\na,clinic", "name,kind,region\na,clinic,", "name,region\nmercy,#N/A", "name,kind,region\na,clinic,NaN"} {
+		if got, err := read(t, text, Options{Update: true}, mercy); err == nil || !strings.Contains(err.Error(), "has no region") {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+	if got, err := read(t, "name,kind\na,clinic", Options{}); got != "a clinic " || err != nil {
+		t.Errorf("in an exchange with no regions: %q, %v", got, err)
+	}
+	got, err := read(t, "name,kind,province\na,clinic,Nan\nb,clinic,NA\nc,clinic,nan", Options{Region: new("Lampang")}, mercy)
+	if got != "a clinic Nan; b clinic NA; c clinic Lampang" || err != nil {
+		t.Errorf("got %q, %v", got, err)
 	}
 }

@@ -1,0 +1,47 @@
+package labels
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/logitx/internal/cli/npy"
+	"github.com/lanternway/logitx/internal/cli/sheet"
+)
+
+const (
+	// headBytes is room for a table's titles and headings.
+	headBytes = 8 << 10
+	// largestArrayBytes is more than the most validation labels take, at eight bytes each.
+	largestArrayBytes = 9 << 20
+)
+
+var spreadsheetExtensions = []string{".xlsx", ".xlsm", ".xlsb", ".xls", ".ods", ".numbers"}
+
+// MayBeIn says whether a file is a spreadsheet, a table whose rows name items, or an array of 0s and 1s.
+func MayBeIn(path string) (bool, error) {
+	if slices.Contains(spreadsheetExtensions, strings.ToLower(filepath.Ext(path))) {
+		return true, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	head, err := io.ReadAll(io.LimitReader(file, headBytes))
+	switch {
+	case err != nil:
+		return false, err
+	case npy.Is(head):
+		rest, err := io.ReadAll(io.LimitReader(file, largestArrayBytes))
+		return npy.AreLabels(append(head, rest...)), err
+	case strings.HasPrefix(http.DetectContentType(head), "text/"):
+		_, noHeadings := sheet.Read(bytes.NewReader(head), path, append(fileColumns(), ItemColumn)...)
+		return noHeadings == nil, nil
+	}
+	return false, nil
+}

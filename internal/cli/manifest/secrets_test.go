@@ -1,0 +1,66 @@
+package manifest
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func put(t *testing.T, root, name, content string) {
+	t.Helper()
+	if err := writeFile(filepath.Join(root, name), []byte(content)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func array(values string) string {
+	const header = "{'descr': '|u1', 'fortran_order': False, 'shape': (2, 2), }\n"
+	return "\x93NUMPY\x01\x00" + string([]byte{byte(len(header)), 0}) + header + values
+}
+
+func TestLabelsAreNeitherListedNorPacked(t *testing.T) {
+	for name, content := range map[string]string{
+		"labels.csv":      "file,nodule\na,1\n",
+		"no-headings.CSV": "a,1\nb,0\n",
+		"labels.csv~":     "Spring\r\n\r\nImage Index;nodule\r\na;1\r\n",
+		"unicode.txt":     "\xff\xfei\x00t\x00e\x00m\x00\t\x00n\x00\n\x00",
+		"labels.xlsx":     "PK",
+		"labels.npy":      array("\x00\x01\x01\x00"),
+	} {
+		root := folder(t, "a", "b")
+		put(t, root, name, content)
+		items := []string{"a", "b", name}
+		expectRefused := func(what string, err error) {
+			if err == nil || !strings.Contains(err.Error(), name+`" is listed with the items`) {
+				t.Errorf("%s with %s: %v", what, name, err)
+			}
+		}
+		_, err := Build(t.Context(), root, items, 3)
+		expectRefused("a shard", err)
+		_, err = BuildValidation(root, "spring", items)
+		expectRefused("a validation set", err)
+
+		var part []line // as an earlier release wrote it
+		for _, item := range items {
+			l, _ := hash(root, item)
+			part = append(part, l)
+		}
+		listing, _ := write(root, partName(0), part)
+		if _, err := write(root, indexName, []line{listing}); err != nil {
+			t.Fatal(err)
+		}
+		_, err = Pack(t.Context(), root, t.TempDir())
+		expectRefused("an archive", err)
+	}
+}
+
+func TestItemsMayBeTablesOrArrays(t *testing.T) {
+	for extension, content := range map[string]string{".csv": "I,II\n0.1,0.2\n", ".npy": array("\x00\x01\x01\x00")} {
+		root := t.TempDir()
+		put(t, root, "a"+extension, content)
+		put(t, root, "b"+extension, content)
+		if _, err := Build(t.Context(), root, []string{"a" + extension, "b" + extension}, 2); err != nil {
+			t.Error(err)
+		}
+	}
+}
