@@ -17,7 +17,7 @@ func (c *cluster) cutPower(numbers ...int) {
 
 func TestAMixedClusterTakesAVouchAndItsNodesCanGoBack(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, needReleases(t), 4)
+	c := newCluster(t, needReleases(t, level0), 4)
 	c.found(3, c.old, []string{"init"}, c.old)
 	c.install(1, c.new, restart)
 	c.install(3, c.new, reboot)
@@ -46,20 +46,21 @@ func TestAMixedClusterTakesAVouchAndItsNodesCanGoBack(t *testing.T) {
 }
 
 func TestASoleNodeNeedsNoOperatorForGoingBackAndForth(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, needReleases(t), 1)
-	c.found(1, c.old, []string{"init"}, c.old)
-	for _, program := range []string{c.new, c.old, c.new} {
-		c.cutPower(1)
-		c.start(1, program)
-		c.awaitHealth()
-	}
+	forEachLevel(t, func(t *testing.T, commit string) {
+		c := newCluster(t, needReleases(t, commit), 1)
+		c.found(1, c.old, []string{"init"}, c.old)
+		for _, program := range []string{c.new, c.old, c.new} {
+			c.cutPower(1)
+			c.start(1, program)
+			c.awaitHealth()
+		}
+	})
 }
 
 // The old release notes no holder, and leaves the anchor as it was.
 func TestAVouchAsksAboutADepositThatTheOldReleaseMade(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, needReleases(t), 3)
+	c := newCluster(t, needReleases(t, level0), 3)
 	c.found(3, c.old, []string{"init"}, c.old)
 	c.install(1, c.new, restart)
 	time.Sleep(2 * time.Second) // for an anchor that names no holder

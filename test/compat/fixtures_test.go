@@ -28,8 +28,24 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// level0 is the last release of level 0.
-const level0 = "14aac4f5"
+// These are the last releases of their levels.
+const (
+	level0 = "14aac4f5"
+	level1 = "16fe8aef"
+)
+
+var levelOf = map[string]wire.Level{level0: wire.Level0, level1: wire.Level1}
+
+// forEachLevel runs a test for the last release of each earlier level, in parallel.
+func forEachLevel(t *testing.T, test func(t *testing.T, commit string)) {
+	t.Parallel()
+	for _, commit := range slices.Sorted(maps.Keys(levelOf)) {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, commit)
+		})
+	}
+}
 
 // timeout only ends a test that is stuck.
 const timeout = 2 * time.Minute

@@ -10,7 +10,7 @@ import (
 
 // node1 has the earlier release and node2 this one. Each answers a replacement, from a set-up directory that knows of no earlier one.
 func TestAMixedClusterReplacesANodeAndKeepsTheOldReleasesRemovals(t *testing.T) {
-	r := needReleases(t)
+	r := needReleases(t, level0)
 	t.Parallel()
 	c := newCluster(t, r, 3)
 	c.found(3, c.old, []string{"init"}, c.old)

@@ -7,13 +7,16 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
-// releases has the programs of the last release of level 0, and of this one.
+// releases has the programs of the last release of an earlier level, and of this one.
 type releases struct {
 	old, new string
 	// oldPython is the folder with the old package.
 	oldPython string
+	oldLevel  wire.Level
 }
 
 // programs is a directory for this run's build.
@@ -25,23 +28,27 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func needReleases(t *testing.T) releases {
+func needReleases(t *testing.T, commit string) releases {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("it builds two releases, and runs clusters of them")
 	}
-	r, err := buildReleases()
+	old, err := buildEarlier[commit]()
 	require(t, err)
-	return r
+	require(t, buildThis())
+	return releases{
+		old: filepath.Join(old, "logitx"), oldPython: filepath.Join(old, "python/src"), oldLevel: levelOf[commit],
+		new: filepath.Join(programs, "logitx"),
+	}
 }
 
-var buildReleases = sync.OnceValues(func() (r releases, err error) {
-	old, err := cachedRelease(level0)
-	if err != nil {
-		return r, err
-	}
-	r = releases{old: filepath.Join(old, "logitx"), oldPython: filepath.Join(old, "python/src"), new: filepath.Join(programs, "logitx")}
-	return r, runIn(root, "go", "build", "-o", r.new, "./cmd/logitx")
+var buildEarlier = map[string]func() (string, error){
+	level0: sync.OnceValues(func() (string, error) { return cachedRelease(level0) }),
+	level1: sync.OnceValues(func() (string, error) { return cachedRelease(level1) }),
+}
+
+var buildThis = sync.OnceValue(func() error {
+	return runIn(root, "go", "build", "-o", filepath.Join(programs, "logitx"), "./cmd/logitx")
 })
 
 // cachedRelease gives a directory with a commit's source and its program. All clones share it, and it appears whole or not at all.

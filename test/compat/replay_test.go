@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/gob"
+	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -26,23 +28,46 @@ import (
 // A backup has the rows that the old release had at one entry of its log, with the hash of all its states until then.
 // "disk" has that log from its first entry, and "restored" has saved rows and the log that follows them.
 func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
-	dir := unpack(t, level0)
-	met := map[string]bool{}
-	for disk, backup := range map[string]string{"disk": "backup", "restored": "backup-of-restored"} {
-		want := snapshotIn(filepath.Join(dir, backup))
-		data := filepath.Join(dir, disk, "data")
-		m := &watched{Machine: openMachine(t, vfs.Default, data), met: met}
-		if fromTheStart := m.Mark().Index == 0; fromTheStart != (disk == "disk") {
-			t.Fatalf("the rows of %s stand at entry %d", disk, m.Mark().Index)
+	forEachLevel(t, func(t *testing.T, commit string) {
+		dir := unpack(t, commit)
+		met := map[string]bool{}
+		for disk, backup := range map[string]string{"disk": "backup", "restored": "backup-of-restored"} {
+			want := snapshotIn(filepath.Join(dir, backup))
+			data := filepath.Join(dir, disk, "data")
+			m := &watched{Machine: openMachine(t, vfs.Default, data), met: met}
+			if fromTheStart := m.Mark().Index == 0; fromTheStart != (disk == "disk") {
+				t.Fatalf("the rows of %s stand at entry %d", disk, m.Mark().Index)
+			}
+			m.until = must(openMachine(t, vfs.NewMem(), "").Restore(bytes.NewReader(want))).Index
+			cluster := readJSON[recorded](t, dir, disk, "answers.json").Cluster
+			require(t, ledger.Replay(vfs.Default, filepath.Join(data, server.LedgerDir), cluster, m, quiet))
+			expectRows(t, m.Machine, want)
 		}
-		m.until = must(openMachine(t, vfs.NewMem(), "").Restore(bytes.NewReader(want))).Index
-		cluster := readJSON[recorded](t, dir, disk, "answers.json").Cluster
-		require(t, ledger.Replay(vfs.Default, filepath.Join(data, server.LedgerDir), cluster, m, quiet))
-		expectRows(t, m.Machine, want)
+		for _, kind := range []string{
+			"Record", "Piece", "Tick", "SetPlan", "RegisterModels", "Genesis", "BeginIncarnation", "RecordScore", "OpenInquiry", "DeclareLost", "RecordQuality",
+			"Create", "Change", "Enrol", "Amend", "Manifest", "Validation", "AdminTokenHash", "Staged", "Note", "NodeChange",
+		} {
+			if !met[kind] {
+				t.Errorf("the logs have no %s", kind)
+			}
+		}
+	})
+}
+
+func TestRandomOldLogsGiveTheSameRowsAndHashes(t *testing.T) {
+	if !replayRandomLogs(t, level0)["RecordTurnedAway"] {
+		t.Error("the logs have no RecordTurnedAway")
 	}
+}
+
+func TestRandomLogsOfLevel1GiveTheSameOutcomesRowsAndHashes(t *testing.T) {
+	defer func(slots int) { exchange.FewestSlotsToFree = slots }(exchange.FewestSlotsToFree)
+	exchange.FewestSlotsToFree = 0 // as when the logs were written
+	met := replayRandomLogs(t, level1)
 	for _, kind := range []string{
-		"Record", "Piece", "Tick", "SetPlan", "RegisterModels", "Genesis", "BeginIncarnation", "RecordScore", "OpenInquiry", "DeclareLost", "RecordQuality",
-		"Create", "Change", "Enrol", "Amend", "Manifest", "Validation", "AdminTokenHash", "Staged", "Note", "NodeChange",
+		"Record", "Piece", "Tick", "SetPlan", "RegisterModels", "Genesis", "BeginIncarnation", "RecordScore", "OpenInquiry", "DeclareLost",
+		"RecordTurnedAway", "RecordQuality", "RecordTriage", "RecallGeneration", "SetLevel",
+		"Create", "Change", "Delete", "Enrol", "Amend", "Join", "Manifest", "Validation", "Audit", "AdminTokenHash", "AddUser", "ChangeUser", "BackedUp", "Staged",
 	} {
 		if !met[kind] {
 			t.Errorf("the logs have no %s", kind)
@@ -50,20 +75,30 @@ func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
 	}
 }
 
-func TestRandomOldLogsGiveTheSameRowsAndHashes(t *testing.T) {
+// replayRandomLogs gives the kinds of command that it has met.
+func replayRandomLogs(t *testing.T, commit string) (met map[string]bool) {
 	var logs []struct {
-		Commands       [][]byte
-		Hashes         []uint64
-		Mark, Snapshot []byte
+		Commands [][]byte
+		Hashes   []uint64
+		// The logs of level 0 have no Outcomes, and no snapshot to Start from.
+		Outcomes              []string
+		Start, Mark, Snapshot []byte
 	}
-	require(t, gob.NewDecoder(bytes.NewReader(must(os.ReadFile(filepath.Join(unpack(t, level0), "random-logs.gob"))))).Decode(&logs))
-	met := map[string]bool{}
+	require(t, gob.NewDecoder(bytes.NewReader(must(os.ReadFile(filepath.Join(unpack(t, commit), "random-logs.gob"))))).Decode(&logs))
+	met = map[string]bool{}
 	for number, log := range logs {
-		m := &watched{Machine: openMachine(t, vfs.NewMem(), ""), until: uint64(len(log.Commands)), met: met}
+		m := &watched{Machine: openMachine(t, vfs.NewMem(), ""), until: math.MaxUint64, met: met}
+		if log.Start != nil {
+			must(m.Restore(bytes.NewReader(log.Start)))
+		}
 		members := must(new(ledger.MarkReader).Membership(ledger.Mark{Index: 1, Opaque: log.Mark}))
 		for i, command := range log.Commands {
-			index := uint64(i + 1)
-			m.Apply([]ledger.Entry{{Index: index, Command: command, Membership: members}}, ledger.Mark{Index: index, Opaque: log.Mark})
+			index := m.Mark().Index + 1
+			entries := []ledger.Entry{{Index: index, Command: command, Membership: members}}
+			m.Apply(entries, ledger.Mark{Index: index, Opaque: log.Mark})
+			if got := describe(entries[0].Result.(exchange.Outcome)); log.Outcomes != nil && got != log.Outcomes[i] {
+				t.Fatalf("entry %d of log %d gave %q, and gives %q. It is\n%q", index, number, log.Outcomes[i], got, command)
+			}
 			var hash uint64
 			m.View(func(s *exchange.State) { hash = s.Hashes.State })
 			if hash != log.Hashes[i] {
@@ -72,9 +107,25 @@ func TestRandomOldLogsGiveTheSameRowsAndHashes(t *testing.T) {
 		}
 		expectRows(t, m.Machine, log.Snapshot)
 	}
-	if !met["RecordTurnedAway"] {
-		t.Error("the logs have no RecordTurnedAway")
+	return met
+}
+
+// describe leaves out the words of a refusal. Where the state remembers those, its hash covers them.
+func describe(o exchange.Outcome) string {
+	reason := func(r *wire.Refusal) (reason wire.Reason) {
+		if r != nil {
+			reason = r.Reason
+		}
+		return reason
 	}
+	outcome := fmt.Sprint(reason(o.Refusal), " ", o.Inquiry, o.Lost)
+	for _, n := range o.Numbered {
+		outcome += fmt.Sprint(" ", n.Revision)
+	}
+	for _, v := range o.Verdicts {
+		outcome += fmt.Sprint(" ", v.Version, v.InDoubt, v.Retried, " ", reason(v.Refusal))
+	}
+	return outcome
 }
 
 func openMachine(t *testing.T, fs vfs.FS, data string) *fsm.Machine {

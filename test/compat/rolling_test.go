@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -57,161 +58,171 @@ rate = 20.0
 `
 
 func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
-	r := needReleases(t)
-	t.Parallel()
-	c := newCluster(t, r, 3)
-	c.found(3, c.old, []string{"init"}, c.old)
-	c.enrolPythonSites()
-	c.expectReceipts(c.oldPython)
-	c.expectUpgrade(0, false, true, 0, 0, 0)
-	needsLevel1 := strings.Fields("site set client --exchange xray --region north")
-	c.expectRefusal("needs_upgrade: node1 runs an earlier release", c.new, needsLevel1...)
-
-	c.whileSitesUpload(func() {
-		c.install(3, c.new, restart)
-		c.expectUpgrade(0, false, true, 0, 0, 1)
-		c.install(2, c.new, crash)
-		c.expectRefusal("node1 knows only level 0", c.new, "upgrade", "finalize")
-		c.install(1, c.new, reboot)
-		c.expectUpgrade(0, true, true, 1, 1, 1)
-		c.expectRefusal("needs level 1", c.new, needsLevel1...)
-		c.administer("first")
-
-		c.install(1, c.old, restart)
-		c.install(2, c.old, reboot)
-		c.install(3, c.old, crash)
-		c.expectUpgrade(0, false, true, 0, 0, 0)
+	forEachLevel(t, func(t *testing.T, commit string) {
+		r := needReleases(t, commit)
+		c := newCluster(t, r, 3)
+		c.found(3, c.old, []string{"init"}, c.old)
+		c.enrolPythonSites()
 		c.expectReceipts(c.oldPython)
-
-		for number := 1; number <= 3; number++ {
-			c.install(number, c.new, restart)
+		old, newest := r.oldLevel, wire.NewestLevel
+		c.expectUpgrade(old, false, true, old, old, old)
+		needsLevel1 := strings.Fields("site set client --exchange xray --region north")
+		if old == wire.Level0 {
+			c.expectRefusal("needs_upgrade: node1 runs an earlier release", c.new, needsLevel1...)
 		}
-		c.run(c.new, "upgrade", "finalize")
-		c.expectUpgrade(1, false, false, 1, 1, 1)
-		c.run(c.new, needsLevel1...)
-		c.expectReceipts(c.oldPython)
-		c.install(1, c.new, crash)
-		c.administer("second")
+
+		c.whileSitesUpload(func() {
+			c.install(3, c.new, restart)
+			c.expectUpgrade(old, false, true, old, old, newest)
+			c.install(2, c.new, crash)
+			c.expectRefusal(fmt.Sprint("node1 knows only level ", r.oldLevel), c.new, "upgrade", "finalize")
+			c.install(1, c.new, reboot)
+			c.expectUpgrade(old, true, true, newest, newest, newest)
+			if old == wire.Level0 {
+				c.expectRefusal("needs level 1", c.new, needsLevel1...)
+			}
+			c.administer("first")
+
+			c.install(1, c.old, restart)
+			c.install(2, c.old, reboot)
+			c.install(3, c.old, crash)
+			c.expectUpgrade(old, false, true, old, old, old)
+			c.expectReceipts(c.oldPython)
+
+			for number := 1; number <= 3; number++ {
+				c.install(number, c.new, restart)
+			}
+			c.run(c.new, "upgrade", "finalize")
+			c.expectUpgrade(newest, false, false, newest, newest, newest)
+			c.run(c.new, needsLevel1...)
+			c.expectReceipts(c.oldPython)
+			c.install(1, c.new, crash)
+			c.administer("second")
+		})
+		c.expectReceipts("") // the same sites, once they are upgraded too
+		c.expectAgreement()
 	})
-	c.expectReceipts("") // the same sites, once they are upgraded too
-	c.expectAgreement()
 }
 
 func TestFoundersThatDifferentReleasesCreateAgree(t *testing.T) {
-	r := needReleases(t)
-	t.Parallel()
-	found := func(declare []string, create ...string) *cluster {
-		c := newCluster(t, r, 3)
-		c.run(c.old, slices.Concat(declare, []string{"--dir", ".", "--data-dir", c.dataDirs()}, c.hosts)...)
-		programs := []string{c.new, c.old, c.new}
-		for i, program := range programs {
-			c.run(program, append([]string{"create", "--config", c.file(i + 1)}, create...)...)
+	forEachLevel(t, func(t *testing.T, commit string) {
+		r := needReleases(t, commit)
+		found := func(declare []string, create ...string) *cluster {
+			c := newCluster(t, r, 3)
+			c.run(c.old, slices.Concat(declare, []string{"--dir", ".", "--data-dir", c.dataDirs()}, c.hosts)...)
+			programs := []string{c.new, c.old, c.new}
+			for i, program := range programs {
+				c.run(program, append([]string{"create", "--config", c.file(i + 1)}, create...)...)
+			}
+			for i, program := range programs {
+				c.start(i+1, program)
+			}
+			c.awaitHealth()
+			return c
 		}
-		for i, program := range programs {
-			c.start(i+1, program)
-		}
-		c.awaitHealth()
-		return c
-	}
-	first := found([]string{"init"})
-	first.enrolPythonSites()
-	first.expectReceipts("")
-	first.expectAgreement()
-	backup := filepath.Join(first.dir, "backup")
-	first.run(r.new, "backup", backup)
+		first := found([]string{"init"})
+		first.enrolPythonSites()
+		first.expectReceipts("")
+		first.expectAgreement()
+		backup := filepath.Join(first.dir, "backup")
+		first.run(r.new, "backup", backup)
 
-	restored := found([]string{"restore", "--backup", backup, "--new-authority"}, "--backup", backup)
-	time.Sleep(time.Second) // the states are compared four times a second
-	restored.expectAgreement()
+		restored := found([]string{"restore", "--backup", backup, "--new-authority"}, "--backup", backup)
+		time.Sleep(time.Second) // the states are compared four times a second
+		restored.expectAgreement()
+	})
 }
 
 func TestTheReleaseThatDeclaresARestoreDecidesItsLevel(t *testing.T) {
-	r := needReleases(t)
-	t.Parallel()
-	first := newCluster(t, r, 1)
-	first.found(1, r.old, []string{"init"}, r.old)
-	backup := filepath.Join(first.dir, "backup")
-	first.run(r.old, "backup", backup)
-	for writer, level := range map[string]wire.Level{r.old: wire.Level0, r.new: wire.NewestLevel} {
-		c := newCluster(t, r, 1)
-		c.found(1, writer, []string{"restore", "--backup", backup, "--new-authority"}, r.new, "--backup", backup)
-		c.expectUpgrade(level, level == wire.Level0, level == wire.Level0, wire.NewestLevel)
-	}
+	forEachLevel(t, func(t *testing.T, commit string) {
+		r := needReleases(t, commit)
+		first := newCluster(t, r, 1)
+		first.found(1, r.old, []string{"init"}, r.old)
+		backup := filepath.Join(first.dir, "backup")
+		first.run(r.old, "backup", backup)
+		for writer, level := range map[string]wire.Level{r.old: r.oldLevel, r.new: wire.NewestLevel} {
+			c := newCluster(t, r, 1)
+			c.found(1, writer, []string{"restore", "--backup", backup, "--new-authority"}, r.new, "--backup", backup)
+			c.expectUpgrade(level, level == r.oldLevel, level == r.oldLevel, wire.NewestLevel)
+		}
+	})
 }
 
 func TestOldSitesGetReceiptsFromANewCluster(t *testing.T) {
-	r := needReleases(t)
-	t.Parallel()
-	c := newCluster(t, r, 1)
-	c.found(1, c.new, []string{"init"}, c.new)
-	c.expectUpgrade(wire.NewestLevel, false, false, wire.NewestLevel)
-	c.enrolPythonSitesBy(c.new)
-	c.expectReceipts(c.oldPython)
-	c.expectReceipts(c.oldPython)
+	forEachLevel(t, func(t *testing.T, commit string) {
+		r := needReleases(t, commit)
+		c := newCluster(t, r, 1)
+		c.found(1, c.new, []string{"init"}, c.new)
+		c.expectUpgrade(wire.NewestLevel, false, false, wire.NewestLevel)
+		c.enrolPythonSitesBy(c.new)
+		c.expectReceipts(c.oldPython)
+		c.expectReceipts(c.oldPython)
+	})
 }
 
 // The log of a restored cluster does not reach back to its start, so a node with an empty disk needs a snapshot.
 func TestReleasesCatchEachOtherUpUntilTheUpgradeIsFinalized(t *testing.T) {
-	r := needReleases(t)
-	t.Parallel()
-	first := newCluster(t, r, 1)
-	first.found(1, r.old, []string{"init"}, r.new) // the file decides the level, so the old release can take over
-	first.enrolPythonSites()
-	first.expectReceipts("")
-	first.install(1, r.old, restart)
-	first.install(1, r.new, restart)
-	backup := filepath.Join(first.dir, "backup")
-	first.run(r.new, "backup", backup)
-	first.stop(1, restart)
+	forEachLevel(t, func(t *testing.T, commit string) {
+		r := needReleases(t, commit)
+		first := newCluster(t, r, 1)
+		first.found(1, r.old, []string{"init"}, r.new) // the file decides the level, so the old release can take over
+		first.enrolPythonSites()
+		first.expectReceipts("")
+		first.install(1, r.old, restart)
+		first.install(1, r.new, restart)
+		backup := filepath.Join(first.dir, "backup")
+		first.run(r.new, "backup", backup)
+		first.stop(1, restart)
 
-	c := newCluster(t, r, 4)
-	c.found(3, r.old, []string{"restore", "--backup", backup, "--new-authority"}, r.old, "--backup", backup)
-	c.wipe(3, c.new)
-	c.awaitHealth()
-	c.install(2, c.new, restart)
-	c.install(1, c.new, restart)
-	c.wipe(3, c.old)
-	c.awaitHealth()
-	c.install(3, c.new, restart)
+		c := newCluster(t, r, 4)
+		c.found(3, r.old, []string{"restore", "--backup", backup, "--new-authority"}, r.old, "--backup", backup)
+		c.wipe(3, c.new)
+		c.awaitHealth()
+		c.install(2, c.new, restart)
+		c.install(1, c.new, restart)
+		c.wipe(3, c.old)
+		c.awaitHealth()
+		c.install(3, c.new, restart)
 
-	// A member without a vote counts too, and so does one that says nothing.
-	c.run(c.new, "node", "add", "node4", c.hosts[3], "--dir", ".", "--data-dir", c.dataDirs())
-	c.expectFinalizationRefused("node4 does not answer")
-	c.start(4, c.old)
-	c.awaitHealth()
-	c.expectFinalizationRefused("node4 knows only level 0")
-	c.install(4, c.new, restart)
-	c.run(c.new, "upgrade", "finalize")
-	c.run(c.new, "upgrade", "finalize")
-	if n := strings.Count(c.run(c.new, "audit-log"), "finalized"); n != 1 {
-		t.Errorf("the audit log has %d finalizations", n)
-	}
-
-	c.stop(3, restart)
-	c.start(3, c.old)
-	c.expectStopped(3)
-	c.start(3, c.new)
-	c.awaitHealth()
-
-	c.wipe(4, c.old)
-	eventually(t, func() error {
-		if out := c.run(c.new, "status"); !c.nodes[4].Ended() && !strings.Contains(out, "node4 knows only level 0") {
-			return errors.New(out)
+		// A member without a vote counts too, and so does one that says nothing.
+		c.run(c.new, "node", "add", "node4", c.hosts[3], "--dir", ".", "--data-dir", c.dataDirs())
+		c.expectFinalizationRefused("node4 does not answer")
+		c.start(4, c.old)
+		c.awaitHealth()
+		c.expectFinalizationRefused(fmt.Sprint("node4 knows only level ", r.oldLevel))
+		c.install(4, c.new, restart)
+		c.run(c.new, "upgrade", "finalize")
+		c.run(c.new, "upgrade", "finalize")
+		if n := strings.Count(c.run(c.new, "audit-log"), "finalized"); n != 1 {
+			t.Errorf("the audit log has %d finalizations", n)
 		}
-		return nil
+
+		c.stop(3, restart)
+		c.start(3, c.old)
+		c.expectStopped(3)
+		c.start(3, c.new)
+		c.awaitHealth()
+
+		c.wipe(4, c.old)
+		eventually(t, func() error {
+			if out := c.run(c.new, "status"); !c.nodes[4].Ended() && !strings.Contains(out, fmt.Sprint("node4 knows only level ", r.oldLevel)) {
+				return errors.New(out)
+			}
+			return nil
+		})
+		_ = c.nodes[4].Kill() // it may have stopped
+		<-c.nodes[4].Done
+		c.start(4, c.new)
+		c.awaitHealth()
+		c.expectAgreement()
 	})
-	_ = c.nodes[4].Kill() // it may have stopped
-	<-c.nodes[4].Done
-	c.start(4, c.new)
-	c.awaitHealth()
-	c.expectAgreement()
 }
 
 func (c *cluster) expectFinalizationRefused(words string) {
 	c.t.Helper()
 	admin := must(client.New(c.admin(), client.Options{}))
 	defer admin.Close()
-	if err := admin.Finalize(bounded(c.t), wire.Level1); !wire.IsRefusal(err, wire.Unsafe) || !strings.Contains(err.Error(), words) {
+	if err := admin.Finalize(bounded(c.t), wire.NewestLevel); !wire.IsRefusal(err, wire.Unsafe) || !strings.Contains(err.Error(), words) {
 		c.t.Fatalf("finalizing was not refused with %q: %v", words, err)
 	}
 }
@@ -224,7 +235,8 @@ func (c *cluster) expectStopped(number int) {
 	case <-time.After(timeout):
 		c.t.Fatalf("node%d goes on", number)
 	}
-	if last := local.Tail(c.logFile(number), 40); !strings.Contains(last, "run that release") && !strings.Contains(last, "run the release that wrote it") {
+	remedy := regexp.MustCompile("run that release|run the release that wrote it|install a later release")
+	if last := local.Tail(c.logFile(number), 40); !remedy.MatchString(last) {
 		c.t.Fatalf("node%d has ended with:\n%s", number, last)
 	}
 }
@@ -246,6 +258,22 @@ func (c *cluster) administer(name string) {
 		"backup X.backup",
 	} {
 		c.run(c.new, strings.Fields(strings.ReplaceAll(command, "X", name))...)
+	}
+	if c.oldLevel >= wire.Level1 {
+		for _, command := range []string{
+			"site add cai --exchange X --out X-cai.json --kind hospital",
+			"site mute cai --exchange X --class b",
+			"site set cai --exchange X --region east",
+			"site invite cai --exchange X",
+			"exchange set X --add-class d --shards 3 --staleness-bound 4",
+			"user add X --role viewer --out X-user.json",
+			"user rotate X --out X-user.json",
+			"user revoke X",
+			"exchange delete X --confirm",
+			"revocations --out X.revocations",
+		} {
+			c.run(c.new, strings.Fields(strings.ReplaceAll(command, "X", name))...)
+		}
 	}
 	c.expectReceipts(c.oldPython)
 }
@@ -335,41 +363,42 @@ func (c *cluster) expectReceipts(packageIn string) {
 
 // With zones a node has others make its labels, and an override puts commands in the log that nothing else does.
 func TestTheOldReleaseFollowsWhatThisOneDoesToTheMembers(t *testing.T) {
-	r := needReleases(t)
-	t.Parallel()
-	c := newCluster(t, r, 6)
-	c.found(6, c.old, []string{"init", "--zones", "3"}, c.old)
-	c.enrolPythonSites()
-	for _, number := range []int{1, 5, 3} {
-		c.install(number, c.new, restart)
-	}
-	c.expectReceipts(c.oldPython)
-	c.expectAgreement()
-	c.run(c.new, "admin", "rotate")
-	c.run(c.new, "renew", "--dir", ".", c.file(1))
-
-	// Two zones are lost. node4 is away meanwhile, so that it has no entry which node1 lacks.
-	c.stop(4, restart)
-	c.run(c.new, "audit-log", "--credentials", c.adminAt(1))
-	for _, number := range []int{2, 3, 5, 6} {
-		c.stop(number, crash)
-		require(t, os.RemoveAll(c.config(number).DataDir))
-	}
-	c.start(4, c.old)
-	eventually(t, func() error {
-		var status wire.Status
-		require(t, json.Unmarshal([]byte(c.run(c.new, "status", "--json", "--credentials", c.adminAt(1))), &status))
-		if node4 := status.Nodes[3]; node4.State == wire.NodeUnreachable {
-			return errors.New(node4.Why) // its uploads would be given up
+	forEachLevel(t, func(t *testing.T, commit string) {
+		r := needReleases(t, commit)
+		c := newCluster(t, r, 6)
+		c.found(6, c.old, []string{"init", "--zones", "3"}, c.old)
+		c.enrolPythonSites()
+		for _, number := range []int{1, 5, 3} {
+			c.install(number, c.new, restart)
 		}
-		_, err := c.try(nil, c.new, "node", "override", "node1", "--confirm")
-		return err
+		c.expectReceipts(c.oldPython)
+		c.expectAgreement()
+		c.run(c.new, "admin", "rotate")
+		c.run(c.new, "renew", "--dir", ".", c.file(1))
+
+		// Two zones are lost. node4 is away meanwhile, so that it has no entry which node1 lacks.
+		c.stop(4, restart)
+		c.run(c.new, "audit-log", "--credentials", c.adminAt(1))
+		for _, number := range []int{2, 3, 5, 6} {
+			c.stop(number, crash)
+			require(t, os.RemoveAll(c.config(number).DataDir))
+		}
+		c.start(4, c.old)
+		eventually(t, func() error {
+			var status wire.Status
+			require(t, json.Unmarshal([]byte(c.run(c.new, "status", "--json", "--credentials", c.adminAt(1))), &status))
+			if node4 := status.Nodes[3]; node4.State == wire.NodeUnreachable {
+				return errors.New(node4.Why) // its uploads would be given up
+			}
+			_, err := c.try(nil, c.new, "node", "override", "node1", "--confirm")
+			return err
+		})
+		c.stop(1, restart)
+		for _, number := range []int{1, 2, 3, 5, 6} {
+			c.start(number, c.old)
+		}
+		c.awaitHealth()
+		c.expectReceipts("")
+		c.run(c.new, "verify")
 	})
-	c.stop(1, restart)
-	for _, number := range []int{1, 2, 3, 5, 6} {
-		c.start(number, c.old)
-	}
-	c.awaitHealth()
-	c.expectReceipts("")
-	c.run(c.new, "verify")
 }

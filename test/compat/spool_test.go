@@ -14,9 +14,9 @@ var root = must(filepath.Abs("../.."))
 
 // python is that of the project's environment, which has this release's package.
 var python = sync.OnceValues(func() (string, error) {
-	_, err := os.Stat(filepath.Join(root, ".venv/installed"))
+	_, err := os.Stat(filepath.Join(root, ".venv/installed-test"))
 	if err != nil {
-		install := exec.Command("make", "--silent", "-C", root, ".venv/installed")
+		install := exec.Command("make", "--silent", "-C", root, ".venv/installed-test")
 		install.Stderr = os.Stderr
 		err = install.Run()
 	}
@@ -24,26 +24,46 @@ var python = sync.OnceValues(func() (string, error) {
 })
 
 func TestAnOldSpoolKeepsItsReceiptsAndSendsTheRest(t *testing.T) {
+	forEachLevel(t, func(t *testing.T, commit string) {
+		if testing.Short() {
+			t.Skip("slow")
+		}
+		dir := unpack(t, commit)
+		n, _ := serveDisk(t, filepath.Join(dir, "disk"))
+		n.expectSpoolSent(t, dir)
+		n.expectVerified(t)
+	})
+}
+
+func TestAnOldAgentsFolderKeepsItsModels(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
 	t.Parallel()
-	dir := unpack(t, level0)
+	dir := unpack(t, level1)
 	n, _ := serveDisk(t, filepath.Join(dir, "disk"))
-	n.expectSpoolSent(t, dir)
+	n.runSite(t, filepath.Join(dir, "agent/clinic-0.json"), "testdata/run_agent.py", filepath.Join(dir, "agent"))
 	n.expectVerified(t)
 }
 
-// expectSpoolSent has this release's client open the spool in dir. The site keeps its token and its old authority,
-// by which the spool knows the cluster, and trusts the test's authority as well.
+// expectSpoolSent has this release's client open the spool in dir.
 func (n *node) expectSpoolSent(t *testing.T, dir string) {
 	t.Helper()
-	file, bundle := filepath.Join(dir, "site/hospital-0.json"), filepath.Join(dir, "ca.pem")
-	credentials := readJSON[map[string]any](t, file)
+	file := filepath.Join(dir, "site/hospital-0.json")
+	n.runSite(t, file, "testdata/send_spool.py", file)
+}
+
+// runSite points a file of credentials at the node, and runs Python. The site keeps its token and its old authority,
+// by which the spool knows the cluster, and trusts the test's authority as well.
+func (n *node) runSite(t *testing.T, file string, args ...string) {
+	t.Helper()
+	credentials, bundle := readJSON[map[string]any](t, file), filepath.Join(t.TempDir(), "ca.pem")
 	credentials["addresses"] = n.admin.Credentials().Addresses
 	require(t, config.WriteJSON(file, credentials))
 	require(t, os.WriteFile(bundle, []byte(n.cfg.CA), 0o600))
-	if out, err := exec.CommandContext(bounded(t), must(python()), "testdata/send_spool.py", file, bundle).CombinedOutput(); err != nil {
+	site := exec.CommandContext(bounded(t), must(python()), args...)
+	site.Env = append(os.Environ(), "LOGITX_CA_BUNDLE="+bundle)
+	if out, err := site.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/export"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -17,7 +18,7 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for _, fixture := range []string{level0 + "/disk", level0 + "/restored", level0 + "-thin/disk"} {
+	for _, fixture := range []string{level0 + "/disk", level0 + "/restored", level0 + "-thin/disk", level1 + "/disk", level1 + "/restored"} {
 		t.Run(fixture, func(t *testing.T) {
 			t.Parallel()
 			archive, disk, _ := strings.Cut(fixture, "/")
@@ -27,7 +28,7 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 			n.expectAuditEntries(t, old)
 			n.expectVerified(t)
 
-			n.finalize(t)
+			n.finalize(t, levelOf[strings.TrimSuffix(archive, "-thin")])
 			n.expect(t, old, published)
 			n.expectVerified(t)
 			n.stop()
@@ -39,7 +40,7 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 
 // A version that is asked for by its number comes without labels by default.
 func TestTheFixturesHaveTheLabelsOfEarlierVersions(t *testing.T) {
-	for _, archive := range []string{level0, level0 + "-thin", beforeLevels} {
+	for _, archive := range []string{level0, level0 + "-thin", level1, beforeLevels} {
 		var withLabels int
 		for path, a := range readJSON[recorded](t, unpack(t, archive), "disk/answers.json").Answers {
 			if published(path, a) && strings.Contains(path, "labels=exact") && strings.Contains(string(a.JSON), `"labels"`) {
@@ -53,15 +54,17 @@ func TestTheFixturesHaveTheLabelsOfEarlierVersions(t *testing.T) {
 }
 
 func TestTheOldDiskHasEveryKindOfEnding(t *testing.T) {
-	var all []byte
-	for _, a := range readJSON[recorded](t, unpack(t, level0), "disk/answers.json").Answers {
-		all = append(all, a.JSON...)
-	}
-	for _, word := range []string{`"live"`, `"replaced"`, `"expired"`, `"withdrawn"`, `"lost"`, `"too_old"`, "by an override"} {
-		if !strings.Contains(string(all), word) {
-			t.Errorf("no answer has %s", word)
+	forEachLevel(t, func(t *testing.T, commit string) {
+		var all []byte
+		for _, a := range readJSON[recorded](t, unpack(t, commit), "disk/answers.json").Answers {
+			all = append(all, a.JSON...)
 		}
-	}
+		for _, word := range []string{`"live"`, `"replaced"`, `"expired"`, `"withdrawn"`, `"lost"`, `"too_old"`, "by an override"} {
+			if !strings.Contains(string(all), word) {
+				t.Errorf("no answer has %s", word)
+			}
+		}
+	})
 }
 
 var newestVersion = regexp.MustCompile(`/shards/\d+$`)
@@ -73,36 +76,64 @@ func inABackup(path string, a answer) bool {
 }
 
 func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
-	t.Parallel()
-	dir := unpack(t, level0)
-	n, old := serveBackupAt(t, filepath.Join(dir, "backup"), wire.NewestLevel), readJSON[recorded](t, dir, "disk/answers.json")
-	n.expectLevel(t, wire.NewestLevel)
-	n.expect(t, old, inABackup, "history", "used_bytes")
-	n.expectAuditEntries(t, old)
-	n.expectVerified(t)
+	forEachLevel(t, func(t *testing.T, commit string) {
+		dir := unpack(t, commit)
+		n, old := serveBackupAt(t, filepath.Join(dir, "backup"), wire.NewestLevel), readJSON[recorded](t, dir, "disk/answers.json")
+		n.expectLevel(t, wire.NewestLevel)
+		n.expect(t, old, inABackup, "history", "used_bytes")
+		n.expectAuditEntries(t, old)
+		n.expectVerified(t)
+	})
 }
 
 func TestAnOldBackupIsRestoredWhole(t *testing.T) {
-	t.Parallel()
-	dir := unpack(t, level0)
-	n, old := serveBackup(t, filepath.Join(dir, "backup")), readJSON[recorded](t, dir, "disk/answers.json")
-	n.expect(t, old, inABackup, "history", "used_bytes")
-	n.expectAuditEntries(t, old)
-	n.expectVerified(t)
+	forEachLevel(t, func(t *testing.T, commit string) {
+		dir := unpack(t, commit)
+		n, old := serveBackup(t, filepath.Join(dir, "backup")), readJSON[recorded](t, dir, "disk/answers.json")
+		n.expect(t, old, inABackup, "history", "used_bytes")
+		n.expectAuditEntries(t, old)
+		n.expectVerified(t)
 
-	n.finalize(t)
-	n.expectVerified(t)
-	again := filepath.Join(dir, "backup-at-level-1")
-	must(backup.Save(bounded(t), n.admin, again, timeout, false))
-	n = serveBackup(t, again)
-	n.expectLevel(t, wire.NewestLevel)
-	n.expectVerified(t)
+		n.finalize(t, levelOf[commit])
+		n.expectVerified(t)
+		again := filepath.Join(dir, "backup-at-the-newest-level")
+		must(backup.Save(bounded(t), n.admin, again, timeout, false))
+		n = serveBackup(t, again)
+		n.expectLevel(t, wire.NewestLevel)
+		n.expectVerified(t)
+	})
 }
 
 func TestAnOldExportVerifies(t *testing.T) {
-	for _, exchange := range []string{"xray", "ecg"} {
-		expectExportVerified(t, filepath.Join(unpack(t, level0), "export-"+exchange))
+	for commit, exchanges := range map[string][]string{level0: {"xray", "ecg"}, level1: {"xray", "ecg", "grown"}} {
+		dir := unpack(t, commit)
+		for _, exchange := range exchanges {
+			expectExportVerified(t, filepath.Join(dir, "export-"+exchange))
+		}
 	}
+}
+
+// The list has a withdrawal, a revocation, a deletion and an appended class that the backup lacks.
+func TestAnOldListOfRevocationsIsRepeated(t *testing.T) {
+	r := needReleases(t, level1)
+	t.Parallel()
+	dir := unpack(t, level1)
+	source := []string{"--backup", filepath.Join(dir, "backup"), "--revocations", filepath.Join(dir, "revocations.json")}
+	c := newCluster(t, r, 1)
+	c.found(1, c.new, append([]string{"restore", "--new-authority"}, source...), c.new, source...)
+	n := &node{admin: must(client.New(c.admin(), client.Options{}))}
+	defer n.admin.Close()
+
+	// The old release was restored with the same list, and then took uploads.
+	old := readJSON[recorded](t, dir, "restored/answers.json")
+	n.expect(t, old, func(path string, _ answer) bool { return path == "/v1/exchanges" }, "history", "generation", "oldest_accepted", "proof")
+	for _, site := range must(n.admin.Sites(bounded(t), "xray")) {
+		withdrawn, revoked := site.Name == "clinic-4" || site.Name == "clinic-7", site.Name == "clinic-4" || site.Name == "clinic-2"
+		if site.Withdrawn != withdrawn || site.Revoked != revoked {
+			t.Errorf("%+v", site)
+		}
+	}
+	n.expectVerified(t)
 }
 
 func expectExportVerified(t *testing.T, dir string) {
@@ -122,9 +153,9 @@ func (n *node) expectLevel(t *testing.T, want wire.Level) {
 	}
 }
 
-func (n *node) finalize(t *testing.T) {
+func (n *node) finalize(t *testing.T, from wire.Level) {
 	t.Helper()
-	n.expectLevel(t, wire.Level0)
+	n.expectLevel(t, from)
 	require(t, n.admin.Finalize(bounded(t), wire.NewestLevel))
 	n.expectLevel(t, wire.NewestLevel)
 }

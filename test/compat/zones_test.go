@@ -13,7 +13,7 @@ import (
 
 // The sites keep the credentials that they had before, which name only the first three nodes.
 func TestAnUpgradedClusterOfThreeGrowsIntoZonesWhileSitesUpload(t *testing.T) {
-	r := needReleases(t)
+	r := needReleases(t, level0)
 	t.Parallel()
 	c := newCluster(t, r, 6)
 	c.found(3, c.old, []string{"init"}, c.old)
@@ -25,7 +25,7 @@ func TestAnUpgradedClusterOfThreeGrowsIntoZonesWhileSitesUpload(t *testing.T) {
 		c.install(number, c.new, restart)
 	}
 	c.expectRefusal("needs level 1", c.new, setZones...)
-	c.expectUpgrade(0, true, true, 1, 1, 1)
+	c.expectUpgrade(0, true, true, wire.NewestLevel, wire.NewestLevel, wire.NewestLevel)
 	c.run(c.new, "upgrade", "finalize")
 
 	unsigned := must(client.New(c.admin(), client.Options{}))

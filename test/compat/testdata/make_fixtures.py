@@ -8,6 +8,7 @@ The archive has no private key. The tests issue certificates of their own, so no
 
 import base64
 import contextlib
+import importlib
 import json
 import os
 import shutil
@@ -28,6 +29,8 @@ import numpy as np
 
 CHECKOUT = Path(sys.argv[1]).resolve()
 BINARY = CHECKOUT / "bin/logitx"
+COMMIT = subprocess.check_output(["git", "rev-parse", "HEAD"], cwd=CHECKOUT, text=True)
+LEVEL = {"33f31e5": None, "14aac4f": 0, "16fe8ae": 1}[COMMIT[:7]]
 HOSTS = [f"127.0.0.1:{17900 + i},127.0.0.1:{17910 + i}" for i in (1, 2, 3)]
 SHARDS, ITEMS, CLASSES, VALIDATION_ITEMS = 3, 24, 4, 120
 HOSPITALS = [f"hospital-{i}" for i in range(4)]
@@ -161,10 +164,11 @@ def training(exchange: str, name: str, scored_on: str | None = None, **options: 
             options["validation_logits"] = predict(name, validation[scored_on])
         if scored_on and scored_on != "single":
             options["validation_set"] = scored_on
-        options.setdefault("positives", rng.integers(0, 40, CLASSES))
-        model = site.new_model(site.generation(), **options)
-        for shard in range(SHARDS):
-            site.submit(model, shard, logits=predict(name, truth[shard]))
+        generation, classes = site.generation(), len(site.exchange.classes)
+        options.setdefault("positives", rng.integers(0, 40, classes))
+        model = site.new_model(generation, **options)
+        for shard in range(site.exchange.shards):
+            site.submit(model, shard, logits=predict(name, truth[shard, :, :classes]))
         yield site
 
 
@@ -241,6 +245,69 @@ def administer(c: Cluster) -> None:
     c.run("site", "import", "crowd.csv", "--exchange", "crowd", "--out-dir", "crowd")
 
 
+def agent(*args: Any) -> None:
+    subprocess.run([CHECKOUT / ".venv/bin/logitx-site", *map(str, args)], cwd=work / "agent", check=True)
+
+
+def train_agent(c: Cluster) -> None:
+    """An invited clinic whose agent has uploaded two triage models."""
+    sys.path.append(str(CHECKOUT / "python"))
+    files = importlib.import_module("lab.files")
+    folder, x = work / "agent", ["--exchange", "triage"]
+    for i, sick in enumerate(truth[:, :, 0].ravel()):
+        files.write_png(folder / f"reference/{i:03}.png", (rng.random((8, 8)) + sick) / 2)
+    for i, sick in enumerate(validation["spring"][:, 0]):
+        files.write_png(folder / f"reference/validation/{i:03}.png", (rng.random((8, 8)) + sick) / 2)
+    c.run("exchange", "create", "triage", *SHAPE, "--window", "100h", "--validation-labels", "spring.npy")
+    c.run("manifest", "build", folder / "reference", "--items-per-shard", ITEMS, "--validation", "validation")
+    c.run("manifest", "pin", folder / "reference", *x)
+    enrol(c, "triage")
+    upload("triage", HOSPITALS)
+    agent("join", c.run("site", "invite", "clinic-0", *x).strip(), "--credentials", "clinic-0.json")
+    files.write_backbone(folder / "backbone.onnx", "dense")
+    labels = rng.integers(2, size=(90, 1))
+    cases = [files.write_png(folder / f"own/{i}.png", (rng.random((8, 8)) + labels[i]) / 2) for i in range(90)]
+    files.write_cases(folder / "cases.csv", cases[:40], ["a"], labels[:40])
+    agent("init")
+    agent("run", "--once")
+    files.write_cases(folder / "cases.csv", cases, ["a"], labels)
+    agent("run", "--once")
+
+
+def administer_level_1(c: Cluster) -> None:
+    x = ["--exchange", "xray"]
+    for name, role in (("ann", "admin"), ("bob", "viewer")):
+        c.run("user", "add", name, "--role", role, "--out", f"{name}.json")
+    c.run("user", "rotate", "ann", "--out", "ann.json")
+    c.run("user", "revoke", "bob")
+    c.run("site", "set", "clinic-0", *x, "--kind", "hospital", "--region", "west")
+    c.run("site", "mute", "clinic-1", *x, "--class", "b")
+    c.run("exchange", "set", "xray", "--staleness-bound", 7)
+    rows = (f"{i},{','.join(map(str, row))}\n" for i, row in enumerate(truth.reshape(-1, CLASSES).astype(int)))
+    (work / "audit.csv").write_text("item,a,b,c,d\n" + "".join(rows))
+    c.run("exchange", "audit", "load", "xray", "audit.csv")
+    for exchange in ("grown", "deleted"):
+        small = ["--classes", "a,b,c", "--shards", SHARDS - 1, "--items-per-shard", ITEMS]
+        c.run("exchange", "create", exchange, *small, "--window", "100h")
+        enrol(c, exchange)
+        upload(exchange, HOSPITALS + CLINICS[:4])
+    c.run("exchange", "delete", "deleted", "--confirm")
+    c.run("exchange", "set", "grown", "--add-class", "d", "--shards", SHARDS)
+    upload("grown", HOSPITALS[2:] + CLINICS[2:6])
+    train_agent(c)
+    c.run("backup", "earlier.backup")
+
+
+def keep_revocations(c: Cluster) -> None:
+    """A list that is later than the backup."""
+    c.start(1)
+    c.run("site", "withdraw", "clinic-7", "--exchange", "xray")
+    c.run("site", "revoke", "clinic-2", "--exchange", "xray")
+    c.run("exchange", "delete", "crowd", "--confirm")
+    c.run("exchange", "set", "grown", "--add-class", "e")
+    c.run("revocations", "--out", out / "revocations.json")
+
+
 def override(c: Cluster) -> None:
     """Goes on from node1, which has entries that it cannot know to be committed if it was leading."""
     c.stop(2, 3, how=signal.SIGKILL)
@@ -250,7 +317,7 @@ def override(c: Cluster) -> None:
         c.run("node", "remove", name)
 
 
-def level_0(c: Cluster, restored: Cluster) -> None:
+def whole(c: Cluster, restored: Cluster) -> None:
     found(c, HOSTS)
     everyone = HOSPITALS + CLINICS
     pace = ["--generation", "2s", "--staleness-bound", 8]
@@ -276,6 +343,8 @@ def level_0(c: Cluster, restored: Cluster) -> None:
     upload("xray", ["hospital-2"], "spring", fixed=True)
     upload("xray", everyone[::2])
     administer(c)
+    if LEVEL:
+        administer_level_1(c)
     regulars = ["hospital-0", "hospital-1", "hospital-2", "clinic-0", "clinic-1", "clinic-3", "clinic-6"]
     c.run("exchange", "replace-validation", "xray", "--set", "autumn", "--validation-labels", "autumn.npy")
     for turn in range(9):  # the others expire
@@ -287,16 +356,21 @@ def level_0(c: Cluster, restored: Cluster) -> None:
 
     answers = c.settled_answers()
     out.mkdir()
-    for exchange in ("xray", "ecg"):
+    for exchange in ("xray", "ecg", "grown") if LEVEL else ("xray", "ecg"):
         c.run("export", out / f"export-{exchange}", "--exchange", exchange, "--uploads")
     c.run("backup", out / "backup")
     c.keep("disk", answers)
     keep_spool("hospital-0", "autumn")
+    source = ["--backup", out / "backup"]
+    if LEVEL:
+        shutil.copytree(work / "agent", out / "agent", ignore=shutil.ignore_patterns("logitx-site.*"))
+        keep_revocations(c)
+        c.stop(1)
+        source += ["--revocations", out / "revocations.json"]
 
     # Only a disk that has been restored is sure to have rows that were flushed.
-    authority = c.dir / "authority.json"
-    restored.run("restore", "--backup", out / "backup", "--authority", authority, *restored.places, HOSTS[0])
-    restored.run("create", "--config", restored.file(1), "--backup", out / "backup")
+    restored.run("restore", *source, "--authority", c.dir / "authority.json", *restored.places, HOSTS[0])
+    restored.run("create", "--config", restored.file(1), *source)
     restored.start(1)
     upload("xray", regulars[1:], "autumn")
     answers = restored.settled_answers()
@@ -324,8 +398,9 @@ def thin(c: Cluster) -> None:
 
 def write_random_logs() -> None:
     subprocess.run(["git", "clone", "--quiet", "--shared", CHECKOUT, work / "source"], check=True)
-    shutil.copy(Path(__file__).with_name("random_logs_test.go"), work / "source/internal/machine")
-    test = ["go", "test", "-run", "TestWriteRandomLogs", "./internal/machine"]
+    package = "./internal/fsm" if LEVEL else "./internal/machine"
+    shutil.copy(Path(__file__).with_name(f"random_logs_{LEVEL}_test.go"), work / "source" / package)
+    test = ["go", "test", "-trimpath", "-run", "TestWriteRandomLogs", package]
     subprocess.run(test, cwd=work / "source", env=os.environ | {"OUT": str(out / "random-logs.gob")}, check=True)
 
 
@@ -360,10 +435,10 @@ def main() -> None:
     try:
         if sys.argv[3:] == ["thin"]:
             thin(first)
-        elif subprocess.check_output(["git", "rev-parse", "HEAD"], cwd=CHECKOUT).startswith(b"33f31e5"):
+        elif LEVEL is None:
             before_levels(first)
         else:
-            level_0(first, restored)
+            whole(first, restored)
             write_random_logs()
     finally:
         for cluster in (first, restored):

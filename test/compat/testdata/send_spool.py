@@ -1,6 +1,6 @@
 """Opens a spool that an earlier release wrote, and sends what waits in it.
 
-Usage: send_spool.py CREDENTIALS CA_BUNDLE
+Usage: send_spool.py CREDENTIALS
 """
 
 import json
@@ -14,13 +14,13 @@ held = json.loads(credentials.with_name("spool.json").read_text())
 assert held["receipts"], held
 assert held["pending"], held
 
-with logitx.Site(credentials, ca_bundle=sys.argv[2]) as site:
+with logitx.Site(credentials) as site:
     kept = {receipt.id for receipt in site.receipts()}
     assert kept >= set(held["receipts"]), (kept, held)
     answers = site.flush(timeout_s=90)
     assert len(answers) == held["pending"], answers
     assert not site.pending, answers
-    with logitx.Reader(credentials, ca_bundle=sys.argv[2]) as reader:
+    with logitx.Reader(credentials) as reader:
         for answer in answers:
             assert isinstance(answer, logitx.Receipt), answer
             assert answer.id not in held["receipts"], answer
