@@ -3,10 +3,11 @@ groups:
   - name: logitx
     rules:
       - alert: LogitxNotServing
-        expr: absent(logitx_ready{job="logitx"} == 1)
+        # With zones, ready nodes may still have no majority for some shards.
+        expr: absent(logitx_ready{job="logitx"} == 1) or max(logitx_cluster_serving) == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "No node is serving. Sites keep their uploads until one is."}
+        annotations: {summary: "The cluster takes no uploads, for some shards or for all. Sites keep them until it does."}
       - alert: LogitxNoRoomForUploads
         # In a quiet exchange the refusals are minutes apart. One short spell leaves the window before the alert fires.
         expr: sum(rate(logitx_upload_refusals_total{reason="disk_full"}[5m])) > 0

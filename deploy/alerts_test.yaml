@@ -38,6 +38,16 @@ tests:
       - {expr: *notServing, eval_time: 12m, exp_samples: &once [{labels: '{}', value: 1}]}
       - {expr: *notServing, eval_time: 30m, exp_samples: *once}
 
+  - name: not serving fires when ready nodes cannot serve some shards, and not for one node that is cut off
+    interval: 1m
+    input_series:
+      - {series: 'logitx_ready{job="logitx", instance="a"}', values: 1x20}
+      - {series: 'logitx_cluster_serving{job="logitx", instance="a"}', values: 1x9 0x10}
+      - {series: 'logitx_cluster_serving{job="logitx", instance="b"}', values: 0x20}
+    promql_expr_test:
+      - {expr: *notServing, eval_time: 9m, exp_samples: []}
+      - {expr: *notServing, eval_time: 12m, exp_samples: *once}
+
   - name: a node is out if it is down, not ready or full
     interval: 1m
     input_series:

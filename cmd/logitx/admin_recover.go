@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ func adminRecoverCommand() *cobra.Command {
 		Use: "recover --dir DIR", Short: "Replace a lost or stolen admin.json, with the set-up directory alone", Args: console.Arguments(0),
 		Long: `Give the built-in administrator a new token, and write DIR/admin.json. The old token ends at once.
 It needs no credentials: only authority.json and the nodes' files in DIR, and a cluster that has a majority.
+If the nodes show your own certificates, the new file trusts the issuer in DIR/public-ca.pem, or else what the old file did, or else the system's.
 
 Users keep their tokens. After a theft, read "logitx audit-log" and "logitx user list" for what the thief has done.
 Administrators whom a thief has added can bring each other back, so --revoke-admins ends all their tokens in the same step.`,
@@ -68,6 +70,9 @@ func recoverAdmin(ctx context.Context, signer *config.Signer, path string, revok
 	pending := path + ".recovered" // not .pending, which may have the only copy of an interrupted rotation's token
 	earlier, err := config.LoadCredentials(pending)
 	present, _ := config.LoadCredentials(path) // it may be lost or damaged
+	if _, unsaved := os.Stat(config.IssuerFile(filepath.Dir(path))); unsaved != nil && strings.Contains(present.CA, fresh.CA) {
+		fresh.CA = present.CA
+	}
 	isRepeat := err == nil && earlier.Token != present.Token
 	if isRepeat {
 		fresh.Token = earlier.Token

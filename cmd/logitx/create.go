@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"os"
@@ -14,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternway/logitx/internal/cli/backup"
-	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/server"
@@ -105,16 +106,28 @@ func refuseIfServing(ctx context.Context, cfg *config.Node) error {
 	var asked errgroup.Group
 	for _, other := range cfg.Nodes {
 		asked.Go(func() error {
-			anyone := wire.Credentials{Addresses: []string{other.Public}, CA: cfg.CA}
-			if cfg.PublicCertFile != "" {
-				anyone.CA = ""
+			if isReady(ctx, other.Public) {
+				return fmt.Errorf("the cluster exists already: %s is serving\n%s", other.Name, justServe)
 			}
-			c, err := client.New(anyone, client.Options{})
-			if err == nil && c.CallAt(ctx, 0, http.MethodGet, "/readyz", nil, nil) == nil {
-				err = fmt.Errorf("the cluster exists already: %s is serving\n%s", other.Name, justServe)
-			}
-			return err
+			return nil
 		})
 	}
 	return asked.Wait()
+}
+
+// isReady takes any certificate, since the old cluster's may be of any issuer. It sends no secret, and a false answer can only stop the command.
+func isReady(ctx context.Context, address string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	anyone := http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
+	answer, err := anyone.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer answer.Body.Close()
+	const ready = "ok\n"
+	body, _ := io.ReadAll(io.LimitReader(answer.Body, int64(len(ready))))
+	return answer.StatusCode == http.StatusOK && string(body) == ready
 }

@@ -86,6 +86,11 @@ func setUpFlags(cmd *cobra.Command) func(hosts []string, create string, found fo
 		} else {
 			admin.CA += issuer
 		}
+		if issuer != "" {
+			if err := config.WriteLine(config.IssuerFile(*dir), strings.TrimSpace(issuer)); err != nil {
+				return err
+			}
+		}
 		if err := config.CreateJSON(adminFile, admin); err != nil {
 			return err
 		}

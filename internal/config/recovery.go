@@ -1,11 +1,18 @@
 package config
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
+
+// IssuerFile is where a set-up directory has the issuer of the operator's own certificates, if clients are to trust one.
+func IssuerFile(dir string) string { return filepath.Join(dir, "public-ca.pem") }
 
 // NewAdminCredentials rebuilds the built-in administrator's credentials from the nodes' files in a set-up directory.
 // Their token is new, and no cluster knows it yet.
@@ -15,14 +22,18 @@ func NewAdminCredentials(dir, cluster string) (wire.Credentials, error) {
 	if err != nil {
 		return admin, err
 	}
+	issuer, err := os.ReadFile(IssuerFile(dir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return admin, err
+	}
 	retired := knownRetirements(dir, cluster)
 	for _, n := range nodes {
 		if n.Succession < retired[n.Name] {
 			continue
 		}
 		admin.Addresses = append(admin.Addresses, n.Self().Public)
-		if n.PublicCertFile == "" {
-			admin.CA = n.CA
+		if n.PublicCertFile == "" || len(issuer) > 0 {
+			admin.CA = n.CA + string(issuer)
 		}
 	}
 	if len(admin.Addresses) == 0 {

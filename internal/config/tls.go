@@ -82,6 +82,15 @@ func (n *Node) PublicCertificate() (*tls.Certificate, error) {
 	return now.Public.TLS()
 }
 
+// CheckFiles says why a start would fail with the node's file and certificates as they are now.
+func (n *Node) CheckFiles() error {
+	if _, err := n.PeerTLS(); err != nil {
+		return err
+	}
+	_, err := n.PublicTLS()
+	return err
+}
+
 // Reread returns the node's file as it is now, without its defaults.
 func (n *Node) Reread() (*Node, error) {
 	if n.path == "" {

@@ -19,6 +19,8 @@ type Damage struct {
 	State string
 	// FailingIn has the directories with a file that is needed and failed its last check.
 	FailingIn []string
+	// FileTrouble says why the node's own file or certificates cannot be loaded, if they cannot.
+	FileTrouble string
 	// SetAsideIn is the directory that holds the SetAsideBytes of damaged files, if there are any.
 	SetAsideIn    string
 	SetAsideBytes int64
@@ -36,6 +38,7 @@ func (n *Node) describeDamage(own *wire.NodeStatus, payloads payload.Stats) {
 	damage := n.Damage()
 	own.StateDamage = damage.State
 	own.FailingIn = damage.FailingIn
+	own.FileTrouble = damage.FileTrouble
 	own.SetAsideIn = damage.SetAsideIn
 	own.SetAsideBytes = damage.SetAsideBytes
 }

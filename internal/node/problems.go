@@ -77,6 +77,9 @@ func problemsOf(n wire.NodeStatus) []problem {
 	for _, dir := range n.FailingIn {
 		add(gradeStores, "%s has a bad or unreadable file in %s, and might not start again. It will replace the file unless that passes.", n.Name, dir)
 	}
+	if n.FileTrouble != "" {
+		add(gradeStores, "%s could not start again, so mend its file or certificate before it restarts (%s).", n.Name, n.FileTrouble)
+	}
 	if n.UnreadablePayloads > 0 {
 		add(gradeReliable, "%s cannot read %d uploads from its disk, in %s. It keeps trying, and fetches other copies. "+
 			"If this lasts, there may be none, and their shards have no labels. To end that, stop %[1]s, "+

@@ -66,6 +66,9 @@ type damageReport struct {
 	// counters has those of each store, by the name of its directory.
 	counters      map[string]*integrity.Counters
 	setAsideBytes atomic.Int64
+	// checkFiles reads what a start would, outside the stores. fileTrouble is its last error, or nil.
+	checkFiles  func() error
+	fileTrouble atomic.Pointer[string]
 }
 
 // run measures in the background, because a status must not wait for the disk.
@@ -73,6 +76,11 @@ func (d *damageReport) run(ctx context.Context) {
 	for {
 		if bytes, err := integrity.SetAsideBytes(d.fs, d.dataDir); err == nil {
 			d.setAsideBytes.Store(bytes)
+		}
+		if err := d.checkFiles(); err == nil {
+			d.fileTrouble.Store(nil)
+		} else if !integrity.IsShortage(err) {
+			d.fileTrouble.Store(new(err.Error()))
 		}
 		if !pace.Sleep(ctx, setAsidePoll) {
 			return
@@ -88,6 +96,9 @@ func (d *damageReport) status() (damage node.Damage) {
 		if d.counters[store].Failing.Load() {
 			damage.FailingIn = append(damage.FailingIn, d.fs.PathJoin(d.dataDir, store))
 		}
+	}
+	if trouble := d.fileTrouble.Load(); trouble != nil {
+		damage.FileTrouble = *trouble
 	}
 	damage.SetAsideBytes = d.setAsideBytes.Load()
 	if damage.SetAsideBytes > 0 {

@@ -76,7 +76,7 @@ func Examine(ctx context.Context, credentials wire.Credentials, o Options) ([]Re
 		visits.Go(func() {
 			v := newVisit(target, credentials, tlsConfig, o)
 			defer v.http.CloseIdleConnections()
-			if v.reach(ctx) && v.ready(ctx) && v.token(ctx) {
+			if v.reach(ctx) && v.ready(ctx) && v.token(ctx) && v.mayUpload(ctx) {
 				measuring.Lock() // the nodes share the site's one link
 				defer measuring.Unlock()
 				if v.link(ctx) && credentials.Role == wire.RoleAdmin {
@@ -118,6 +118,22 @@ func (v *visit) token(ctx context.Context) bool {
 		return v.stranger(a)
 	}
 	return v.pass(Token, "it is accepted, as that of %s %s", c.Role, c.Name)
+}
+
+// mayUpload has a finding only if the node would refuse a site's uploads.
+func (v *visit) mayUpload(ctx context.Context) bool {
+	if v.credentials.Role != wire.RoleSite || v.credentials.Exchange == nil {
+		return true
+	}
+	var status wire.SiteStatus
+	switch a := v.ask(ctx, http.MethodGet, client.ExchangePath(v.credentials.Exchange.Name)+"/site", ""); {
+	case a.err != nil || json.Unmarshal(a.body, &status) != nil: // the test of the link says what is wrong
+	case status.Withdrawn:
+		return v.fail(Token, "ask the operator to admit the site again", "the operator has withdrawn this site, so its uploads are refused")
+	case status.DiskFull:
+		return v.fail(Node, "tell the operator; uploads wait while most nodes say this", "its disk is nearly full, so it stores no uploads")
+	}
+	return true
 }
 
 // probeBytes is a few uploads' worth: enough to show a link that passes only small packets, and a second of a clinic's.

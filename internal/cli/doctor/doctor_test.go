@@ -39,6 +39,10 @@ func node(t *testing.T, a pki.Authority, host string, odd map[string]http.Handle
 	return s.URL
 }
 
+func says(body string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) }
+}
+
 func refuse(reason wire.Reason) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		refusal := wire.Refuse(reason, "because %s", reason)
@@ -91,6 +95,8 @@ func TestTheStepThatFailsIsNamed(t *testing.T) {
 		{with("healthz", http.NotFound), "", Node, false, "not a logitx node"},
 		{with("readyz", refuse(wire.NoQuorum)), "", Node, false, "because no_quorum"},
 		{with("generation", refuse(wire.BadToken)), "", Token, false, "because bad_token"},
+		{with("site", says(`{"withdrawn":true}`)), "", Token, false, "has withdrawn this site"},
+		{with("site", says(`{"disk_full":true}`)), "", Node, false, "nearly full"},
 		{with("lookups", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }), "", Link, false, "small requests pass"},
 	} {
 		o := Options{Timeout: time.Minute}
