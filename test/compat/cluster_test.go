@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/ledger/replica"
@@ -35,6 +36,9 @@ func newCluster(t *testing.T, r releases, hosts int) *cluster {
 			_ = p.Kill() // it may have ended
 			<-p.Done
 			require(t, os.RemoveAll(c.config(number).MarkerDir))
+			if strings.Contains(string(must(os.ReadFile(c.logFile(number)))), panics.Message) {
+				t.Errorf("node%d has panicked", number)
+			}
 			if t.Failed() {
 				t.Logf("the log of node%d ends with:\n%s", number, local.Tail(c.logFile(number), 12))
 			}

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/local"
@@ -132,11 +133,22 @@ func serveDisk(t *testing.T, dir string) (*node, recorded) {
 	old := readJSON[recorded](t, dir, "answers.json")
 	cfg, admin := setUpNode(t, func(n *config.Node) {
 		n.Cluster, n.DataDir = old.Cluster, filepath.Join(dir, "data")
+		n.AdminTokenHash = wire.HashToken(old.Token)
 		// It listens on free ports, but must know itself by the addresses in its ledger.
 		n.Nodes = []config.Address{{Name: "node1", Public: "https://127.0.0.1:17901", Peer: "127.0.0.1:17911"}}
 	})
 	admin.Token = old.Token
-	return serve(t, cfg, admin), old
+	n := &node{cfg: cfg, admin: must(client.New(admin, client.Options{}))}
+	n.run(t)
+	// From release 0.2 on, a node knows that these files are copies.
+	moved := wire.Vouch{Confirm: true, Moved: true, Proof: cfg.OverrideProof(wire.HashToken(old.Token))}
+	eventually(t, func() error {
+		if n.admin.CallAt(bounded(t), 0, http.MethodGet, "/v1/audit-log", nil, nil) == nil {
+			return nil
+		}
+		return fmt.Errorf("the node does not serve, and a vouch gave %w", n.admin.CallAt(bounded(t), 0, http.MethodPost, "/v1/vouch", moved, nil))
+	})
+	return n, old
 }
 
 // serveBackup restores a backup by a file of level 0, so that the backup decides the level, and runs the node.
@@ -164,6 +176,14 @@ func serve(t *testing.T, cfg *config.Node, admin wire.Credentials) *node {
 }
 
 func (n *node) start(t *testing.T) {
+	n.run(t)
+	_, err := n.admin.AuditLog(bounded(t))
+	require(t, err)
+}
+
+func (n *node) run(t *testing.T) {
+	env := env
+	env.Panics = panics.NewCatcher(slog.Default())
 	ctx, cancel := context.WithTimeout(context.Background(), 2*timeout)
 	done := make(chan struct{})
 	go func() {
@@ -172,6 +192,9 @@ func (n *node) start(t *testing.T) {
 		if err := server.Run(ctx, n.cfg, env); err != nil && !errors.Is(err, context.Canceled) {
 			t.Errorf("the node has stopped: %v", err)
 		}
+		if count, jobs := env.Panics.Caught(); count > 0 {
+			t.Errorf("the node has panicked in %q", jobs)
+		}
 	}()
 	n.stop = func() {
 		n.admin.Close()
@@ -179,8 +202,6 @@ func (n *node) start(t *testing.T) {
 		<-done
 	}
 	t.Cleanup(n.stop)
-	_, err := n.admin.AuditLog(ctx)
-	require(t, err)
 }
 
 func (n *node) get(ctx context.Context, path string) answer {

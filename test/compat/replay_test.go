@@ -26,7 +26,7 @@ import (
 )
 
 // A backup has the rows that the old release had at one entry of its log, with the hash of all its states until then.
-// "disk" has that log from its first entry, and "restored" has saved rows and the log that follows them.
+// "disk" of level 0 has that log from its first entry. The others have saved rows and the log that follows them.
 func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
 	forEachLevel(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
@@ -35,7 +35,7 @@ func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
 			want := snapshotIn(filepath.Join(dir, backup))
 			data := filepath.Join(dir, disk, "data")
 			m := &watched{Machine: openMachine(t, vfs.Default, data), met: met}
-			if fromTheStart := m.Mark().Index == 0; fromTheStart != (disk == "disk") {
+			if fromTheStart := m.Mark().Index == 0; fromTheStart != (disk == "disk" && commit == level0) {
 				t.Fatalf("the rows of %s stand at entry %d", disk, m.Mark().Index)
 			}
 			m.until = must(openMachine(t, vfs.NewMem(), "").Restore(bytes.NewReader(want))).Index
@@ -47,7 +47,7 @@ func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
 			"Record", "Piece", "Tick", "SetPlan", "RegisterModels", "Genesis", "BeginIncarnation", "RecordScore", "OpenInquiry", "DeclareLost", "RecordQuality",
 			"Create", "Change", "Enrol", "Amend", "Manifest", "Validation", "AdminTokenHash", "Staged", "Note", "NodeChange",
 		} {
-			if !met[kind] {
+			if !met[kind] && commit == level0 {
 				t.Errorf("the logs have no %s", kind)
 			}
 		}
@@ -93,6 +93,9 @@ func replayRandomLogs(t *testing.T, commit string) (met map[string]bool) {
 		}
 		members := must(new(ledger.MarkReader).Membership(ledger.Mark{Index: 1, Opaque: log.Mark}))
 		for i, command := range log.Commands {
+			if must(exchange.Decode(command)).SetLevel != nil { // the old release saved here, and the head notes the first save
+				require(t, m.Saved(func(*state.Store) error { return nil }))
+			}
 			index := m.Mark().Index + 1
 			entries := []ledger.Entry{{Index: index, Command: command, Membership: members}}
 			m.Apply(entries, ledger.Mark{Index: index, Opaque: log.Mark})

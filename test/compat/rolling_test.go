@@ -65,7 +65,7 @@ func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
 		c.enrolPythonSites()
 		c.expectReceipts(c.oldPython)
 		old, newest := r.oldLevel, wire.NewestLevel
-		c.expectUpgrade(old, false, true, old, old, old)
+		c.expectUpgrade(old, false, old == wire.Level0, old, old, old)
 		needsLevel1 := strings.Fields("site set client --exchange xray --region north")
 		if old == wire.Level0 {
 			c.expectRefusal("needs_upgrade: node1 runs an earlier release", c.new, needsLevel1...)
@@ -86,7 +86,7 @@ func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
 			c.install(1, c.old, restart)
 			c.install(2, c.old, reboot)
 			c.install(3, c.old, crash)
-			c.expectUpgrade(old, false, true, old, old, old)
+			c.expectUpgrade(old, false, old == wire.Level0, old, old, old)
 			c.expectReceipts(c.oldPython)
 
 			for number := 1; number <= 3; number++ {

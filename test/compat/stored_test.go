@@ -126,7 +126,7 @@ func TestAnOldListOfRevocationsIsRepeated(t *testing.T) {
 
 	// The old release was restored with the same list, and then took uploads.
 	old := readJSON[recorded](t, dir, "restored/answers.json")
-	n.expect(t, old, func(path string, _ answer) bool { return path == "/v1/exchanges" }, "history", "generation", "oldest_accepted", "proof")
+	n.expect(t, old, func(path string, _ answer) bool { return path == "/v1/exchanges" }, "history", "generation", "oldest_accepted", "generation_proof")
 	for _, site := range must(n.admin.Sites(bounded(t), "xray")) {
 		withdrawn, revoked := site.Name == "clinic-4" || site.Name == "clinic-7", site.Name == "clinic-4" || site.Name == "clinic-2"
 		if site.Withdrawn != withdrawn || site.Revoked != revoked {
