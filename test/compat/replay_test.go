@@ -26,7 +26,7 @@ import (
 )
 
 // A backup has the rows that the old release had at one entry of its log, with the hash of all its states until then.
-// "disk" of level 0 has that log from its first entry. The others have saved rows and the log that follows them.
+// "disk" has that log from its first entry, and "restored" has saved rows and the log that follows them.
 func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
 	forEachLevel(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
@@ -34,8 +34,14 @@ func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
 		for disk, backup := range map[string]string{"disk": "backup", "restored": "backup-of-restored"} {
 			want := snapshotIn(filepath.Join(dir, backup))
 			data := filepath.Join(dir, disk, "data")
-			m := &watched{Machine: openMachine(t, vfs.Default, data), met: met}
-			if fromTheStart := m.Mark().Index == 0; fromTheStart != (disk == "disk" && commit == level0) {
+			if commit == level1 { // that release saves its rows when it stops, so they are past the backup
+				if disk == "restored" {
+					continue
+				}
+				require(t, os.RemoveAll(filepath.Join(data, server.StateDir)))
+			}
+			m := &watched{Machine: openMachine(t, vfs.Default, data), met: met, savesFirst: commit == level1}
+			if fromTheStart := m.Mark().Index == 0; fromTheStart != (disk == "disk") {
 				t.Fatalf("the rows of %s stand at entry %d", disk, m.Mark().Index)
 			}
 			m.until = must(openMachine(t, vfs.NewMem(), "").Restore(bytes.NewReader(want))).Index
@@ -47,7 +53,7 @@ func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
 			"Record", "Piece", "Tick", "SetPlan", "RegisterModels", "Genesis", "BeginIncarnation", "RecordScore", "OpenInquiry", "DeclareLost", "RecordQuality",
 			"Create", "Change", "Enrol", "Amend", "Manifest", "Validation", "AdminTokenHash", "Staged", "Note", "NodeChange",
 		} {
-			if !met[kind] && commit == level0 {
+			if !met[kind] {
 				t.Errorf("the logs have no %s", kind)
 			}
 		}
@@ -93,8 +99,8 @@ func replayRandomLogs(t *testing.T, commit string) (met map[string]bool) {
 		}
 		members := must(new(ledger.MarkReader).Membership(ledger.Mark{Index: 1, Opaque: log.Mark}))
 		for i, command := range log.Commands {
-			if must(exchange.Decode(command)).SetLevel != nil { // the old release saved here, and the head notes the first save
-				require(t, m.Saved(func(*state.Store) error { return nil }))
+			if must(exchange.Decode(command)).SetLevel != nil {
+				m.save()
 			}
 			index := m.Mark().Index + 1
 			entries := []ledger.Entry{{Index: index, Command: command, Membership: members}}
@@ -146,8 +152,9 @@ func openMachine(t *testing.T, fs vfs.FS, data string) *fsm.Machine {
 // watched stops at an entry, and notes which fields of commands and admin operations it has met.
 type watched struct {
 	*fsm.Machine
-	until uint64
-	met   map[string]bool
+	until      uint64
+	met        map[string]bool
+	savesFirst bool
 }
 
 func (m *watched) Apply(entries []ledger.Entry, mark ledger.Mark) {
@@ -167,7 +174,14 @@ func (m *watched) Apply(entries []ledger.Entry, mark ledger.Mark) {
 		}
 	}
 	m.Machine.Apply(entries, mark)
+	if m.savesFirst && m.met["Genesis"] {
+		m.savesFirst = false
+		m.save()
+	}
 }
+
+// save is called where the old release first saved, since the head notes how large the archive was then.
+func (m *watched) save() { must(0, m.Saved(func(*state.Store) error { return nil })) }
 
 func snapshotIn(backup string) []byte {
 	parts := must(wire.NewPartReader(bytes.NewReader(must(os.ReadFile(backup))), wire.MediaBackup, new(wire.Backup)))
