@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"syscall"
 	"time"
 
 	"filippo.io/age"
@@ -47,6 +48,7 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 			return console.Misuse(cmd, err)
 		}
 		path, inSeries := args[0], cmd.Flags().Changed("keep")
+		var series backup.Series
 		if inSeries {
 			// A backup that lacks uploads must not displace one that has them.
 			if *keep < 1 || path == console.Stream || *allowMissing {
@@ -55,13 +57,17 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 			if err := os.MkdirAll(path, 0o700); err != nil {
 				return err
 			}
-			// Two runs at once would each delete the other's backup.
+			// Two runs at once would leave one backup too many.
 			folder, err := os.Open(path)
 			if err != nil {
 				return err
 			}
 			defer folder.Close()
 			if err := awaitLock(ctx, folder); err != nil {
+				return err
+			}
+			isLocked := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil // some file systems have no locks
+			if series, err = backup.BeginInSeries(path, isLocked); err != nil {
 				return err
 			}
 			path = backup.NameInSeries(path, time.Now(), len(recipients) > 0)
@@ -83,7 +89,7 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 		}
 		reportBackup(ctx, cmd, c, s, timeout)
 		if inSeries {
-			err = backup.Prune(path, *keep)
+			err = series.Prune(*keep)
 		}
 		return errors.Join(printBackup(cmd, path, s, *asJSON), err)
 	})

@@ -23,29 +23,40 @@ func NameInSeries(dir string, now time.Time, encrypted bool) string {
 	return filepath.Join(dir, name)
 }
 
-// Prune deletes the oldest backups beside one that has just been saved, until keep are left.
-// That one stays even if the clock has been set back.
-func Prune(saved string, keep int) error {
-	dir := filepath.Dir(saved)
+// A Series is what a folder had before a backup began. A run deletes nothing else, so of any runs at once,
+// the backup that is finished last stays, with no lock and whatever the clocks say.
+type Series struct{ backups []string }
+
+// BeginInSeries comes before a backup is saved. It frees the room that killed runs have taken.
+// isLocked says that no other run can be under way.
+func BeginInSeries(dir string, isLocked bool) (s Series, err error) {
 	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	var others []string
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
 		switch match := seriesName.FindStringSubmatch(entry.Name()); {
-		case match == nil, path == saved, !entry.Type().IsRegular():
+		case match == nil, !entry.Type().IsRegular():
 		case match[1] == "":
-			others = append(others, path)
-		case isAbandoned(entry):
-			err = errors.Join(err, os.Remove(path))
+			s.backups = append(s.backups, path)
+		case isLocked || isAbandoned(entry):
+			err = errors.Join(err, remove(path))
 		}
 	}
-	for _, path := range others[:max(len(others)-(keep-1), 0)] {
-		err = errors.Join(err, os.Remove(path))
+	return s, err
+}
+
+// Prune deletes the oldest backups, until keep are left with the one that has just been saved.
+func (s Series) Prune(keep int) (err error) {
+	for _, path := range s.backups[:max(len(s.backups)-(keep-1), 0)] {
+		err = errors.Join(err, remove(path))
 	}
 	return err
+}
+
+func remove(path string) error {
+	if err := os.Remove(path); !errors.Is(err, os.ErrNotExist) { // another run may have been quicker
+		return err
+	}
+	return nil
 }
 
 func isAbandoned(partial os.DirEntry) bool {

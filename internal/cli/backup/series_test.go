@@ -3,6 +3,7 @@ package backup
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 )
@@ -16,14 +17,16 @@ func TestPruningKeepsTheNewestAndTouchesNoOtherFile(t *testing.T) {
 		abandoned: false, day(1) + ".partial-2": true, day(-5) + ".keep": true, filepath.Join(dir, "logitx-2027-01-04"): true,
 	}
 	for path := range stays {
-		if err := os.WriteFile(path, nil, 0o600); err != nil {
-			t.Fatal(err)
+		if path != saved {
+			touch(t, path)
 		}
 	}
 	if err := os.Chtimes(abandoned, now, now.AddDate(0, 0, -4)); err != nil {
 		t.Fatal(err)
 	}
-	if err := Prune(saved, 3); err != nil {
+	series := seriesIn(t, dir)
+	touch(t, saved)
+	if err := series.Prune(3); err != nil {
 		t.Fatal(err)
 	}
 	for path, want := range stays {
@@ -31,4 +34,47 @@ func TestPruningKeepsTheNewestAndTouchesNoOtherFile(t *testing.T) {
 			t.Errorf("%s: %v", path, err)
 		}
 	}
+}
+
+func TestTwoRunsWithNoLockDoNotDeleteEachOthersBackups(t *testing.T) {
+	dir, now := t.TempDir(), time.Now()
+	name := func(second time.Duration) string { return NameInSeries(dir, now.Add(second*time.Second), false) }
+	touch(t, name(0))
+	runs := []Series{seriesIn(t, dir), seriesIn(t, dir)}
+	touch(t, name(1))
+	touch(t, name(2))
+	for _, series := range runs {
+		if err := series.Prune(1); err != nil {
+			t.Error(err)
+		}
+	}
+	if left, _ := filepath.Glob(filepath.Join(dir, "*")); !slices.Equal(left, []string{name(1), name(2)}) {
+		t.Errorf("the folder has %q", left)
+	}
+}
+
+func TestWhatAKilledRunHasLeftGoesBeforeTheNextNeedsItsRoom(t *testing.T) {
+	dir := t.TempDir()
+	partial := NameInSeries(dir, time.Now(), true) + ".partial-1"
+	touch(t, partial)
+	if _, err := BeginInSeries(dir, true); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(partial); err == nil {
+		t.Error("it is still there")
+	}
+}
+
+func touch(t *testing.T, path string) {
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func seriesIn(t *testing.T, dir string) Series {
+	series, err := BeginInSeries(dir, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return series
 }
