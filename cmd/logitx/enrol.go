@@ -108,6 +108,10 @@ func keep(path string, fresh wire.Credentials) (hash wire.Digest, isNew bool, er
 	if err != nil || !sameHolder(old, fresh) || old.CA != fresh.CA {
 		return hash, false, errOccupied(path, fresh)
 	}
+	if fresh.Exchange != nil && old.Exchange.Identity != 0 && old.Exchange.Identity != fresh.Exchange.Identity {
+		return hash, false, fmt.Errorf("%s is for an earlier exchange %s, which has been deleted or was lost in a restore\n"+
+			"Next: remove that file, repeat the command, and give %s the new one", path, fresh.Exchange.Name, fresh.Name)
+	}
 	return wire.HashToken(old.Token), false, nil
 }
 

@@ -55,6 +55,7 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 		if err != nil {
 			return err
 		}
+		warnOfOldList(cmd, later)
 		restore, err := backup.Declare(s)
 		if err != nil {
 			return err
@@ -66,7 +67,7 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 		}
 		if later != nil {
 			create += " --revocations FILE"
-			revocations = "except for the revocations, rotations and withdrawals up to " + later.Time.Format(time.RFC3339)
+			revocations = "except for the revocations, withdrawals and settings up to " + later.Time.Format(time.RFC3339)
 		}
 		if !*newAuthority {
 			if err := noteRestore(cmd, *authority, restore); err != nil {

@@ -19,9 +19,9 @@ import (
 func revocationsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "revocations --out FILE", Short: "Save who is revoked, withdrawn or erased, so that a restore does not undo it", Args: console.Arguments(0),
-		Long: `Save which token each site, reader and user has now, and who is revoked, withdrawn or erased.
-The file is small, so it can be saved every few minutes. It has names and the tokens' hashes, but no token or prediction.
-"logitx restore --revocations FILE" applies it to an older backup, before the new cluster answers anyone.`,
+		Long: `Save which token each site, reader and user has now, who is revoked, withdrawn, erased, muted or capped, and each exchange's settings and generation.
+The file is small, so it can be saved every few minutes. It has names and the tokens' hashes, but no token, label or prediction.
+"logitx restore --revocations FILE" applies it to an older backup, before the new cluster answers anyone. So does "logitx node override".`,
 	}
 	out := requiredFlag(cmd, "out", "the `FILE` to write or replace")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
@@ -55,12 +55,20 @@ The file is small, so it can be saved every few minutes. It has names and the to
 func revocationsFlag(cmd *cobra.Command) func() (*wire.Revocations, error) {
 	// With a list, a restore undoes no later revocation, withdrawal or change of an exchange. That gain was not measured. It is off because
 	// only the operator knows where the newest list is. Turn it on whenever there is one. See journal/revocations-after-a-backup.md.
-	path := cmd.Flags().String("revocations", "", "a `FILE` from \"logitx revocations\" that is newer than the backup")
+	path := cmd.Flags().String("revocations", "", "the newest `FILE` from \"logitx revocations\"")
 	return func() (*wire.Revocations, error) {
 		if !cmd.Flags().Changed("revocations") {
 			return nil, nil
 		}
 		return config.LoadRevocations(*path)
+	}
+}
+
+// warnOfOldList says what the operator must repeat although there is a list. That may be nil.
+func warnOfOldList(cmd *cobra.Command, list *wire.Revocations) {
+	if list != nil && list.Level < wire.Level2 {
+		cmd.PrintErrln("logitx: this list was saved below level 2, or by release 0.2. It lacks the generations, mutes, caps, first pins, " +
+			"newer exchanges, and withdrawals that had been undone\nNext: repeat those afterwards, as docs/guides/backups.md says")
 	}
 }
 

@@ -75,7 +75,10 @@ func (s *State) Found(g Genesis) {
 	s.testMeta() // a restore calls this outside Apply
 	defer s.updateMetaChecksum()
 	s.tokens.delete(s.Admin.TokenHash)
-	s.raiseLevel(g.Level)
+	s.raiseLevel(g.Level, g.Time)
+	if s.Admin.TokenHash != g.AdminTokenHash {
+		s.rememberEnded(s.Admin.TokenHash)
+	}
 	s.carryWindowsInto(&g)
 	s.noteResumption(&g)
 	s.noteAncestor()
@@ -85,30 +88,32 @@ func (s *State) Found(g Genesis) {
 	s.Admin = Account{Name: wire.BuiltInAdmin, TokenHash: g.AdminTokenHash, Serial: s.Admin.Serial + 1}
 	s.register(Principal{Role: wire.RoleAdmin}, &s.Admin)
 	if g.Provisional {
-		s.restoreUsers(s.userAccess())
+		s.restoreUsers(s.userAccess(), false)
 	}
-	what := fmt.Sprintf("began history %d", g.Incarnation)
+	what := fmt.Sprintf(beganHistory, g.Incarnation)
 	if g.From != "" {
 		what += ", restored from " + g.From
 	}
 	s.log(&AdminOp{Time: g.Time, By: Principal{Name: s.Admin.Name}}, what)
 	if !g.Provisional { // an override may end a provisional incarnation
 		s.endInvitations(g.Time)
-		s.repeatRevocations(g.Time)
+		// The audit log has any step that is refused.
+		_ = s.repeatRevocations(g.Time)
+		_ = s.mergeRevocations(g.Revocations, "the override", g.Time)
 	}
 }
 
-func (s *State) beginIncarnation(c *BeginIncarnation) {
+func (s *State) beginIncarnation(c *BeginIncarnation) *wire.Refusal {
 	if s.Incarnation != c.After || c.Incarnation <= s.Incarnation {
-		return
+		return nil
 	}
 	s.IncarnationRaisedBy += c.Incarnation - s.Incarnation
 	s.noteAncestor()
 	s.Incarnation = c.Incarnation
 	s.IncarnationIsProvisional = false
-	s.log(&AdminOp{Time: c.Time, By: Principal{Name: "the cluster"}}, fmt.Sprintf("began history %d, %s", c.Incarnation, c.Why))
+	s.log(&AdminOp{Time: c.Time, By: Principal{Name: "the cluster"}}, fmt.Sprintf(beganHistory+", %s", c.Incarnation, c.Why))
 	s.endInvitations(c.Time)
-	s.repeatRevocations(c.Time)
+	return s.repeatRevocations(c.Time)
 }
 
 // Administer carries out an operation, and logs it if it changed anything.
@@ -163,7 +168,7 @@ func (s *State) carryOut(a *AdminOp) (what string, refusal *wire.Refusal) {
 	case a.Note != "" || a.Node != "":
 		return a.Note, nil
 	case a.Create != nil:
-		return s.create(*a.Create)
+		return s.create(*a.Create, a.Nonce)
 	case a.AdminTokenHash != nil && a.RevokeAdmins:
 		return s.replaceAllAdmins(a)
 	case a.AdminTokenHash != nil:
@@ -199,7 +204,7 @@ func (s *State) carryOut(a *AdminOp) (what string, refusal *wire.Refusal) {
 	return "", wire.Refuse(wire.Malformed, "the command asks for nothing")
 }
 
-func (s *State) create(n wire.NewExchange) (string, *wire.Refusal) {
+func (s *State) create(n wire.NewExchange, nonce uint64) (string, *wire.Refusal) {
 	n.Settings = WithDefaults(n.Settings)
 	if refusal := checkConfig(n.Settings); refusal != nil {
 		return "", refusal
@@ -210,6 +215,10 @@ func (s *State) create(n wire.NewExchange) (string, *wire.Refusal) {
 		}
 	}
 	if e, unknown := s.Exchange(n.Name); unknown == nil {
+		// A restore has created it again, but cannot have had its labels.
+		if reflect.DeepEqual(e.Settings, n.Settings) && e.Awaited != nil && !e.hasValidationSet() && len(n.ValidationLabels) > 0 {
+			return e.replaceValidation(&wire.ValidationSet{Name: wire.InitialValidationSet, Labels: n.ValidationLabels})
+		}
 		if reflect.DeepEqual(e.Settings, n.Settings) && e.wasCreatedWith(n.ValidationLabels) {
 			return "", nil
 		}
@@ -222,7 +231,7 @@ func (s *State) create(n wire.NewExchange) (string, *wire.Refusal) {
 		e.setValidation(wire.InitialValidationSet, n.ValidationLabels, false)
 	}
 	s.changes.Configs = append(s.changes.Configs, e.Config)
-	e.giveIdentity()
+	e.giveIdentity(nonce)
 	return fmt.Sprintf("created exchange %s: %d classes, %d shards of %d items", n.Name, len(n.Classes), n.Shards, n.ItemsPerShard), nil
 }
 

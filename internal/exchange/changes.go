@@ -16,6 +16,7 @@ type Changes struct {
 	Readers     []Keyed[Account]
 	Validations []Keyed[ValidationSet]
 	Audits      []Keyed[AuditSet]
+	EndedTokens []EndedToken
 	// Calibrations adds or replaces rows, and DroppedCalibrations then deletes some.
 	Calibrations        []CalibrationRow
 	DroppedCalibrations []DroppedCalibration

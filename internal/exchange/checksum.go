@@ -109,6 +109,9 @@ func NewSummer(saved *Changes) *Summer {
 	for i := range saved.Configs {
 		s.Sum += saved.Configs[i].hash()
 	}
+	for _, row := range saved.EndedTokens {
+		s.Sum += row.hash()
+	}
 	for i := range saved.Calibrations {
 		s.Sum += saved.Calibrations[i].hash()
 	}

@@ -11,6 +11,7 @@ import (
 
 // A deleted exchange leaves a tombstone with its ID. That has no shards, and of its sites and readers only their access, so
 // that one which returns after months is told what has happened. It also has the highest numbers that were given out.
+// From level 2 it keeps what a list of revocations carries, for an operator who brings the exchange back from a backup.
 
 // Existing lists the exchanges that have not been deleted.
 func (s *State) Existing() []*Exchange {
@@ -29,7 +30,16 @@ func (e *Exchange) refuseDeleted() *wire.Refusal {
 // delete returns words for the audit log. e must not be used again.
 func (e *Exchange) delete() string {
 	s, c := e.state, e.state.changes
-	tomb := s.newExchange(Config{ID: e.ID, Settings: e.Settings, Deleted: true, VersionFloor: e.dropSlots()})
+	keepsRecords, record := s.Level >= wire.Level2, e.record()
+	config := Config{ID: e.ID, Settings: e.Settings, Deleted: true, VersionFloor: e.dropSlots()}
+	if keepsRecords {
+		config.DeletedShards = e.Shards
+		config = record.Config.withLocal(config)
+	}
+	tomb := s.newExchange(config)
+	if keepsRecords {
+		tomb.Progress = record.Progress
+	}
 	tomb.succeed(e)
 	s.exchangeIDs.delete(e.Name)
 	c.Deleted = append(c.Deleted, e.ID)
@@ -48,7 +58,11 @@ func (e *Exchange) delete() string {
 	for id := range uint32(len(e.Sites)) {
 		site := e.testedSite(id)
 		e.setPredictions(id, nil)
-		tomb.addSite(Profile{Account: site.Account, Kind: site.Kind, Region: site.Region, Withdrawn: site.Withdrawn, ReleasedBeforeS: site.ReleasedBeforeS})
+		kept := Profile{Account: site.Account, Kind: site.Kind, Region: site.Region, Withdrawn: site.Withdrawn, ReleasedBeforeS: site.ReleasedBeforeS}
+		if keepsRecords {
+			kept = site.record().keptIn(kept)
+		}
+		tomb.addSite(kept)
 		tomb.Sites[id].profileHash = site.profileHash
 		tomb.saveSite(id)
 	}

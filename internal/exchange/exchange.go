@@ -73,6 +73,8 @@ type Config struct {
 	// VersionFloor is the highest version of any deleted exchange of this name.
 	VersionFloor uint64 `json:",omitempty"`
 	Deleted      bool   `json:",omitempty"`
+	// DeletedShards is how many a tombstone had, from level 2.
+	DeletedShards uint32 `json:",omitempty"`
 }
 
 // Progress is the part of an exchange that changes without an upload.
@@ -103,6 +105,9 @@ type Progress struct {
 	// Key proves generations, from level 1, and never leaves the nodes and their backups. Resumed bounds claims: see recall.go.
 	Key     wire.Digest `json:",omitzero"`
 	Resumed Resumed     `json:",omitzero"`
+	// These are empty below level 2, and until a restore or an override. Awaited is replaced, never modified.
+	GivenBack GivenBack   `json:",omitzero"`
+	Awaited   *AwaitedSet `json:",omitempty"`
 	// Identity is 0 if the exchange was created at level 0.
 	Identity wire.Mark `json:",omitempty"`
 	// Protected says that the audit protects every class: see reviewProtection.

@@ -80,6 +80,7 @@ func (h *harness) saveAll() {
 func (h *harness) save(c *exchange.Changes) {
 	s := &h.saved
 	s.Meta, s.AuditEntries = c.Meta, append(s.AuditEntries, c.AuditEntries...)
+	s.Checksum = c.Checksum
 	for _, config := range c.Configs {
 		s.Configs = wire.Padded(s.Configs, int(config.ID)+1, config)
 		s.Configs[config.ID] = config
@@ -87,6 +88,9 @@ func (h *harness) save(c *exchange.Changes) {
 	s.Progress, s.Sites, s.Readers = upsert(s.Progress, c.Progress), upsert(s.Sites, c.Sites), upsert(s.Readers, c.Readers)
 	s.Validations = upsert(s.Validations, c.Validations)
 	s.Audits = upsert(s.Audits, c.Audits)
+	s.Trends = upsert(s.Trends, c.Trends)
+	s.Freed = slices.DeleteFunc(upsert(s.Freed, c.Freed), func(r exchange.Keyed[exchange.FreedOfShard]) bool { return slices.Contains(c.Deleted, r.Exchange) })
+	s.EndedTokens = append(s.EndedTokens, c.EndedTokens...)
 	for _, row := range c.Calibrations {
 		i, found := h.findCalibration(row.Exchange, row.Calibration.ID)
 		if found {
@@ -109,11 +113,12 @@ func (h *harness) save(c *exchange.Changes) {
 			h.t.Fatal(err)
 		}
 		for _, r := range expired {
-			if key := [3]uint32{r.Exchange, r.Shard, r.Site}; r.Ordinal >= h.slots[key].Ordinal {
+			if key := [3]uint32{r.Exchange, r.Shard, r.Site}; r.Version >= h.slots[key].Version {
 				h.slots[key] = r
 			}
 		}
 	}
+	maps.DeleteFunc(h.slots, func(_ [3]uint32, r exchange.Row) bool { return r.IsFreed() || slices.Contains(c.Deleted, r.Exchange) })
 	for i := range c.Archived.Len() {
 		h.archived = append(h.archived, *c.Archived.At(i))
 	}

@@ -180,6 +180,7 @@ func TestEveryKindOfRowIsHashed(t *testing.T) {
 		"Meta", "Configs", "Progress", "Sites", "Readers", "Slots", "Archived", "Forgotten", "Windows", "Closed", "Predictions", "Samples", "Trends",
 		"Validations", "Audits", "Calibrations", "DroppedCalibrations",
 		"Freed", "Deleted",
+		"EndedTokens",            // by their sum in Meta
 		"Expired", "ReadExpired", // these give slots
 	}
 	// The audit log's wording may change with the release, so only Meta's count of its lines is hashed. Uses are not saved.

@@ -91,6 +91,9 @@ func (s *State) CheckJoin(exchange string, j *Join, now time.Time) (Principal, *
 	if _, used := s.tokens.find(s, j.TokenHash); used || j.TokenHash.IsNoToken() || j.TokenHash == j.SecretHash || j.TokenHash == site.TokenHash {
 		return p, wire.Refuse(wire.Malformed, "the body needs the hash of a new token")
 	}
+	if refusal := s.refuseEndedToken(j.Name, j.TokenHash); refusal != nil && s.Level >= wire.Level2 {
+		return p, refusal
+	}
 	p.Name, p.Serial = "the invited site", site.Serial
 	return p, nil
 }

@@ -50,12 +50,12 @@ func (s *State) setLevel(c *SetLevel) {
 		s.VoidLevel = max(s.VoidLevel, c.Level)
 		return
 	}
-	s.raiseLevel(c.Level)
+	s.raiseLevel(c.Level, c.Time)
 	s.log(&AdminOp{Time: c.Time, By: Principal{Name: c.By}}, fmt.Sprintf("finalized the upgrade to level %d", c.Level))
 }
 
 // raiseLevel is the one place at which a state of a lower level is converted.
-func (s *State) raiseLevel(to wire.Level) {
+func (s *State) raiseLevel(to wire.Level, now time.Time) {
 	if s.Level < wire.Level1 && to >= wire.Level1 {
 		for _, e := range s.Exchanges {
 			e.drawKey()
@@ -63,9 +63,13 @@ func (s *State) raiseLevel(to wire.Level) {
 	}
 	reachesLevel2 := s.Level < wire.Level2 && to >= wire.Level2
 	s.Level = max(s.Level, to)
+	if reachesLevel2 {
+		s.gatherEndedTokens(now)
+	}
 	for _, e := range s.Exchanges {
 		if reachesLevel2 {
 			e.countAppendedClasses()
+			e.findWithdrawnUploads()
 		}
 		e.setReferenceLoss() // so that no site keeps the quality weights of the lower level
 	}

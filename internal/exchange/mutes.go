@@ -25,6 +25,8 @@ type Mute struct {
 	Failures uint32 `json:",omitempty"`
 	// Begun counts the mutes of both kinds, and never falls.
 	Begun uint32
+	// Uploads abstained from the class before a restore undid them. Only a list of revocations fills it.
+	Uploads UploadSet `json:",omitempty"`
 }
 
 func (m *Mute) holdsIn(generation uint32) bool { return m.ByOperator || generation < m.Until }
@@ -94,6 +96,15 @@ func (e *Exchange) abstainWhereMuted(positives []byte, site *Site) {
 	}
 }
 
+// abstainAgain is abstainWhereMuted for an upload that returns after a restore, when its mute may have ended.
+func (s *Site) abstainAgain(positives []byte, u *Upload) {
+	for i := range s.Mutes {
+		if m := &s.Mutes[i]; m.Uploads.has(u.Shard, u.Revision) {
+			positives[m.Class] = 0
+		}
+	}
+}
+
 // checkMute refuses an operator's change that changeMute could not carry out. The change may be nil.
 func (e *Exchange) checkMute(role wire.Role, c *wire.MuteChange) *wire.Refusal {
 	switch {
@@ -116,7 +127,7 @@ func (e *Exchange) changeMute(id uint32, c *wire.MuteChange) string {
 	switch {
 	case c.Undo && (m.ByOperator || m.Failures > 0):
 		e.voidQualityReports()
-		e.setMute(id, Mute{Class: m.Class, Begun: m.Begun})
+		e.setMute(id, Mute{Class: m.Class, Begun: m.Begun, Uploads: m.Uploads})
 		return "ended its mute in " + c.Class
 	case !c.Undo && !m.ByOperator:
 		e.voidQualityReports()
@@ -154,19 +165,23 @@ func (e *Exchange) forgiveFailures() {
 }
 
 func (e *Exchange) beginMute(id uint32, m Mute) {
+	e.muteLiveReceipts(id, m.Class)
+	m.Begun++
+	e.setMute(id, m)
+}
+
+func (e *Exchange) muteLiveReceipts(id uint32, class uint16) {
 	taught := false
 	for shard := range e.Shards {
 		seat, live := e.liveSeat(id, shard)
-		if live && e.allWeights(&e.shards[shard], seat)[m.Class] != 0 {
-			e.muteReceipt(shard, seat, m.Class)
+		if live && e.allWeights(&e.shards[shard], seat)[class] != 0 {
+			e.muteReceipt(shard, seat, class)
 			taught = true
 		}
 	}
 	if taught {
-		e.noteDroppedClass(id, m.Class)
+		e.noteDroppedClass(id, class)
 	}
-	m.Begun++
-	e.setMute(id, m)
 }
 
 // muteReceipt makes a version in which the live receipt of seat i abstains from a class. The version keeps the

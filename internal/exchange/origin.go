@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -9,12 +8,16 @@ import (
 
 // giveIdentity is for an exchange that has just been created. One from level 0 never gets an identity: its sites'
 // credentials have none, and a backup from before the upgrade would come to another.
-func (e *Exchange) giveIdentity() {
+func (e *Exchange) giveIdentity(nonce uint64) {
 	if e.state.Level < wire.Level1 {
 		return
 	}
-	e.drawKey(uint64(e.state.Incarnation), e.state.AuditEntries, e.state.ClockMs) // a cluster can create several exchanges under one name
-	e.Identity = max(wire.MarkOf(sha256.Sum256(e.Key[:])), 1)
+	terms := []uint64{uint64(e.state.Incarnation), e.state.AuditEntries, e.state.ClockMs} // a cluster can create several exchanges under one name
+	if e.state.Level >= wire.Level2 {
+		terms = append(terms, nonce) // whoever has the administrator's token of that time could guess the others
+	}
+	e.drawKey(terms...)
+	e.Identity = max(e.markOfKey(), 1)
 	e.saveProgress()
 }
 

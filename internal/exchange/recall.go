@@ -1,10 +1,13 @@
 package exchange
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"sort"
+	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -14,7 +17,7 @@ import (
 // the lost incarnation got, because a generation can be held up for any time. Only the sites know.
 //
 // So every generation is given out with a proof, under a key that a backup has too. One caller that shows a proof takes
-// the exchange straight back to that generation. It cannot go any further than the exchange has really been.
+// the exchange straight back to that generation. Whoever has a backup can forge one, so it goes no further than the lost time allows.
 //
 // A client that keeps no proofs can only claim a generation. Claims move the exchange if enough sites make them, and no
 // further than the time since the backup allows.
@@ -24,6 +27,8 @@ type RecallGeneration struct {
 	By Principal
 	// Seen has no proof if this is only a site's claim.
 	Seen wire.Seen
+	// Time is for the audit log, from level 2.
+	Time time.Time `json:",omitzero"`
 }
 
 // Resumed is the point from which an exchange went on at the last restore or override.
@@ -32,6 +37,10 @@ type Resumed struct {
 	Generation uint32
 	// AtS is when the old incarnation was at that point, on the scale of the incarnations' numbers.
 	AtS uint32
+	// The rest is empty below level 2. Bound is the staleness bound at that point, which the undone generations are taken to have had.
+	Bound *uint32 `json:",omitempty"`
+	// EarlierPeriod is the shortest generation period that has been replaced since, or 0.
+	EarlierPeriod wire.Duration `json:",omitzero"`
 }
 
 // drawKey gives an exchange a secret of its own. No site knows the hash of the administrator's token, and no two
@@ -71,6 +80,9 @@ func (s *State) noteResumption(g *Genesis) {
 	}
 	for _, e := range s.Exchanges {
 		e.Resumed = Resumed{Generation: max(e.Generation, e.mostReached()), AtS: atS}
+		if s.Level >= wire.Level2 {
+			e.Resumed.Bound = e.StalenessBound
+		}
 		e.saveProgress()
 	}
 }
@@ -88,18 +100,59 @@ func (e *Exchange) mostReached() uint32 {
 	}
 	const roundingS = 1
 	lostMs := 1000 * (uint64(e.state.Incarnation-min(e.state.Incarnation, e.Resumed.AtS)) + roundingS)
-	return uint32(min(uint64(e.Resumed.Generation)+1+lostMs/ms(e.GenerationPeriod), math.MaxUint32))
+	return uint32(min(uint64(e.Resumed.Generation)+1+lostMs/ms(e.shortestPeriod()), math.MaxUint32))
+}
+
+// shortestPeriod is the shortest since the exchange was resumed. Nothing says for how long the lost incarnation had which.
+func (e *Exchange) shortestPeriod() wire.Duration {
+	return min(e.GenerationPeriod, cmp.Or(e.Resumed.EarlierPeriod, e.GenerationPeriod))
+}
+
+// Proves says whether a proof is this exchange's.
+func (e *Exchange) Proves(seen wire.Seen) bool {
+	return seen.Proof != 0 && seen.Proof == e.proofOf(seen.Generation)
+}
+
+// HasLostItsKey is true of an exchange that a restore has created again. The proofs that its sites had kept count for nothing.
+func (e *Exchange) HasLostItsKey() bool { return e.Identity != 0 && e.Identity != e.markOfKey() }
+
+// RecallFor gives the command to propose for what a caller has seen, or nil if that would change nothing.
+// A proof that is beyond what the lost time allows is cut down to that, at any level.
+func (s *State) RecallFor(by Principal, seen wire.Seen, clock func() time.Time) *RecallGeneration {
+	e := s.recallingExchange(by)
+	if e == nil || seen.Generation <= e.Generation {
+		return nil
+	}
+	if most := e.mostReached(); seen.Generation > most && e.Proves(seen) {
+		seen = wire.Seen{Generation: most, Proof: e.proofOf(most)}
+	}
+	c := &RecallGeneration{By: by, Seen: seen}
+	if !s.WouldRecall(c) {
+		return nil
+	}
+	if s.Level >= wire.Level2 {
+		c.Time = clock().UTC()
+	}
+	return c
+}
+
+// recallingExchange is nil unless the caller is a member of an exchange that may have lost generations.
+func (s *State) recallingExchange(by Principal) *Exchange {
+	isMember := by.Role == wire.RoleSite || by.Role == wire.RoleReader
+	if s.Incarnation == 0 || !isMember || s.Recognise(by) != nil {
+		return nil
+	}
+	return s.Exchanges[by.Exchange]
 }
 
 // WouldRecall says whether the command would change anything. It is never true at level 0, which has no keys.
 func (s *State) WouldRecall(c *RecallGeneration) bool {
-	isMember := c.By.Role == wire.RoleSite || c.By.Role == wire.RoleReader
-	if s.Incarnation == 0 || !isMember || s.Recognise(c.By) != nil {
+	e := s.recallingExchange(c.By)
+	if e == nil {
 		return false
 	}
-	e := s.Exchanges[c.By.Exchange]
 	if c.Seen.Proof != 0 {
-		return c.Seen.Generation > e.Generation && c.Seen.Proof == e.proofOf(c.Seen.Generation)
+		return c.Seen.Generation > e.Generation && e.Proves(c.Seen) && (s.Level < wire.Level2 || e.MayHaveReached(c.Seen.Generation))
 	}
 	return c.By.Role == wire.RoleSite && e.MayHaveReached(c.Seen.Generation) && c.Seen.Generation > e.Sites[c.By.ID].ClaimedGeneration
 }
@@ -114,10 +167,39 @@ func (s *State) recallGeneration(c *RecallGeneration) {
 		e.saveSite(c.By.ID)
 		generation = e.highestBacked(generation)
 	}
-	if generation > e.Generation {
-		e.beginGeneration(generation)
-		e.saveProgress()
+	if generation <= e.Generation {
+		return
 	}
+	e.returnTo(generation)
+	if s.Level >= wire.Level2 {
+		s.log(&AdminOp{Time: c.Time, By: Principal{Name: "the cluster"}, Exchange: e.Name},
+			fmt.Sprintf("returned to generation %d, which %s %s had seen", generation, c.By.Role, s.account(c.By).Name))
+	}
+	if bound := e.Resumed.Bound; bound != nil { // the operator may have raised it meanwhile
+		e.keepStale(generation - min(generation, *bound))
+	}
+}
+
+// returnTo skips the generations that a restore has undone.
+func (e *Exchange) returnTo(generation uint32) {
+	if e.state.Level >= wire.Level2 {
+		// An upload that is still fresh can have inherited a score that was a whole bound older.
+		undone := min(generation-e.Generation, 2**e.StalenessBound+1)
+		e.GivenBack = GivenBack{Scores: e.GivenBack.Scores + uint64(undone)*ScoresPerGeneration, Below: generation}
+	}
+	e.beginGeneration(generation)
+	e.saveProgress()
+}
+
+// keepStale is for a bound that was raised in a later generation than the backup's. e must not be used again.
+func (e *Exchange) keepStale(below uint32) {
+	if below <= max(e.StaleBelow, e.oldestAccepted()) {
+		return
+	}
+	next := new(*e)
+	next.StaleBelow = below
+	next.succeed(e)
+	next.followConfig(e)
 }
 
 // highestBacked is the highest generation, up to limit, that enough sites claim to have seen or passed.

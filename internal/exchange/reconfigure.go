@@ -62,56 +62,75 @@ func (e *Exchange) checkConfigChange(c *wire.ExchangeChange) *wire.Refusal {
 	return nil
 }
 
-// changeConfig carries out a change that has been checked, and returns words for the audit log.
+// changeConfig carries out a change that has been checked, and returns words for the audit log. e must not be used again.
+func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
+	next := e.Config
+	next.Settings = e.settingsAfter(c)
+	if *next.StalenessBound != *e.StalenessBound {
+		next.StaleBelow = e.oldestAccepted()
+	}
+	if n := len(e.HalfLives); *next.HalfLife != *e.HalfLife && (n == 0 || e.HalfLives[n-1].Through < e.Generation) {
+		next.HalfLives = append(slices.Clip(e.HalfLives), wire.EarlierHalfLife{Through: e.Generation, HalfLife: *e.HalfLife})
+	}
+	if len(next.Classes) > len(e.Classes) {
+		next.ClassCounts = append(slices.Clip(e.ClassCounts), uint32(len(e.Classes)))
+	}
+	next.Appended += uint32(len(next.Classes)-len(e.Classes)) + next.Shards - e.Shards
+	done = e.adopt(next)
+	if next.Shards > e.Shards && c.Manifest != nil {
+		e = e.state.Exchanges[e.ID]
+		e.ExtendedManifest = c.Manifest.Digest
+		e.saveProgress()
+		done = append(done, fmt.Sprintf("extended the manifest to %s", c.Manifest.Digest))
+	}
+	return done
+}
+
+// adopt gives the exchange a later config, and returns words for the audit log.
 //
 // A copy takes the exchange's place in the state, and e must not be used again. So a Config never changes for those who
 // read it outside the state's lock, and whatever a node has cached or begun for the old object is not taken for the new one's.
-func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
-	next, s := new(*e), e.settingsAfter(c)
+func (e *Exchange) adopt(c Config) (done []string) {
+	next := new(*e)
+	next.Config = c
+	if e.state.Level >= wire.Level2 {
+		next.StaleBelow = max(c.StaleBelow, e.StaleBelow)
+	}
+	if next.Config.hash() == e.Config.hash() {
+		return nil
+	}
 	note := func(changed bool, format string, args ...any) bool {
 		if changed {
 			done = append(done, fmt.Sprintf(format, args...))
 		}
 		return changed
 	}
-	next.Settings = s
-	if note(*s.StalenessBound != *e.StalenessBound, "set the staleness bound to %d", *s.StalenessBound) {
-		next.StaleBelow = e.oldestAccepted()
+	note(*c.StalenessBound != *e.StalenessBound, "set the staleness bound to %d", *c.StalenessBound)
+	if n := len(c.HalfLives); n > 0 {
+		note(*c.HalfLife != *e.HalfLife, "set the half-life to %d from generation %d on", *c.HalfLife, c.HalfLives[n-1].Through+1)
 	}
-	if note(*s.HalfLife != *e.HalfLife, "set the half-life to %d from generation %d on", *s.HalfLife, e.Generation+1) {
-		if n := len(e.HalfLives); n == 0 || e.HalfLives[n-1].Through < e.Generation {
-			next.HalfLives = append(slices.Clip(e.HalfLives), wire.EarlierHalfLife{Through: e.Generation, HalfLife: *e.HalfLife})
-		}
+	changesPeriod := note(c.GenerationPeriod != e.GenerationPeriod, "set the generation's period to %v", time.Duration(c.GenerationPeriod))
+	if note(c.ReceiptRetention != e.ReceiptRetention, "set the horizon to %v", time.Duration(c.ReceiptRetention)) {
+		next.Buckets = e.bucketsWith(c.ReceiptRetention)
 	}
-	note(s.GenerationPeriod != e.GenerationPeriod, "set the generation's period to %v", time.Duration(s.GenerationPeriod))
-	if note(s.ReceiptRetention != e.ReceiptRetention, "set the horizon to %v", time.Duration(s.ReceiptRetention)) {
-		next.Buckets = e.bucketsWith(s.ReceiptRetention)
-	}
-	if note(s.PayloadRetention != e.PayloadRetention, "set the window to %v", time.Duration(s.PayloadRetention)) {
+	if note(c.PayloadRetention != e.PayloadRetention, "set the window to %v", time.Duration(c.PayloadRetention)) {
 		next.FirstPayloadRetention = e.firstPayloadRetention()
 		next.ClosedBeforeMs = e.closedBeforeMs()
 	}
-	newClasses := s.Classes[len(e.Classes):]
+	newClasses := c.Classes[len(e.Classes):]
 	widens := note(len(newClasses) > 0, "appended the classes %s", strings.Join(newClasses, ", "))
-	if widens {
-		next.ClassCounts = append(slices.Clip(e.ClassCounts), uint32(len(e.Classes)))
-	}
-	lengthens := note(s.Shards > e.Shards, "appended shards %d to %d", e.Shards, s.Shards-1)
-	if len(done) == 0 {
-		return nil
-	}
-	next.Appended += uint32(len(newClasses)) + s.Shards - e.Shards
+	lengthens := note(c.Shards > e.Shards, "appended shards %d to %d", e.Shards, c.Shards-1)
 	next.succeed(e)
 
+	if changesPeriod && e.Resumed.Generation != 0 && e.state.Level >= wire.Level2 {
+		next.Resumed.EarlierPeriod = e.shortestPeriod()
+		next.saveProgress()
+	}
 	if widens {
 		next.widen(len(e.Classes))
 	}
 	if lengthens {
 		next.lengthen(e.Shards)
-		if c.Manifest != nil {
-			next.ExtendedManifest = c.Manifest.Digest
-			done = append(done, fmt.Sprintf("extended the manifest to %s", c.Manifest.Digest))
-		}
 	}
 	next.followConfig(e)
 	return done

@@ -165,10 +165,9 @@ func TestNoChangesAreSentSinceAVersionWithFewerClasses(t *testing.T) {
 	}
 }
 
-func (m mutable) revocations() (list wire.Revocations) {
-	m.state.BeginRevocations(&list)
-	for i, e := range m.state.Existing() {
-		e.AddAccess(&list.Exchanges[i], exchange.AllSites)
+func (h *harness) revocations() (list wire.Revocations) {
+	if err := exchange.ListRevocations(&list, func(read func(*exchange.State) error) error { return read(h.state) }); err != nil {
+		h.t.Fatal(err)
 	}
 	return list
 }

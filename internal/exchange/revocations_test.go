@@ -20,9 +20,7 @@ func TestAListFromAfterAnUpgradeFitsTheBackupAndHasAnErasureOfNothing(t *testing
 	o.do(o.owner("rotated"), exchange.AdminOp{Exchange: "x", Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site", Amendment: erasure}}, "")
 	o.restart()
 
-	var list wire.Revocations
-	o.state.BeginRevocations(&list)
-	o.state.Exchanges[0].AddAccess(&list.Exchanges[0], exchange.Stretch{To: 1})
+	list := o.revocations()
 	if err := backup.state.CheckRevocations(&list); err != nil {
 		t.Error(err)
 	}
@@ -53,9 +51,7 @@ func TestAListFromLevel0HasTheSettingsThatWereTakenBack(t *testing.T) {
 		h.apply(h.adminOp("x", changing(wire.ExchangeChange{ForbidFixedModels: new(true), Archives: new("https://example.org/x")})))
 	}
 	lost.apply(lost.adminOp("x", changing(wire.ExchangeChange{ForbidFixedModels: new(false), Archives: new("")})))
-	var list wire.Revocations
-	lost.state.BeginRevocations(&list)
-	lost.state.Exchanges[0].AddAccess(&list.Exchanges[0], exchange.AllSites)
+	list := lost.revocations()
 
 	backup.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1, Provisional: true, Level: wire.Level1}})
 	backup.state.PlanRevocations(&list)

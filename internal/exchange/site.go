@@ -70,6 +70,10 @@ type Profile struct {
 	ClaimedGeneration uint32 `json:",omitempty"`
 	// DroppedClasses are those that it has taught, and of which its slots may have no trace.
 	DroppedClasses []uint16 `json:",omitempty"`
+	// WithdrawnUploads, from level 2, are those that it had at any withdrawal.
+	WithdrawnUploads UploadSet `json:",omitempty"`
+	// ScoresTakenBack counts those of the exchange's GivenBack that it has used.
+	ScoresTakenBack uint64 `json:",omitempty"`
 	// Mutes is by class.
 	Mutes []Mute `json:",omitempty"`
 
@@ -138,6 +142,7 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 	if n := len(s.Scores); n > 0 && s.Scores[n-1].Revision > d.HighestRevision {
 		d.HighestRevision, d.ModelGeneration = s.Scores[n-1].Revision, s.Scores[n-1].Generation
 	}
+	d.HighestRevision = max(d.HighestRevision, s.WithdrawnUploads.highestRevision()) // a restore may have undone their receipts
 	if s.Receipts > 0 {
 		d.IdleS = new(float64(e.state.secondsSince(s.UploadedAtS)))
 	}
@@ -171,6 +176,7 @@ func (e *Exchange) addReader(a Account) uint32 {
 
 // withdraw takes a site's live receipts out, each in a new version of its shard.
 func (e *Exchange) withdraw(site uint32) {
+	e.noteWithdrawnUploads(site)
 	e.forgetQualityOf(site)
 	for number := range e.Shards {
 		sh := &e.shards[number]

@@ -25,6 +25,8 @@ type User struct {
 	ExpiresUnixS int64         `json:",omitempty"`
 	// Expired says that it was the ledger's clock that revoked the token.
 	Expired bool `json:",omitempty"`
+	// NeedsToken, from level 2, says that it was a restore or an override.
+	NeedsToken bool `json:",omitempty"`
 }
 
 // ChangeUser revokes or replaces a user's token.
@@ -46,28 +48,6 @@ func (s *State) testUsers() { s.expect(s.storedUsersChecksum, s.usersChecksum())
 func (s *State) testedUsers() []User {
 	s.testUsers()
 	return s.Users
-}
-
-// maxEndedTokens bounds Meta. Beyond it, the oldest is forgotten.
-const maxEndedTokens = 2000
-
-// endToken keeps an old credentials file from bringing a token back.
-func (s *State) endToken(token wire.Mark) {
-	s.testUsers()
-	if !slices.Contains(s.EndedTokens, token) {
-		kept := s.EndedTokens[max(len(s.EndedTokens)+1-maxEndedTokens, 0):]
-		s.EndedTokens = append(slices.Clip(kept), token)
-		s.updateUsersChecksum()
-	}
-}
-
-func (s *State) refuseEndedToken(name string, hash wire.Digest) *wire.Refusal {
-	if !slices.Contains(s.EndedTokens, wire.MarkOf(hash)) {
-		return nil
-	}
-	refusal := wire.Refuse(wire.Malformed, "that token of %s has been revoked or replaced", name)
-	refusal.Next = "delete its old credentials file, so that it gets a new token"
-	return refusal
 }
 
 // IsUser is false for a site, a reader and the built-in administrator.
@@ -101,6 +81,9 @@ func (s *State) putUser(i int, u User) {
 	}
 	if old := s.Users[i].TokenHash; old != u.TokenHash && old != (wire.Digest{}) {
 		s.endToken(wire.MarkOf(old))
+	}
+	if u.Revoked {
+		s.rememberEnded(u.TokenHash)
 	}
 	u.Serial = max(s.Users[i].Serial+1, s.Incarnation) // as in enrol, since an override can give up a change
 	s.Users[i] = u
@@ -170,11 +153,11 @@ func (s *State) changeUser(c *ChangeUser, now time.Time) (string, *wire.Refusal)
 		return "", wire.Refuse(wire.Malformed, "either revoke a user's token, or give a new one; only a new one takes a lifetime")
 	}
 	u := s.Users[i]
-	if c.Revoke && u.Revoked || c.TokenHash == u.TokenHash {
+	if c.Revoke && u.Revoked && !u.NeedsToken || c.TokenHash == u.TokenHash {
 		return "", nil
 	}
 	if c.Revoke {
-		u.Revoked = true
+		u.Revoked, u.NeedsToken = true, false
 		s.putUser(i, u)
 		return fmt.Sprintf("user %s: revoked the token", u.Name), nil
 	}
@@ -217,23 +200,34 @@ func (s *State) expireUsers() {
 
 func (s *State) userAccess() (list []wire.UserAccess) {
 	for _, u := range s.testedUsers() {
-		list = append(list, wire.UserAccess{NewUser: wire.NewUser{Name: u.Name, Role: u.Role, TokenHash: u.TokenHash, Lifetime: u.Lifetime}, Revoked: u.Revoked})
+		list = append(list, wire.UserAccess{NewUser: wire.NewUser{Name: u.Name, Role: u.Role, TokenHash: u.TokenHash, Lifetime: u.Lifetime}, Revoked: u.Revoked && !u.NeedsToken})
 	}
 	return list
 }
 
 // restoreUsers ends every user's token, because no file can know who has been revoked since, and that may be an administrator.
 // It keeps only the listed users who were not revoked, so that giving everyone a new token brings back nobody who was dismissed.
-func (s *State) restoreUsers(list []wire.UserAccess) {
-	for i := range s.testedUsers() {
-		s.putUser(i, User{Account: Account{Revoked: true}})
+// With spareListed, a token that is in force both here and in the list stays, as at an override.
+func (s *State) restoreUsers(list []wire.UserAccess, spareListed bool) {
+	spared := map[wire.Digest]User{}
+	for i, u := range s.testedUsers() {
+		if spareListed && !u.Revoked && slices.ContainsFunc(list, func(l wire.UserAccess) bool { return l.TokenHash == u.TokenHash && !l.Revoked }) {
+			spared[u.TokenHash] = u
+		} else {
+			s.putUser(i, User{Account: Account{Revoked: true}})
+		}
 	}
 	s.Users = nil
 	s.updateUsersChecksum()
 	for _, u := range list {
+		if own, found := spared[u.TokenHash]; found {
+			s.putUser(len(s.Users), own)
+			continue
+		}
 		s.endToken(wire.MarkOf(u.TokenHash))
 		if !u.Revoked {
-			s.putUser(len(s.Users), User{Account: Account{Name: u.Name, TokenHash: u.TokenHash, Revoked: true}, Role: u.Role, Lifetime: u.Lifetime})
+			account := Account{Name: u.Name, TokenHash: u.TokenHash, Revoked: true}
+			s.putUser(len(s.Users), User{Account: account, Role: u.Role, Lifetime: u.Lifetime, NeedsToken: s.Level >= wire.Level2})
 		}
 	}
 }
@@ -265,7 +259,9 @@ func (s *State) DescribeUsers(now time.Time) []wire.User {
 	list := []wire.User{{Name: s.Admin.Name, Role: wire.RoleAdmin, State: wire.UserActive}}
 	for _, u := range s.testedUsers() {
 		state := wire.UserActive
-		if u.Revoked && !u.Expired {
+		if u.NeedsToken {
+			state = wire.UserNeedsToken
+		} else if u.Revoked && !u.Expired {
 			state = wire.UserRevoked
 		} else if u.Expired || u.isOverdue(now) {
 			state = wire.UserExpired

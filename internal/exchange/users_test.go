@@ -164,12 +164,11 @@ func TestAReplacedTokenIsNeverIssuedAgain(t *testing.T) {
 
 func TestAListFollowsOnlyWhatItsHistoryTookOver(t *testing.T) {
 	o := newOffice(t)
-	var before, after wire.Revocations
-	o.state.BeginRevocations(&before)
+	before := o.revocations()
 	o.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 10}})
 	o.apply(exchange.Command{BeginIncarnation: &exchange.BeginIncarnation{After: 10, Incarnation: 20}})
 	o.restart()
-	o.state.BeginRevocations(&after)
+	after := o.revocations()
 	for point, want := range map[wire.AuditPoint]bool{
 		before.AuditPoint: true, {Incarnation: 10, AuditEntries: before.AuditEntries + 1}: true, after.AuditPoint: true,
 		{Incarnation: before.Incarnation, AuditEntries: before.AuditEntries + 1}: false, {Incarnation: 15}: false,

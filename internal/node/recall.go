@@ -9,10 +9,9 @@ import (
 // the caller. Once it returns, no answer has an earlier generation than one that was proved.
 // Nearly always it costs one comparison.
 func (n *Node) Recall(c Caller, seen wire.Seen) error {
-	command := &exchange.RecallGeneration{By: c.Principal, Seen: seen}
-	var wanted bool
-	n.Machine.View(func(s *exchange.State) { wanted = s.WouldRecall(command) })
-	if !wanted {
+	var command *exchange.RecallGeneration
+	n.Machine.View(func(s *exchange.State) { command = s.RecallFor(c.Principal, seen, n.WallClock) })
+	if command == nil {
 		return nil
 	}
 	if err := n.Ready(); err != nil {
@@ -20,10 +19,10 @@ func (n *Node) Recall(c Caller, seen wire.Seen) error {
 	}
 	// Most likely this node only lags.
 	err := n.current(func(s *exchange.State) error {
-		wanted = s.WouldRecall(command)
+		command = s.RecallFor(c.Principal, seen, n.WallClock)
 		return nil
 	})
-	if err != nil || !wanted {
+	if err != nil || command == nil {
 		return err
 	}
 	if seen.Proof == 0 { // a site can raise its claim again and again, whereas a proof is spent once it is applied
@@ -34,18 +33,17 @@ func (n *Node) Recall(c Caller, seen wire.Seen) error {
 	return err
 }
 
-// onlyClaims is true of a site that may keep no proofs of generations, so that its lookups have to speak for it.
-func (c Caller) onlyClaims() bool { return c.For.Identity == 0 }
+// onlyClaims is true of a site that may have no proof which the exchange knows, so that its lookups have to speak for it.
+func (c Caller) onlyClaims(e *exchange.Exchange) bool {
+	return c.For.Identity == 0 || e.HasLostItsKey()
+}
 
 // claimGenerations passes on the highest generation among a site's lookups that the lost incarnation may have reached.
 func (n *Node) claimGenerations(c Caller, lookups []wire.Lookup) error {
-	if !c.onlyClaims() {
-		return nil
-	}
 	var claim wire.Seen
 	n.Machine.View(func(s *exchange.State) {
 		e, refusal := c.enter(s)
-		if refusal != nil {
+		if refusal != nil || !c.onlyClaims(e) {
 			return
 		}
 		for _, l := range lookups {
@@ -59,7 +57,13 @@ func (n *Node) claimGenerations(c Caller, lookups []wire.Lookup) error {
 
 // awaitClaim replaces future_generation, at which a client's lookup gives an upload up, with a reason that sets it aside.
 func awaitClaim(c Caller, e *exchange.Exchange, l wire.Lookup, refusal *wire.Refusal) *wire.Refusal {
-	if refusal == nil || refusal.Reason != wire.FutureGeneration || !c.onlyClaims() || !e.MayHaveReached(l.Generation) {
+	if refusal == nil || refusal.Reason != wire.FutureGeneration {
+		return refusal
+	}
+	// A true proof is ahead of the exchange only if the lost time has no room for it, as when a shorter period has been undone too.
+	isProved := l.Generation <= c.Seen.Generation && e.Proves(c.Seen)
+	isClaimed := c.onlyClaims(e) && e.MayHaveReached(l.Generation)
+	if !isProved && !isClaimed {
 		return refusal
 	}
 	aside := wire.Refuse(wire.Leap, "the model is from generation %d, and a restore has put the exchange back to %d", l.Generation, e.Generation)

@@ -93,8 +93,12 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, later *wire.
 		return fmt.Errorf("its checksum is %s, and this cluster was declared for the backup with %s", parts.Checksum, cfg.Restore.Backup)
 	}
 	if later != nil {
-		if err := s.CheckRevocations(later); err != nil {
-			return fmt.Errorf("%w\nNext: run \"logitx restore\" again, with another list or with none", err)
+		err := s.CheckRevocations(later)
+		if err == nil && later.Authority != cfg.AuthorityDigest() {
+			err = s.CheckKinship(later)
+		}
+		if err != nil {
+			return fmt.Errorf("%w\n%s", err, withAnotherList)
 		}
 	}
 	s.FoundOnBackup(exchange.Genesis{
@@ -108,8 +112,18 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, later *wire.
 	if err := store.Save(s.TakeChanges(), state.Position(at)); err != nil {
 		return err
 	}
-	return store.Flush()
+	if err := store.Flush(); err != nil || later == nil {
+		return err
+	}
+	// The state in memory is no longer needed, so it can try now what the cluster will do at its first start.
+	start := exchange.BeginIncarnation{After: s.Incarnation, Incarnation: s.Incarnation + 1}
+	if refusal := s.Apply(exchange.Command{BeginIncarnation: &start}).Refusal; refusal != nil {
+		return fmt.Errorf("the revocations cannot be applied to it: %s\n%s", refusal.Detail, withAnotherList)
+	}
+	return nil
 }
+
+const withAnotherList = `Next: run "logitx restore" again, with another list or with none`
 
 // stagePayloads reads the backup to its end. The payloads need no stamp, since the first start counts their uses.
 func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Partitions, exchanges []*exchange.Exchange) (err error) {

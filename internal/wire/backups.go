@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/json"
 	"slices"
 	"time"
 )
@@ -16,6 +17,8 @@ type SavedBackup struct {
 // to be saved far more often than a backup, and lets a restore repeat what was done after that.
 type Revocations struct {
 	Format int `json:"format"`
+	// Level is the cluster's. It is missing below level 2, and if release 0.2 has saved the list: that drops the records too.
+	Level Level `json:"level,omitempty"`
 	// Authority is the digest of the cluster's certificate authority, which a restore keeps.
 	Authority Digest    `json:"authority"`
 	Time      time.Time `json:"time"`
@@ -55,12 +58,21 @@ type ExchangeAccess struct {
 	Name string `json:"name"`
 	// Fingerprint tells the exchange from one of the same name in another cluster. It is 0 at level 0.
 	Fingerprint Mark     `json:"fingerprint,omitempty"`
-	Members     []Access `json:"members"`
+	Members     []Member `json:"members"`
 	// Settings brings an earlier state of the exchange to its present settings, classes and shards. It is nil if that was deleted.
 	Settings *ExchangeChange `json:"settings,omitempty"`
 	// ClassCounts is that of Earlier. Generations below StaleBelow were stale when the bound was last changed.
 	ClassCounts []uint32 `json:"earlier_class_counts,omitempty"`
 	StaleBelow  uint32   `json:"stale_below,omitempty"`
+	// Record, from level 2, takes the place of those three. Only the rules read it.
+	Record json.RawMessage `json:"record,omitempty"`
+}
+
+// Member is a site or reader in a list of revocations.
+type Member struct {
+	Access
+	// Record, from level 2, has the rest of what an operator has decided about a site. Only the rules read it.
+	Record json.RawMessage `json:"record,omitempty"`
 }
 
 // Access is what a site or reader may still do.

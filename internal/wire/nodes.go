@@ -141,6 +141,8 @@ type Override struct {
 	Proof Digest `json:"proof,omitzero"`
 	// After is an incarnation that the caller knows to have begun. The override is refused unless the node's clock is past it.
 	After uint32 `json:"after,omitzero"`
+	// Revocations, if given, are put in force by the override itself.
+	Revocations *Revocations `json:"revocations,omitempty"`
 }
 
 // OverridePlan answers an Override.

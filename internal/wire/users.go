@@ -42,6 +42,8 @@ const (
 	UserActive  = "active"
 	UserRevoked = "revoked"
 	UserExpired = "expired"
+	// UserNeedsToken says that only a restore has ended the token.
+	UserNeedsToken = "needs_token"
 )
 
 // User describes a person or job that has a token of its own.

@@ -94,7 +94,7 @@ func readSmallRows(db pebble.Reader) (head, *exchange.Changes, error) {
 	err = errors.Join(checkKinds(db), scanJSON(db, kindConfig, &c.Configs), scanJSON(db, kindProgress, &c.Progress),
 		scanJSON(db, kindSite, &c.Sites), scanJSON(db, kindReader, &c.Readers), scanJSON(db, kindFreed, &c.Freed),
 		scanJSON(db, kindValidation, &c.Validations), scanJSON(db, kindAudit, &c.Audits), scanJSON(db, kindCalibration, &c.Calibrations),
-		scanJSON(db, kindTrend, &c.Trends), scanPredictions(db, &c.Predictions), scanPieces(db, &c.Pieces))
+		scanJSON(db, kindTrend, &c.Trends), scanJSON(db, kindEndedToken, &c.EndedTokens), scanPredictions(db, &c.Predictions), scanPieces(db, &c.Pieces))
 	_, auditEntries, auditErr := readAuditEntries(db)
 	if err = errors.Join(err, auditErr); err != nil {
 		return h, nil, fmt.Errorf("a row of the saved state: %w", err)

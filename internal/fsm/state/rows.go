@@ -24,6 +24,7 @@ const (
 	kindAuditEntry  = 'a' // number
 	kindAudit       = 'b' // exchange
 	kindConfig      = 'c' // exchange
+	kindEndedToken  = 'd' // mark
 	kindWindow      = 'e' // exchange, until, first
 	kindFreed       = 'f' // exchange, shard
 	kindPiece       = 'g' // digest, offset
@@ -42,7 +43,7 @@ const (
 
 // knownKinds has every kind above. Load refuses a store that has rows of any other.
 var knownKinds = []byte{
-	kindCalibration, kindValidation, kindAudit, kindTrend, kindPredictions, kindPiece,
+	kindCalibration, kindValidation, kindAudit, kindTrend, kindPredictions, kindPiece, kindEndedToken,
 	kindFreed, kindAuditEntry, kindConfig, kindWindow, kindHead, kindProgress, kindSite, kindReader, kindSlot, kindArchived,
 }
 
@@ -95,6 +96,8 @@ func keyOf(dst []byte, row any) []byte {
 		return key(dst, kindHead)
 	case wire.AuditEntry:
 		return be.AppendUint64(key(dst, kindAuditEntry), r.Number)
+	case exchange.EndedToken:
+		return be.AppendUint64(key(dst, kindEndedToken), uint64(r.Mark))
 	case exchange.Config:
 		return key(dst, kindConfig, r.ID)
 	case exchange.Keyed[exchange.Progress]:
@@ -133,6 +136,9 @@ func editSmallRows(b *edits, c *exchange.Changes, h head) error {
 	}
 	setJSON(h)
 	for _, r := range c.AuditEntries {
+		setJSON(r)
+	}
+	for _, r := range c.EndedTokens {
 		setJSON(r)
 	}
 	for _, r := range c.Configs {

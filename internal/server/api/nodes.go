@@ -22,7 +22,7 @@ func (a *API) placement(w http.ResponseWriter, _ *http.Request, c node.Caller) e
 
 func (a *API) placeNode(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var p wire.Placement
-	signed, err := readSigned(w, r, &p)
+	signed, err := readSigned(w, r, maxSiteBody, &p)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request, c node.Caller) 
 
 func (a *API) setZones(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var z wire.NewZones
-	signed, err := readSigned(w, r, &z)
+	signed, err := readSigned(w, r, maxSiteBody, &z)
 	if err != nil {
 		return err
 	}
@@ -107,8 +107,8 @@ func (a *API) changeNodes(w http.ResponseWriter, r *http.Request, c node.Caller,
 }
 
 // readSigned is readJSON for a request that the authority must have signed. It gives what the signature has to cover.
-func readSigned(w http.ResponseWriter, r *http.Request, v any) (wire.SignedRequest, error) {
-	body, err := readBody(w, r, maxSiteBody)
+func readSigned(w http.ResponseWriter, r *http.Request, limit int64, v any) (wire.SignedRequest, error) {
+	body, err := readBody(w, r, limit)
 	if err != nil {
 		return wire.SignedRequest{}, err
 	}
@@ -123,7 +123,7 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, c node.Caller) er
 		tokenFromFile = new(wire.HashToken(bearerToken(r)))
 	}
 	var o wire.Override
-	signed, err := readSigned(w, r, &o)
+	signed, err := readSigned(w, r, maxAdminBody, &o)
 	if err != nil {
 		return err
 	}

@@ -102,11 +102,11 @@ func (a *API) withOrigin(c node.Caller, h http.Header) (_ node.Caller, err error
 	if c.For, err = wire.ParseMadeFor(h.Get(wire.ForHeader)); err != nil || h.Get(wire.SeenHeader) == "" {
 		return c, err
 	}
-	seen, err := wire.ParseSeen(h.Get(wire.SeenHeader))
-	if err != nil || seen.Proof == 0 {
+	c.Seen, err = wire.ParseSeen(h.Get(wire.SeenHeader))
+	if err != nil || c.Seen.Proof == 0 {
 		return c, err
 	}
-	return c, a.node.Recall(c, seen)
+	return c, a.node.Recall(c, c.Seen)
 }
 
 func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) error {

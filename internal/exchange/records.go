@@ -1,0 +1,139 @@
+package exchange
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// From level 2, a list of revocations has a record of each exchange and site, and a tombstone keeps the same.
+// A record says what holds, and how far the numbers that only rise have come. It is no sequence of operations,
+// because the uploads that a restore has undone return from the sites only after any such sequence.
+// A record that has once been written must be understood for ever. See journal/revocations-after-a-backup.md.
+
+// exchangeRecord is wire.ExchangeAccess.Record. A field that is added to Config or Progress is carried, unless withLocal names it.
+type exchangeRecord struct {
+	Config Config
+	// Progress has the present validation set as its Awaited, since the labels are secret.
+	Progress Progress
+	// MostReached is as far as sites may still take the generation, after an earlier restore.
+	MostReached uint32 `json:",omitempty"`
+}
+
+// siteRecord is wire.Member.Record. An operator may correct the member's other fields by hand.
+type siteRecord struct {
+	Place            Place
+	PositivesCap     uint32
+	OwnQuotaBytes    uint64    `json:",omitempty"`
+	Mutes            []Mute    `json:",omitempty"`
+	DroppedClasses   []uint16  `json:",omitempty"`
+	WithdrawnUploads UploadSet `json:",omitempty"`
+	// InMarks says that the site is withdrawn and the withdrawal marks show it, which they do not of a correction.
+	InMarks bool `json:",omitempty"`
+}
+
+// withLocal gives c with the fields of own that describe how one cluster has filed its rows.
+func (c Config) withLocal(own Config) Config {
+	c.ID, c.VersionFloor = own.ID, own.VersionFloor
+	c.Deleted, c.DeletedShards = own.Deleted, own.DeletedShards
+	c.Buckets, c.FirstPayloadRetention, c.ClosedBeforeMs = own.Buckets, own.FirstPayloadRetention, own.ClosedBeforeMs
+	return c
+}
+
+// withLocal gives p with the fields of own that are secret, or follow from one cluster's clock, rows and labels.
+func (p Progress) withLocal(own Progress) Progress {
+	p.Key = own.Key
+	p.StartedMs = own.StartedMs
+	p.Resumed, p.GivenBack = own.Resumed, own.GivenBack
+	p.FirstBucket, p.NextToFree = own.FirstBucket, own.NextToFree
+	p.CrowdedIn, p.CrowdedFor = own.CrowdedIn, own.CrowdedFor
+	p.QualityRecords, p.LastCalibration = own.QualityRecords, own.LastCalibration
+	p.Protected, p.ValidationManifest = own.Protected, own.ValidationManifest
+	return p
+}
+
+func (e *Exchange) record() exchangeRecord {
+	r := exchangeRecord{Config: e.Config.withLocal(Config{}), Progress: e.Progress.withLocal(Progress{}), MostReached: e.mostReached()}
+	r.Config.Shards = cmp.Or(e.Shards, e.DeletedShards)
+	if e.Awaited == nil && e.hasValidationSet() {
+		r.Progress.Awaited = &AwaitedSet{Name: e.Validation.Name, Manifest: e.ValidationManifest}
+		for _, earlier := range e.TestedValidation().Earlier {
+			r.Progress.Awaited.Earlier = append(r.Progress.Awaited.Earlier, earlier.Name)
+		}
+	}
+	return r
+}
+
+func (s *Site) record() siteRecord {
+	return siteRecord{
+		Place: Place{s.pool, s.group}, PositivesCap: s.PositivesCap, OwnQuotaBytes: s.OwnQuotaBytes,
+		Mutes: s.Mutes, DroppedClasses: s.DroppedClasses, WithdrawnUploads: s.WithdrawnUploads, InMarks: s.Withdrawn,
+	}
+}
+
+// keptIn gives a profile with all that the record has.
+func (r siteRecord) keptIn(p Profile) Profile {
+	p.Place = &r.Place
+	p.PositivesCap, p.OwnQuotaBytes = r.PositivesCap, r.OwnQuotaBytes
+	p.Mutes, p.DroppedClasses, p.WithdrawnUploads = r.Mutes, r.DroppedClasses, r.WithdrawnUploads
+	return p
+}
+
+// listedRecordOf adds to a site's record the live uploads that abstain from a class in which it has ever been muted.
+// They must do so again when they return, even if the mute has ended by then.
+func (e *Exchange) listedRecordOf(id uint32) siteRecord {
+	r := e.testedSite(id).record()
+	if len(r.Mutes) == 0 {
+		return r
+	}
+	abstaining := make([]map[uint32]uint64, len(r.Mutes))
+	for i := range abstaining {
+		abstaining[i] = map[uint32]uint64{}
+	}
+	for shard, seat := range e.seatsOf(id) {
+		sh := &e.shards[shard]
+		positives := e.allWeights(sh, seat)
+		for i, m := range r.Mutes {
+			if sh.seats[seat].liveGeneration != 0 && positives[m.Class] == 0 {
+				abstaining[i][shard] = sh.receipt(seat).Revision
+			}
+		}
+	}
+	r.Mutes = slices.Clone(r.Mutes)
+	for i := range r.Mutes {
+		r.Mutes[i].Uploads = r.Mutes[i].Uploads.with(maps.All(abstaining[i]))
+	}
+	return r
+}
+
+func encodeRecord(record any) []byte {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		panic(fmt.Errorf("encoding a %T: %w", record, err))
+	}
+	return encoded
+}
+
+// AwaitedSet names a validation set whose labels a restore has undone. Its scores wait until the operator has given it again.
+type AwaitedSet struct {
+	Name     string
+	Manifest wire.Digest `json:",omitzero"`
+	// Earlier has the names of the sets that it had replaced. To give one of those again does not end the wait.
+	Earlier []string `json:",omitempty"`
+}
+
+// endWaitFor follows the arrival of a validation set. The caller must save the progress.
+func (e *Exchange) endWaitFor(name string) {
+	switch {
+	case e.Awaited == nil:
+	case e.Awaited.Name == name:
+		e.ValidationManifest = e.Awaited.Manifest
+		e.Awaited = nil
+	case !slices.Contains(e.Awaited.Earlier, name):
+		e.Awaited = nil
+	}
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// planAccess gives what the command of an override says about tokens and revocations, and the same in sentences.
+// list may be nil, and newToken is as for Override.
+func (n *Node) planAccess(list *wire.Revocations, newToken *wire.Digest) (next exchange.Genesis, detail string, err error) {
+	if list != nil && list.Authority != n.Authority {
+		return next, "", refuseList("the revocations are another cluster's")
+	}
+	n.Machine.View(func(s *exchange.State) {
+		if detail, err = n.planList(s, &next, list); err != nil {
+			return
+		}
+		hasEnded := func(token wire.Digest) bool {
+			return s.HasEnded(wire.MarkOf(token)) || list != nil && slices.Contains(list.EndedTokens, wire.MarkOf(token))
+		}
+		const remedy = "Run `logitx admin recover` afterwards, unless the newest token works."
+		next.AdminTokenHash = s.Admin.TokenHash
+		switch {
+		case newToken != nil && !hasEnded(*newToken):
+			next.AdminTokenHash = *newToken
+			detail += fmt.Sprintf(" The ledger of %s has another administrator's token than its file. Yours, which is the file's, takes its place. "+
+				"If yours is the older one, and may have leaked, use the newer, or run `logitx admin rotate` afterwards.", n.Self.Name)
+		case hasEnded(s.Admin.TokenHash):
+			next.AdminTokenHash = wire.HashToken(wire.NewToken())
+			fallthrough
+		case newToken != nil:
+			detail += " Your token has been replaced, and will not work. " + remedy
+		}
+	})
+	if size := len(exchange.Command{Genesis: &next}.Encode()); err == nil && size > maxCommandBytes {
+		err = refuseCommandOf(size)
+	}
+	return next, detail, err
+}
+
+func (n *Node) planList(s *exchange.State, next *exchange.Genesis, list *wire.Revocations) (detail string, _ error) {
+	switch {
+	case list == nil:
+		return fmt.Sprintf(" Without --revocations, any revocation, withdrawal or erasure that %s has missed is undone.", n.Self.Name), nil
+	case s.IsPast(list):
+		return fmt.Sprintf(" %s has every act of the list of revocations, and later ones, so the list is not used.", n.Self.Name), nil
+	}
+	if err := s.CheckRevocations(list); err != nil {
+		return "", refuseList(fmt.Sprintf("with the state of %s as the backup, %v", n.Self.Name, err))
+	}
+	next.Apply(list)
+	detail = fmt.Sprintf(" The revocations up to line %d of the audit log stay in force.", list.AuditEntries)
+	if next.Level > s.Level {
+		detail += fmt.Sprintf(" That takes the cluster to level %d, so every node then needs this release.", next.Level)
+	}
+	return detail, nil
+}
+
+func refuseList(why string) error {
+	refusal := wire.Refuse(wire.Malformed, "%s", why)
+	refusal.Next = "give another list, or leave out --revocations"
+	return refusal
+}
+
+// dateState tells an override how old this node's state may be, which bounds how far sites may take the generations afterwards.
+// The node may have been down for days. Its last act is the latest moment at which it is known to have been up to date.
+func (n *Node) dateState(next *exchange.Genesis) {
+	var level wire.Level
+	n.Machine.View(func(s *exchange.State) { level = max(s.Level, next.Level) })
+	log, err := n.Machine.AuditEntries()
+	if err != nil { // the last resort must not fail for this
+		n.Log.Warn("the override cannot tell how old this node's state is", "error", err)
+	} else if level >= wire.Level1 && len(log) > 0 {
+		next.BackupTime = log[len(log)-1].Time
+	}
+}
