@@ -53,7 +53,7 @@ func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
 			"Record", "Piece", "Tick", "SetPlan", "RegisterModels", "Genesis", "BeginIncarnation", "RecordScore", "OpenInquiry", "DeclareLost", "RecordQuality",
 			"Create", "Change", "Enrol", "Amend", "Manifest", "Validation", "AdminTokenHash", "Staged", "Note", "NodeChange",
 		} {
-			if !met[kind] {
+			if !met[kind] && (commit == level0 || kind != "BeginIncarnation") { // only "restored" has that
 				t.Errorf("the logs have no %s", kind)
 			}
 		}
