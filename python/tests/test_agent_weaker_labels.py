@@ -226,7 +226,7 @@ def test_a_hold_outlasts_only_what_is_known_to_be_a_minoritys_withdrawal(counts:
     described = {"withdrawal_marks": [7], "withdrawn": counts}
     after = before.after_withdrawals(*strength.withdrawn_from(described, {"a": 7}, ["a"]))
     assert (after and after.teachers) == left
-    assert strength.withdrawn_from(described, {"a": 5}, ["a"]) == [(5, None)]  # they are newer than the labels
+    assert strength.withdrawn_from(described, {"a": 5}, ["a"]) == [strength.Withdrawn(5, None)]  # newer than labels
 
 
 def test_a_file_that_does_not_say_who_taught_it_waits_a_week_for_hospitals(cluster: Cluster, tmp_path: Path) -> None:
@@ -274,12 +274,12 @@ def test_labels_cannot_creep_down_a_little_in_each_round(tmp_path: Path, request
     for hospitals in (12, 10, 8, 7, 6, 9):
         support = np.array([[[hospitals, hospitals, 0]]])
         teaching = strength.Teaching(labels, support, is_calibrated=False)
-        taken = ~teaching.are_weaker(taught.get("taught", {}))
+        taken = np.array([not teaching.verdict(taught.get("taught", {}), "a").hold])
         taught = teaching.notes(taught, taken, np.array([True]))
         renewed.append(bool(taken[0]))
     assert renewed == [True, True, True, False, False, True]
     unknown = strength.Teaching(labels, None, is_calibrated=False)
-    assert "has not said" in unknown.shortfall(taught["taught"], "a")
+    assert "has not said" in unknown.verdict(taught["taught"], "a").hold
 
 
 @pytest.mark.parametrize(("teachers", "stays"), [(HOSPITALS, True), (HOSPITALS[:1], False)])

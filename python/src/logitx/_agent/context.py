@@ -23,6 +23,7 @@ from .record import Record
 from .room import Room
 from .settings import ExchangeSettings, Settings, seconds
 from .stock import too_many
+from .strength import COUNTS
 
 log = logging.getLogger("logitx")
 
@@ -59,6 +60,8 @@ class Context:
         """As in the record, but by a clock that is never set, and only for what this process has seen."""
         self.shards_wanted = settings.shards or self.exchange.shards
         """How many the settings and the coordinator allow. Items that have gone missing do not lower it."""
+        self.gives_support = True
+        """It is False if the cluster has just shown that it is of release 0.1, which never says who teaches."""
         self.some_items: Sequence[Item] = ()
         """Reference items to try a function on, once there are any."""
         self._network: models.Network | None = None
@@ -195,6 +198,9 @@ class Context:
 
     def _refresh(self, shards: Sequence[int]) -> None:
         record, began = self.record, time.monotonic()
+        # These must be no newer than the labels, and a warning can lead to a new contact.
+        generation, marks = self.generation, self.withdrawals
+        counts = {key: self.described[key] for key in COUNTS if key in self.described}
         behind = dict.fromkeys(shards, 0)
         try:
             self.note_speed(self.client.refresh(shards) * self.shard_bytes(), time.monotonic() - began)
@@ -204,7 +210,7 @@ class Context:
             # Their last labels serve on, unless they would age the model too far or may have a withdrawn site in them.
             passed = max(0, self.generation - (record.labels_generation or 0))
             ages = {s: record.labels_behind[str(s)] + passed for s in error.shards if str(s) in record.labels_behind}
-            may_serve = record.labels_withdrawals == self.withdrawals
+            may_serve = record.labels_withdrawals == marks
             kept = {shard: age for shard, age in ages.items() if may_serve and 2 * age <= self.bound}
             dropped = error.shards - kept.keys()
             self.client._forget_labels(dropped)
@@ -212,14 +218,16 @@ class Context:
             what = f"learns without {count(len(dropped), 'shard')}" if dropped else "uses some earlier labels"
             self.warn(f"The agent {what} for now, since {error}")
         record.labels_behind = {str(shard): age for shard, age in behind.items()}
-        record.labels_generation = self.generation
-        record.labels_withdrawals = self.withdrawals
+        record.labels_generation = generation
+        record.labels_withdrawals = marks
+        record.labels_counts = counts
 
     def support(self, shards: Sequence[int], versions: Mapping[int, int]) -> Counts | None:
         """Who stands behind these versions, or None if that cannot be had."""
         try:
             return self.client._support_of(shards, versions, _SUPPORT_S if self.online else None)
         except (UnreachableError, RefusedError) as error:
+            self.gives_support = not (isinstance(error, RefusedError) and error.reason == "not_found")
             log.info("%s: it is not known who stands behind the labels: %s", self.exchange.name, error)
             return None
 

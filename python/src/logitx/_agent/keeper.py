@@ -20,7 +20,6 @@ import base64
 import io
 import logging
 import os
-import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import compress
@@ -37,18 +36,17 @@ from .context import Context
 from .depth import SliverError
 from .earlier import EarlierModels
 from .head import Head, mean_loss
+from .holds import Holds, lost_teachers
 from .labels import RoundLabels
 from .learner import HeldOut, Lesson, load_heads, pack_heads
 from .models import Network, fingerprint
 from .problems import ProblemError
 from .settings import LearnerSettings
-from .strength import UNMARKED, Taught, Teaching
+from .strength import Teaching
 
 log = logging.getLogger("logitx")
 
 NAME_DIGITS = 12
-_UNMARKED_FOR_S = 7 * 86400.0
-"""Hospitals that have not taught a class for so long are taken never to have. Some classes only clinics know."""
 
 
 def replace_export(
@@ -139,7 +137,7 @@ def choose(
 ) -> tuple[dict[str, Head], dict[str, Any]]:
     """Exports the lesson if it is no worse. Returns the heads of the exported file, and what to record of it.
 
-    A class that the file took unjudged goes once a site that taught it is withdrawn, even if the whole file must go
+    What the consensus taught the file of a class goes once its teachers are discredited, even if the whole file must go
     with it. Nothing else would drive a lie out of it. Otherwise weaker labels do not replace what stronger ones taught.
     """
     record, x, threads = context.record, context.exchange, context.top.threads
@@ -155,17 +153,13 @@ def choose(
         recorded = np.isin(x.classes, stated.get("known_classes", []))
         old_known = recorded if x.single_label else np.isfinite(old_logits[0])
     old_borrowed = old_known & are_borrowed(stated, x.classes)
-    before = record.lesson.get("withdrawals", notes.get("withdrawals", {}))
-    orphaned = lost_teachers(x.classes, before, record.labels_withdrawals)
-    discredited = orphaned & (old_borrowed | old_known & ~lesson.has_cases)
     labels_before = stated if old_logits is not None else {}
-    taught = labels_before.get("taught", {})
-    measured_since = record.lesson.get("measured_since") or (time.time() if teaching.is_measured else None)
-    if measured_since and abs(time.time() - measured_since) < _UNMARKED_FOR_S:
-        taught = _with_unmarked(taught, _names(x.classes, old_borrowed))
-    weaker = old_known & teaching.are_weaker(taught)
-    outlasting = teaching.outlast_withdrawals(taught)
-    discredited &= ~(weaker & outlasting)
+    noted_marks = record.lesson.get("withdrawals", notes.get("withdrawals", {}))
+    unjudged = old_borrowed | old_known & ~lesson.has_cases
+    holds = Holds(context, teaching, {**labels_before, "withdrawals": noted_marks}, unjudged)
+    weaker = old_known & holds.held
+    # Even a minority's withdrawal renews a class that no case can test, if the new labels are about as strong.
+    discredited = holds.discredited | holds.orphaned & unjudged & ~weaker
     # A few cases would now and then prefer the weaker head by luck, so they must show a clear gain.
     proven = weaker & lesson.judged
     if heads:
@@ -204,27 +198,27 @@ def choose(
         "known_classes": _names(x.classes, known),
         "borrowed_classes": _names(x.classes, np.where(taken, lesson.borrowed, old_borrowed)),
         "case_classes": _names(x.classes, known & np.where(taken, lesson.has_cases, from_cases(stated, x.classes))),
-        "withdrawals": record.labels_withdrawals,
+        "withdrawals": holds.marks,
         **teaching.notes(labels_before, taken, lesson.from_consensus),
     }
     renewed = taken & lesson.borrowed
-    warn_of_withdrawal(context, settings.export, _names(x.classes, renewed & discredited & ~outlasting))
+    warn_of_withdrawal(context, settings.export, _names(x.classes, taken & lesson.from_consensus & holds.discredited))
     if is_kept or taken.any() or has_failed:
         whole = notes | {"heads": packed(heads, heads_key(context, backbone))}
         export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features, whole)
     if is_kept:
         record.kept_saw = [case_name(case.path, folder) for case in cases if not case.held_out]
+    labelled = teaching.labels.labelled.any(axis=0)  # a class with no labels has nothing to hold back
     return heads, {
         **notes,
-        "measured_since": measured_since,
-        **teaching.doubts(taught, renewed),
+        **holds.facts(taken, renewed),
         "is_kept": is_kept,
         "is_retested": is_kept or is_retested,
         "is_no_worse": is_no_worse,
         "is_forced": is_forced,
         "is_softmax": x.single_label,
         "lacking_classes": _names(x.classes, lacking),
-        "held_back": teaching.shortfalls(taught, weaker & lacking),
+        "held_back": {name: holds.reasons[name] for name in _names(x.classes, weaker & lacking & labelled)},
         "renewed_classes": _names(x.classes, lesson.borrowed & taken & (can_carry_over and not is_kept)),
         "frozen_classes": _names(x.classes, lesson.borrowed & old_known & (not can_carry_over and not is_kept)),
         "unknown_classes": _names(x.classes, ~known),
@@ -235,9 +229,11 @@ def choose(
 
 def warn_of_withdrawal(context: Context, file: Path, relearnt: Sequence[str], untaught: Sequence[str] = ()) -> None:
     if relearnt:
-        context.warn(f"A site that taught {', '.join(relearnt)} was withdrawn, so {file} has that from the others now.")
+        context.warn(
+            f"A site that taught {', '.join(relearnt)} was withdrawn or muted, so {file} has that from the others now."
+        )
     if untaught:
-        context.warn(f"A site that taught {', '.join(untaught)} was withdrawn, and no other teaches that now.")
+        context.warn(f"A site that taught {', '.join(untaught)} was withdrawn or muted, and no other teaches that now.")
 
 
 def from_cases(facts: Mapping[str, Any], classes: Sequence[str]) -> NDArray[np.bool_]:
@@ -248,24 +244,15 @@ def from_cases(facts: Mapping[str, Any], classes: Sequence[str]) -> NDArray[np.b
     return np.isin(classes, facts.get("known_classes", [])) & (has_cases | ~are_borrowed(facts, classes))
 
 
-def _with_unmarked(taught: Taught, borrowed: Sequence[str]) -> Taught:
-    return {**taught, **{name: UNMARKED for name in borrowed if not taught.get(name, {}).get("strength")}}
-
-
 def are_borrowed(facts: Mapping[str, Any], classes: Sequence[str]) -> NDArray[np.bool_]:
     return np.isin(classes, facts.get("borrowed_classes", []))
 
 
 def has_orphaned_class(context: Context) -> bool:
-    """Whether a site has been withdrawn, since the last round, that taught a class which the site cannot judge."""
+    """Whether a site has been withdrawn, since the last round, that may have taught the model a class."""
     facts, classes = context.record.lesson, context.exchange.classes
-    unjudged = are_borrowed(facts, classes) | np.isin(classes, without_cases(facts, classes))
-    return bool((unjudged & lost_teachers(classes, facts.get("withdrawals", {}), context.withdrawals)).any())
-
-
-def lost_teachers(classes: Sequence[str], before: Mapping[str, int], now: Mapping[str, int]) -> NDArray[np.bool_]:
-    """For each class, whether a site that taught it was withdrawn between these two marks."""
-    return np.array([now.get(name, 0) != before.get(name, 0) for name in classes])
+    taught = are_borrowed(facts, classes) | np.isin(classes, [*without_cases(facts, classes), *facts.get("taught", ())])
+    return bool((taught & lost_teachers(classes, facts.get("withdrawals", {}), context.withdrawals)).any())
 
 
 def without_cases(facts: Mapping[str, Any], classes: Sequence[str]) -> list[str]:

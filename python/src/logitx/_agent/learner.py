@@ -117,7 +117,7 @@ def learn(
     untaught = ~judged & (positives == 0)
 
     def worths(worth: float) -> Doubles:
-        return np.where(wanted & (not single_label), _WORTHS[0], worth)
+        return np.where(wanted & (not single_label), _WORTHS[0], worth * ~trial.refuted)
 
     judge = judge_without(untaught | wanted)
     fitter = Fitter(features[~held_out], labels[~held_out], consensus, single_label=single_label)
@@ -146,7 +146,7 @@ def learn(
     known = has_cases | from_consensus
     borrowed = from_consensus & (wanted | untaught)
     # The site has a voice in a class as soon as it has a case. An unjudged echo would keep a withdrawn lie alive.
-    echoed = borrowed & (positives > 0)
+    echoed = (borrowed if single_label else consensus.known & ~judged) & (positives > 0)
     if not single_label:
         shared = Head(np.where(echoed, alone[decay].weights, shared.weights))
     elif not echoed.any():

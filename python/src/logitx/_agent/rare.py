@@ -17,6 +17,7 @@ _LIGHT_DECAY = 1.0
 _WORTH = 3000.0
 _TOLERATED_AUROC = 0.1
 """A few cases cannot show a smaller difference."""
+_CLEAR_ERRORS = 1.5
 _MOST_FLAGGED = 0.1
 """Of the cases that lack the class. They are many, so they can show a teacher whose patients are more often ill."""
 
@@ -28,6 +29,8 @@ class Trial:
         self._features, self._labels, self._single_label = features, labels, single_label
         self._own: dict[int, tuple[float, float]] = {}
         self.passed_by_consensus = np.ones(len(rare), bool)
+        self.refuted = np.zeros(len(rare), bool)
+        """The classes in which the consensus ranks the site's cases worse than chance can explain."""
         if not rare.any():
             return
         fitter = Fitter(features, labels, consensus, single_label=single_label)
@@ -47,6 +50,12 @@ class Trial:
             self._own[c] = auroc, loss
         taught = fitter.fit(_LIGHT_DECAY, np.full(len(rare), _WORTH), np.zeros(len(labels), bool))
         self.passed_by_consensus = self.passed_by(taught)
+        p = self._probabilities(taught)
+        for c, (own_auroc, _) in self._own.items():
+            y = labels[:, c]
+            if (fewer := min((y == 1).sum(), (y == 0).sum())) >= _FOLDS:
+                error = (12 * fewer) ** -0.5  # that of an AUROC of 1/2
+                self.refuted[c] = own_auroc - _marks(p[:, c], y)[0] > max(_TOLERATED_AUROC, _CLEAR_ERRORS * error)
 
     def passed_by(self, head: Head) -> NDArray[np.bool_]:
         """It is true for each class that is not rare."""

@@ -22,9 +22,11 @@ from .problems import count
 Taught = Mapping[str, Mapping[str, Any]]
 """By class: the digest of the `labels` that it was learnt from and, if it is known, the `strength` to renew it by."""
 
-UNMARKED: Mapping[str, Any] = {"strength": None}
-"""Stands for labels that may have been the hospitals', in a file from before their strength was noted."""
+COUNTS = ("withdrawal_marks", "withdrawn", "audit_mutes", "exclusions", "history")
+"""The parts of an exchange's description that say who has been struck out of its labels."""
 
+NO_LABELS = "it has no labels now"
+_NO_HOSPITAL = "no skilled hospital teaches it now, and the file does not say who did, so this lasts up to a week"
 _ABOUT_AS_MANY = 2 / 3
 _ABOUT_AS_TELLING = 3 / 4
 _LEAST_SHARE_OF_SHARDS = 1 / 2
@@ -39,23 +41,44 @@ _FEWEST_IF_SHARPER = 1 / 2
 
 
 class Withdrawn(NamedTuple):
-    """A class's mark of withdrawals, and how many hospitals were withdrawn or muted by an operator, if known."""
+    """What an exchange says of those who have been struck out of one class. A count that is not known is None."""
 
     mark: int = 0
     hospitals: int | None = 0
+    """How many are withdrawn, or muted by an operator, at this moment."""
+    withdrawals: int | None = None
+    mutes: int | None = None
+    hospital_mutes: int | None = None
+    """From level 2: how often hospitals were withdrawn, and how often the audit muted any site or a hospital."""
+    history: int | None = None
+    """The incarnation. Within one, those three never fall."""
 
 
 def withdrawn_from(described: Mapping[str, Any], marks: Mapping[str, int], classes: Sequence[str]) -> list[Withdrawn]:
     """`marks` are as old as the labels. Counts that are newer would hide a withdrawal that the labels lack."""
-    counts, now = described.get("withdrawn"), described.get("withdrawal_marks", [0] * len(classes))
+    counts, totals = described.get("withdrawn") or {}, described.get("exclusions")
     found = []
     for c, name in enumerate(classes):
-        mark = marks.get(name, 0)
-        if mark != now[c] or (mark and not counts):
+        mark, hospitals = marks.get(name, 0), _at(counts.get("hospitals", ()), c)
+        if mark != _at(described.get("withdrawal_marks", ()), c) or (mark and not counts):
             found.append(Withdrawn(mark, None))
+        elif totals:
+            withdrawals, mutes, hospital_mutes = (
+                _at(totals[key], c) for key in ("hospital_withdrawals", "audit_mutes", "hospital_audit_mutes")
+            )
+            found.append(Withdrawn(mark, hospitals, withdrawals, mutes, hospital_mutes, described.get("history")))
         else:
-            found.append(Withdrawn(mark, counts["hospitals"][c]) if counts else Withdrawn())
+            found.append(Withdrawn(mark, hospitals))
     return found
+
+
+def _at(counts: Sequence[int], c: int) -> int:
+    """The class may have been appended since."""
+    return counts[c] if c < len(counts) else 0
+
+
+def _rise(then: int | None, now: int | None) -> int:
+    return 0 if then is None or now is None else max(0, now - then)
 
 
 @dataclass(frozen=True)
@@ -81,30 +104,44 @@ class Strength:
     withdrawn: Sequence[Any] = Withdrawn()
 
     def after_withdrawals(self, now: Withdrawn) -> Strength | None:
-        """What is left of it. It is None unless the sites that were withdrawn since are known to be a minority."""
+        """What is left of it. It is None unless the counts show that only a minority has been withdrawn since."""
         then = Withdrawn(*self.withdrawn)
         if now.mark == then.mark:
             return self
         if now.hospitals is None or then.hospitals is None:
             return None
-        hospitals = now.hospitals - then.hospitals
-        # Neither clinics nor hospitals that have been admitted again are counted, so the mark stands for one teacher.
-        lost = max(1, hospitals + (self.clinics > 0))
-        if hospitals < 0 or 2 * lost >= self.voters:
+        hospitals = _rise(then.withdrawals, now.withdrawals)
+        if self.may_miss_withdrawals(now):
+            if now.hospitals < then.hospitals:
+                return None
+            hospitals = max(hospitals, now.hospitals - then.hospitals)
+        # Clinics are not counted, so the mark stands for one teacher.
+        if 2 * max(1, hospitals + (self.clinics > 0)) >= self.voters:
             return None
         return replace(self, hospitals=self.hospitals - hospitals, teachers=self.teachers - hospitals)
 
-    def has_shed_a_liar(self, before: Strength) -> bool:
-        """With no vote to stop it, such a site may have ruined the earlier labels. Fewer teachers are then better."""
-        return self.muted > before.muted and before.voices < _VOICES_FOR_A_VOTE and self.voices > 0
+    def may_miss_withdrawals(self, now: Withdrawn) -> bool:
+        """Below level 2, and across a restore, the counts lack hospitals that have been admitted again."""
+        then = Withdrawn(*self.withdrawn)
+        return now.mark != then.mark and (None in (then.withdrawals, now.withdrawals) or now.history != then.history)
+
+    def may_be_a_liars(self, now: Evidence) -> bool:
+        """Whether sites that the audit has muted since can have ruined these labels, with no vote to stop them."""
+        then, muted = Withdrawn(*self.withdrawn), _rise(self.muted, now.muted)
+        hospitals = _rise(then.hospital_mutes, now.withdrawn.hospital_mutes)
+        if None in (then.mutes, now.withdrawn.mutes):
+            hospitals = min(muted, 1)  # many mutes are likelier to be of clinics
+        if self.voices >= _VOICES_FOR_A_VOTE:
+            return 2 * min(hospitals, now.muted) >= self.voters > 0  # one hospital may have failed several times
+        # A clinic that fails on purpose must not leave everybody with nothing of what a hospital has taught.
+        is_replaceable = not self.hospitals or bool(now.strength and now.strength.voices)
+        return bool(muted or _rise(then.mutes, now.withdrawn.mutes)) and (hospitals > 0 or is_replaceable)
 
     def is_sharper(self, other: Strength) -> bool:
         return self.spread is not None and other.spread is not None and _ABOUT_AS_TELLING * self.spread > other.spread
 
     def shortfall(self, before: Strength, shards_wanted: int) -> str:
         """Says how it falls short of the earlier labels, and is empty if it is about as strong."""
-        if self.has_shed_a_liar(before):
-            return ""
         if not self._has_share_of(before, _FEWEST_IF_SHARPER if self.is_sharper(before) else _ABOUT_AS_MANY):
             return f"{self._sites()} now, and {before._sites()} before"
         if self.shards < _LEAST_SHARE_OF_SHARDS * min(before.shards, shards_wanted):
@@ -113,7 +150,7 @@ class Strength:
 
     def or_stronger(self, before: Strength, shards_wanted: int) -> Strength:
         """What the next labels are held against, once these have renewed a class that had the earlier ones."""
-        if self.has_shed_a_liar(before) or not self._has_share_of(before, _ABOUT_AS_MANY):
+        if not self._has_share_of(before, _ABOUT_AS_MANY):
             return self
         most = max(self, before, key=lambda strength: strength.teachers)
         shards = max(self.shards, min(before.shards, shards_wanted))
@@ -125,6 +162,56 @@ class Strength:
     def _sites(self) -> str:
         sites = f"{count(round(self.hospitals), 'hospital')} and {count(round(self.clinics), 'clinic')}"
         return sites if self.voices else f"{sites} with no proven skill"
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """What a round knows of one class."""
+
+    strength: Strength | None
+    """It is None if the class has no labels, or if they have not been measured."""
+    is_measured: bool = True
+    withdrawn: Withdrawn = Withdrawn()  # noqa: RUF009
+    muted: int = 0
+    is_orphaned: bool = False
+    """Whether a site that has ever taught it was withdrawn since the last round."""
+    awaits_hospitals: bool = False
+    """Whether hospitals may have taught the model this class at a time when that could not be noted."""
+    shards_wanted: int = 0
+
+
+class Verdict(NamedTuple):
+    is_discredited: bool = False
+    """What the model has of the class must go, even if nothing takes its place."""
+    hold: str = ""
+    """Why the class is held back. It is empty if the new labels are to be taken."""
+    is_in_doubt: bool = False
+    """It is held, though more of its teachers may have been withdrawn than the counts show."""
+
+
+def judge(before: Strength | None, now: Evidence) -> Verdict:
+    """Decides on a class that labels of the strength `before` have taught, for clinics and the student alike."""
+    has_hospital = bool(now.strength and now.strength.voices and now.strength.hospitals)
+    standing = before and before.after_withdrawals(now.withdrawn)
+    if standing is None and (now.is_orphaned or (before and now.strength)):
+        return Verdict(is_discredited=True)
+    if before and before.may_be_a_liars(now):
+        return Verdict(is_discredited=True)
+    if before is None and not now.awaits_hospitals:
+        return Verdict()
+
+    if not now.is_measured:
+        hold = "the coordinator has not said who stands behind the labels"
+    elif now.strength is None:
+        hold = NO_LABELS
+    elif standing:
+        hold = now.strength.shortfall(standing, now.shards_wanted)
+    else:
+        hold = "" if has_hospital else _NO_HOSPITAL
+    if hold and before and before.may_miss_withdrawals(now.withdrawn):
+        # To take one hospital's labels costs little. To keep the model may be to keep a ruined one.
+        return Verdict(is_discredited=True) if has_hospital else Verdict(hold=hold, is_in_doubt=True)
+    return Verdict(hold=hold)
 
 
 def measure(
@@ -162,12 +249,13 @@ class Teaching:
         self.is_measured = support is not None
         self._shards_wanted = max(shards_wanted, len(labels.shards))
         self._withdrawn = dict(zip(classes, withdrawn or [Withdrawn()] * len(classes), strict=True))
+        self._muted = {name: _at(muted, c) for c, name in enumerate(classes)}
         self._strengths = {
             name: measure(
                 labels,
                 c,
                 support[:, c],
-                muted[c] if muted else 0,
+                self._muted[name],
                 self._withdrawn[name],
                 is_calibrated=is_calibrated,
             )
@@ -175,35 +263,15 @@ class Teaching:
             if support is not None and labels.labelled[:, c].any()
         }
 
-    def shortfall(self, taught: Taught, name: str) -> str:
-        """Says how a class's labels fall short of those that taught it, and is empty if they do not."""
-        now, before = self._strengths.get(name), self._standing(taught, name)
-        if before is None and taught.get(name) is not UNMARKED:
-            return ""
-        if not self.is_measured:
-            return "the coordinator has not said who stands behind the labels"
-        if now is None:
-            return "it has no labels now"
-        if before is not None:
-            return now.shortfall(before, self._shards_wanted)
-        if now.voices and now.hospitals:
-            return ""
-        return "no skilled hospital teaches it now, and the file does not say who did, so this lasts up to a week"
+    def verdict(
+        self, taught: Taught, name: str, *, is_orphaned: bool = False, awaits_hospitals: bool = False
+    ) -> Verdict:
+        now = replace(self._of(name), is_orphaned=is_orphaned, awaits_hospitals=awaits_hospitals)
+        return judge(_strength_of(taught, name), now)
 
-    def are_weaker(self, taught: Taught) -> NDArray[np.bool_]:
-        return np.array([bool(self.shortfall(taught, name)) for name in self._classes])
-
-    def shortfalls(self, taught: Taught, asked: NDArray[np.bool_]) -> dict[str, str]:
-        """Those of the classes that have labels. One with none has nothing to hold back."""
-        names = compress(self._classes, asked & self.labels.labelled.any(axis=0))
-        return {name: self.shortfall(taught, name) for name in names}
-
-    def outlast_withdrawals(self, taught: Taught) -> NDArray[np.bool_]:
-        """The classes of which only a minority of the teachers can have been withdrawn. A vote outvotes those.
-
-        Otherwise any of hundreds of clinics could take the hospitals' teaching with it.
-        """
-        return np.array([self._standing(taught, name) is not None for name in self._classes])
+    def _of(self, name: str) -> Evidence:
+        strength, withdrawn = self._strengths.get(name), self._withdrawn[name]
+        return Evidence(strength, self.is_measured, withdrawn, self._muted[name], shards_wanted=self._shards_wanted)
 
     def doubts(self, taught: Taught, renewed: NDArray[np.bool_]) -> dict[str, Any]:
         """What `status` is to say of the classes that have taken these labels."""
@@ -232,8 +300,15 @@ class Teaching:
     def _strength_after(self, taught: Taught, name: str) -> dict[str, Any] | None:
         now, before = self._strengths.get(name), self._standing(taught, name)
         # Weaker labels are taken only where the earlier ones have been found wanting, so those no longer set the mark.
-        if now and before and not self.shortfall(taught, name):
+        if (
+            now
+            and before
+            and not now.shortfall(before, self._shards_wanted)
+            and not before.may_be_a_liars(self._of(name))
+        ):
             now = now.or_stronger(before, self._shards_wanted)
+        if now and before and tuple(now.withdrawn[:2]) == (before.withdrawn[0], None):
+            now = replace(now, withdrawn=before.withdrawn)  # an unknown never overwrites a measurement
         strength = now or (before and _strength_of(taught, name))
         return asdict(strength) if strength else None
 

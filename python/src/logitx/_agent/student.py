@@ -26,11 +26,12 @@ from . import export, keeper, learner
 from .context import Context
 from .earlier import EarlierModels
 from .head import Consensus, Head
+from .holds import Holds
 from .labels import RoundLabels
 from .models import fingerprint
 from .outputs import Outputs, Table
 from .settings import LearnerSettings
-from .strength import Teaching, withdrawn_from
+from .strength import NO_LABELS, Teaching, withdrawn_from
 
 ShardTable = Callable[[Outputs, int], Table | None]
 """Gives a network's outputs for a shard, or None after it has reported why it cannot."""
@@ -44,13 +45,15 @@ def read_labels(context: Context, shards: Sequence[int], *, skilled_only: bool) 
 
     With `skilled_only`, a class that has a skilled voice in some shards is left out of the others.
     """
-    x, described = context.exchange, context.described
+    x, record = context.exchange, context.record
+    counts = record.labels_counts or context.described
     with closing(RoundLabels(x, shards, context.settings.state)) as labels:
         for start in range(0, len(shards), _SHARDS_AT_ONCE):
             some = shards[start : start + _SHARDS_AT_ONCE]
             cached = context.client._cached(some)
             for index, shard in enumerate(some, start):
-                if shard in cached:
+                # Labels that the last refresh left out may be of any age, and have a withdrawn site in them.
+                if shard in cached and (str(shard) in record.labels_behind or not record.labels_behind):
                     version = parse_version(cached[shard], x)
                     labels.add(index, version.number, version.probabilities)
         support = context.support(shards, labels.versions)
@@ -62,9 +65,9 @@ def read_labels(context: Context, shards: Sequence[int], *, skilled_only: bool) 
         yield Teaching(
             labels,
             support,
-            is_calibrated=bool(described["validation_items"]),
-            muted=described.get("audit_mutes", ()),
-            withdrawn=withdrawn_from(described, context.record.labels_withdrawals, x.classes),
+            is_calibrated=bool(context.described["validation_items"]),
+            muted=counts.get("audit_mutes", ()),
+            withdrawn=withdrawn_from(counts, record.labels_withdrawals, x.classes),
             shards_wanted=context.shards_wanted,
         )
 
@@ -144,43 +147,42 @@ def learn(
                 whole = {**renewal.notes, export.ECHO: True, "heads": keeper.packed(heads, key)}
                 export.write(settings.export, backbone, heads["triage"], x, context.top.threads, paths, features, whole)
             renewal.warn(settings.export)
-            return heads, {**renewal.notes, "export_content": export.content_of(settings.export, x)}
+            return heads, {**renewal.notes, **renewal.facts, "export_content": export.content_of(settings.export, x)}
 
         models = EarlierModels(context.settings, settings)
         heads, facts = keeper.replace_export(context, models, teaching.labels, choose)
         disk.replace(saved, learner.pack_heads(key, heads))
         facts.pop("versions", None)  # the file has them, and the record is saved every few seconds
-        return {**facts, "reference_items": len(teaching.labels), "withdrawals": context.record.labels_withdrawals}
+        return {**facts, "reference_items": len(teaching.labels)}
 
 
 class _Renewal:
     """Given a model's notes, has its next `notes` and the classes that are `taken` from this round."""
 
     def __init__(self, context: Context, teaching: Teaching, before: Mapping[str, Any], *, by_class: bool) -> None:
-        classes, marks, taught = context.exchange.classes, context.record.labels_withdrawals, before.get("taught", {})
+        classes = context.exchange.classes
         labelled = np.asarray(teaching.labels.labelled.any(axis=0))
         was_known = np.isin(classes, before.get("known_classes", []))
         was_borrowed, from_cases = keeper.are_borrowed(before, classes), keeper.from_cases(before, classes)
-        unjudged = was_borrowed | was_known & ~from_cases
-        orphaned = unjudged & keeper.lost_teachers(classes, before.get("withdrawals", {}), marks)
-        discredited = orphaned & ~teaching.outlast_withdrawals(taught)
+        holds = Holds(context, teaching, before, was_borrowed | was_known & ~from_cases)
+        discredited = holds.discredited
         # With the cases gone, nothing can show that the consensus alone teaches a class as well as they did.
-        held = was_known & (teaching.are_weaker(taught) | ~labelled | from_cases) & ~discredited
+        held = was_known & (holds.held | ~labelled | from_cases) & ~discredited
         taken = ~held if by_class else np.full(len(classes), discredited.any() or not held.any())
         known = list(compress(classes, np.where(taken, labelled, was_known)))
         weaker = compress(classes, held & ~taken & ~from_cases)
         self._context = context
         self.taken: NDArray[np.bool_] = taken
         self.discredited = list(compress(classes, discredited))
+        self.facts = holds.facts(taken, taken)
         self.notes: dict[str, Any] = {
             "known_classes": known,
             "borrowed_classes": list(compress(classes, np.where(taken, labelled, was_borrowed))),
             "case_classes": list(compress(classes, from_cases & ~taken)),
             "unknown_classes": [name for name in classes if name not in known],
             "is_softmax": context.exchange.single_label,
-            "held_back": {name: teaching.shortfall(taught, name) or "it has no labels now" for name in weaker},
-            "withdrawals": marks,
-            **teaching.doubts(taught, taken),
+            "held_back": {name: holds.reasons[name] or NO_LABELS for name in weaker},
+            "withdrawals": holds.marks,
             **teaching.notes(before, taken, labelled),
         }
 
@@ -211,6 +213,7 @@ class CommandNotes:
         context.record.lesson |= {
             "held_back": self._notes["held_back"],
             "discredited_classes": self._renewal.discredited,
+            **{name: self._renewal.facts[name] for name in ("measured_since", "doubtful_classes")},
         }
         if self._notes["held_back"]:  # it has outlasted these, so they call for no further round
             context.record.lesson["withdrawals"] = self._notes["withdrawals"]
@@ -224,6 +227,7 @@ class CommandNotes:
         for file in set(self._folder.glob("labels-*.npz")) - {kept}:
             file.unlink()
         self._context.record.lesson = {name: fact for name, fact in self._notes.items() if name != "versions"}
+        self._context.record.lesson |= self._renewal.facts
         self._renewal.warn(model.file)
 
 

@@ -1,0 +1,164 @@
+"""What discredited teachers taught is never held, and a fault of the link ends no hold."""
+
+import shutil
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from sklearn.metrics import roc_auc_score
+from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, without_cases
+
+import logitx
+from lab import agents, files
+from lab.cluster import Cluster
+from logitx._agent import agent, head, learner, settings
+from logitx._agent.strength import Evidence, Strength, Withdrawn, judge
+
+
+def labels_of(hospitals: int, clinics: int = 0, withdrawn: Withdrawn | None = None) -> Strength:
+    voters = hospitals + (clinics > 0)
+    return Strength(1, voters, hospitals, clinics, hospitals + clinics / 20, None, 0, voters, withdrawn or Withdrawn())
+
+
+def counted(
+    mark: int = 0, withdrawals: int = 0, mutes: int = 0, hospital_mutes: int = 0, history: int = 0
+) -> Withdrawn:
+    return Withdrawn(mark, 0, withdrawals, mutes, hospital_mutes, history)
+
+
+@pytest.mark.parametrize(
+    ("teachers", "then", "now", "outcome"),
+    [
+        (3, counted(), Evidence(None, withdrawn=counted(7, 3), is_orphaned=True), "discredited"),
+        (5, counted(), Evidence(labels_of(1), withdrawn=counted(7, 1), is_orphaned=True), "held"),
+        (3, Withdrawn(), Evidence(labels_of(1), withdrawn=Withdrawn(7), is_orphaned=True), "discredited"),
+        (3, Withdrawn(), Evidence(labels_of(0, 6), withdrawn=Withdrawn(7), is_orphaned=True), "in doubt"),
+        (3, Withdrawn(), Evidence(labels_of(1), withdrawn=counted(7)), "discredited"),
+        (3, counted(), Evidence(labels_of(1), withdrawn=counted(7, history=1), is_orphaned=True), "discredited"),
+        (1, Withdrawn(), Evidence(None, muted=1), "discredited"),
+        (1, counted(), Evidence(None, withdrawn=counted(mutes=1, hospital_mutes=1)), "discredited"),
+        (1, counted(), Evidence(None, withdrawn=counted(mutes=1), muted=1), "held"),
+        (3, counted(), Evidence(None, withdrawn=counted(mutes=3, hospital_mutes=3), muted=3), "discredited"),
+        (3, counted(), Evidence(None, withdrawn=counted(mutes=3, hospital_mutes=3), muted=1), "held"),
+    ],
+)
+def test_a_class_goes_if_most_of_its_teachers_may_have_been_struck_out(
+    teachers: int, then: Withdrawn, now: Evidence, outcome: str
+) -> None:
+    verdict = judge(labels_of(teachers, withdrawn=then), now)
+    assert verdict.is_discredited == (outcome == "discredited") != bool(verdict.hold)
+    assert verdict.is_in_doubt == (outcome == "in doubt")
+
+
+@pytest.mark.parametrize("has_cases", [False, True])
+def test_what_withdrawn_hospitals_taught_goes_though_they_are_admitted_again(
+    cluster: Cluster, tmp_path: Path, has_cases: bool
+) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    if not has_cases:
+        without_cases(network, "own.json")
+    network.teach(HOSPITALS[:3], fault=lambda logits: logits[:, [0, 2, 1]])
+    network.once()
+    for name in HOSPITALS[:3]:
+        for undo in ([], ["--undo"]):
+            cluster.run("site", "withdraw", name, "--exchange", network.exchange, *undo)
+    network.teach(CLINICS[:1])
+    assert "was withdrawn" in network.once()
+    assert network.aurocs()[1:].min() > 0.95
+
+
+def turn_with_a_cut(folder: Path, *calls: str) -> None:
+    """The link fails at these calls of the client."""
+
+    def cut(*_: Any, **__: Any) -> None:
+        raise logitx.UnreachableError("the link is cut")
+
+    with pytest.MonkeyPatch.context() as patch:
+        for call in calls:
+            patch.setattr(logitx.Reader, call, cut)
+        agent.run_once(settings.load(folder / "site.toml"))
+
+
+def test_a_cut_link_after_one_clinics_withdrawal_ends_no_hold(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    without_cases(network, "own.json")
+    network.teach([*HOSPITALS, CLINICS[0]])
+    network.once()
+    cluster.run("site", "withdraw", CLINICS[0], "--exchange", network.exchange)
+    turn_with_a_cut(tmp_path, "refresh")
+    network.teach(HOSPITALS, away=True)
+    network.teach(CLINICS[1:3], confusion=4)
+    assert "holds back" in network.once()
+    shutil.rmtree(tmp_path / "own.json.agent")
+    turn_with_a_cut(tmp_path, "refresh")
+    assert network.aurocs()[2] > 0.95
+
+
+@pytest.mark.parametrize("has_cases", [False, True])
+def test_a_model_whose_teachers_were_not_noted_is_held_with_or_without_counts(
+    cluster: Cluster, tmp_path: Path, has_cases: bool
+) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    if not has_cases:
+        without_cases(network, "own.json")
+    network.teach(HOSPITALS[:2])
+    turn_with_a_cut(tmp_path, "_support_of")
+    network.teach(HOSPITALS[:2], away=True)
+    network.teach(CLINICS[:2], confusion=4)
+    turn_with_a_cut(tmp_path, "_support_of")
+    assert "no skilled hospital teaches it" in network.once()
+    assert network.aurocs()[2] > 0.95
+
+
+def test_cached_labels_that_the_last_refresh_left_out_are_not_learnt_from(cluster: Cluster, tmp_path: Path) -> None:
+    exchange, items = cluster.exchange(shards=2, items=10), np.random.default_rng(0).normal(size=(20, 3))
+    (tmp_path / "reference").mkdir()
+    for n, item in enumerate(items):
+        np.save(tmp_path / f"reference/{n:02}.npy", item)
+    cluster.run("manifest", "build", tmp_path / "reference", "--items-per-shard", 10)
+    cluster.run("manifest", "pin", tmp_path / "reference", "--exchange", exchange)
+    files.write_network(tmp_path / "backbone.onnx", (3,), ("Flatten", [], {}))
+    for name, positives in (("honest", [9, 9, 0]), ("liar", None)):
+        with logitx.Site(cluster.enrol(exchange, tmp_path / f"{name}.json")) as site:
+            model = site.new_model(1, positives)
+            for shard, logits in enumerate(np.split(items, 2)):
+                site.submit(model, shard, logits=logits)
+            site.flush()
+    own = cluster.enrol(exchange, tmp_path / "own.json", "reader")
+    text = 'credentials = "own.json"\nreference = "reference"\nmodel.backbone = "backbone.onnx"\n'
+    (tmp_path / "site.toml").write_text(text)
+    turn_with_a_cut(tmp_path)
+    cluster.run("site", "withdraw", "liar", "--exchange", exchange)
+    (tmp_path / "site.toml").write_text(f"shards = 1\n{text}")
+    turn_with_a_cut(tmp_path)
+    (tmp_path / "site.toml").write_text(text)
+    turn_with_a_cut(tmp_path, "refresh")
+    assert agents.record(own)["lesson"]["known_classes"] == ["c0", "c1"]
+
+
+@pytest.mark.parametrize("is_blind", [False, True])
+def test_a_rare_class_is_never_echoed_nor_ruined_by_a_consensus_that_is_good_at_the_others(is_blind: bool) -> None:
+    """A teacher who is not blind to the class takes far too many patients to have it."""
+    rng, held_out = np.random.default_rng(0), np.arange(120) % 4 == 0
+    labels, truth = (rng.random((n, 3)) < 0.2 for n in (120, 1000))
+    labels[:, 2] = np.arange(120) < 8
+    own, reference = ((rng.normal(size=(len(y), 64)) + 3 * y @ np.eye(3, 64)).astype("f") for y in (labels, truth))
+    logits = 3 * reference[:, :3] - 6
+    logits[:, 2] = logits[:, 0] / 4 - 3 if is_blind else logits[:, 2] + 3
+    consensus = head.Consensus(np.ones((1, 3), bool), 64, single_label=False)
+    consensus.add(0, reference, 1 / (1 + np.exp(-logits)))
+    lesson, _ = learner.learn(own, labels.astype(float), held_out, consensus, logitx.Exchange("x", tuple("abc"), 1, 1))
+    assert lesson.worth > 0
+    np.testing.assert_array_equal(lesson.shared.weights[:, 2], lesson.alone.weights[:, 2])
+    assert roc_auc_score(truth[:, 2], lesson.triage.logits(reference)[:, 2]) > 0.9
+
+
+def test_a_tested_class_loses_what_its_withdrawn_teacher_taught(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    network.teach(HOSPITALS[:1])
+    network.once()
+    assert "c0" in network.notes()["taught"]
+    cluster.run("site", "withdraw", HOSPITALS[0], "--exchange", network.exchange)
+    network.once()
+    assert network.notes()["taught"] == {}
