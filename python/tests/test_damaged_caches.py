@@ -11,10 +11,11 @@ import numpy as np
 import pytest
 from steps import drain, outcomes, submit
 from test_agent_room import CASES, open_outputs
+from test_made_for import Scene
 from test_migration import as_format_1
 
 import logitx
-from logitx._cache import Cache
+from lab.cluster import Cluster
 
 ROOM: Any = SimpleNamespace(take=lambda *_: None)
 
@@ -62,15 +63,16 @@ def test_a_cache_that_cannot_be_read_is_fetched_again(file: Path, part: str) -> 
         np.testing.assert_array_equal(reader.labels(), right)
 
 
-def test_a_cached_pin_with_a_flipped_bit_is_fetched_again(file: Path) -> None:
-    database, _ = fill(file)
-    with logitx.Reader(file) as reader:
-        credentials, pin = reader._credentials, "b" * 64
-    with closing(Cache(database.parent, credentials)) as cache:
-        cache.manifest(lambda: pin)
-    flip(database, "SELECT CAST(value AS BLOB) FROM notes WHERE name = 'manifest'", 5)
-    with closing(Cache(database.parent, credentials)) as cache:
-        assert cache.manifest(lambda: pin) == pin
+def test_a_cached_pin_with_a_flipped_bit_is_fetched_again(cluster: Cluster, tmp_path: Path) -> None:
+    scene = Scene(cluster, tmp_path)
+    scene.pin("ab")
+    with logitx.Reader(scene.file) as reader:
+        reader.reference(scene.items("ab"))
+        pin = reader._credentials.description["manifest"]
+    saved = Path(f"{scene.file}.spool/description.json")
+    saved.write_text(saved.read_text().replace(pin, chr(ord(pin[0]) ^ 1) + pin[1:]))
+    with logitx.Reader(scene.file) as reader:
+        assert len(reader.reference(scene.items("ab"))) == 8
 
 
 @pytest.mark.parametrize(("table", "word"), [("labels", "number"), ("strides", "CASCADE"), ("notes", "checksum")])

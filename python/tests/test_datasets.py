@@ -1,5 +1,6 @@
 """A dataset names its versions and can be had again, and a reader can tell who stands behind them."""
 
+import hashlib
 import json
 from pathlib import Path
 
@@ -100,3 +101,46 @@ def test_a_site_with_no_score_is_no_skilled_voice(cluster: Cluster, tmp_path: Pa
         submit(site, 1, [0])
         drain(site)
         assert (site.support([0]).tolist(), site.support([0], of="clinics").tolist()) == ([[0, 0, 0]], [[1, 1, 1]])
+
+
+@pytest.mark.parametrize("call", ["refresh", "labels"])
+def test_a_dataset_is_exact_whichever_call_filled_the_cache(
+    cluster: Cluster, exchange: str, file: Path, tmp_path: Path, call: str
+) -> None:
+    upload(file, 1, [0])
+    upload(cluster.enrol(exchange, tmp_path / "other.json"), 2, [0])
+    with logitx.Reader(file) as reader:
+        getattr(reader, call)()
+        np.testing.assert_array_equal(reader.dataset(refresh=False).labels, reader.version(0).probabilities)
+
+
+def test_a_dataset_is_exact_though_another_reader_rounds_the_cache_meanwhile(file: Path) -> None:
+    def overtake(_: logitx.Progress) -> None:
+        upload(file, 2, [0])
+        other.labels()
+
+    upload(file, 1, [0])
+    with logitx.Reader(file, step=logitx.COARSE) as other, logitx.Reader(file, progress=overtake) as reader:
+        dataset = reader.dataset()
+        np.testing.assert_array_equal(dataset.labels, reader.version(0, dataset.versions[0]).probabilities)
+
+
+def test_a_coarse_dataset_is_made_again(file: Path, link: Link, tmp_path: Path) -> None:
+    upload(file, 1, [0, 1])
+    with logitx.Reader(file) as reader:
+        reader.labels([0])  # these are finer
+    with logitx.Reader(file, step=logitx.COARSE) as reader:
+        dataset = reader.dataset()
+        with logitx.Reader(file, step=logitx.COARSE, spool=tmp_path / "elsewhere") as other:
+            assert other.dataset(versions=dataset.versions).digest == dataset.digest
+        link.do("down")
+        assert reader.dataset(versions=dataset.versions).digest == dataset.digest
+
+
+def test_a_digest_covers_a_first_class_that_has_no_labels(file: Path) -> None:
+    """Models have the digests that release 0.2 gave."""
+    upload(file, 1, [0], ["c0"])
+    with logitx.Reader(file) as reader:
+        dataset = reader.dataset()
+    covered = dataset.rows.tobytes() + np.nan_to_num(dataset.labels, nan=-1).tobytes()
+    assert dataset.digest == hashlib.sha256(covered).hexdigest()

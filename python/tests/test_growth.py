@@ -15,7 +15,6 @@ from test_agent_triage import make_learner, triage, write_cases
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster, Link, wait_for
-from lab.known_bug import known_bug
 from logitx._agent import cases
 
 
@@ -189,7 +188,6 @@ def test_uploads_wait_for_the_appending_that_a_restore_has_undone(tmp_path: Path
             assert [len(site.version(shard).receipts) for shard in (0, 8)] == [1, 1]
 
 
-@known_bug("SITE-108: an upload names only the first manifest", symptom="^it counts for the other items")
 def test_uploads_that_are_sent_again_do_not_go_to_other_items(tmp_path: Path) -> None:
     with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
         clinic = make_clinic(cluster, tmp_path)

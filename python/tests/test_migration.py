@@ -2,6 +2,7 @@
 
 import json
 import sqlite3
+import zlib
 from contextlib import closing
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from test_restore import without_authority
 
 import logitx
 from lab.cluster import Cluster, Link, rewrite
+from logitx import _notes as notes
 from logitx._exchange import Credentials
 
 BEFORE_14AAC4F5 = """
@@ -24,10 +26,22 @@ DELETE FROM notes WHERE name IN ('credentials_clock', 'histories');
 """
 
 
+def as_release_0_2(file: Path) -> None:
+    folder = Path(f"{file}.spool")
+    with logitx.Reader(file) as reader, closing(reader._cache()) as cache, cache._database.write() as db:
+        notes.put(db, "description", reader._credentials.description)
+        db.execute("DROP TABLE made_for")
+    (folder / "description.json").unlink(missing_ok=True)
+    with closing(sqlite3.connect(folder / "spool.sqlite")) as db:
+        db.execute("ALTER TABLE models DROP COLUMN made_for")
+        db.execute("PRAGMA journal_mode = WAL")
+
+
 def as_format_1(file: Path, *, is_of_33f31e5: bool = False) -> None:
     """Takes out of a site's spool and cache what format 2 has added."""
     credentials = Credentials.load(file)
     cluster = credentials.authority if is_of_33f31e5 else credentials.cluster
+    as_release_0_2(file)
     for name in ("spool", "labels"):
         with closing(sqlite3.connect(f"{file}.spool/{name}.sqlite")) as db, db:
             db.execute("ALTER TABLE notes DROP COLUMN checksum")
@@ -111,12 +125,6 @@ def test_another_sites_spool_is_not_converted(cluster: Cluster, exchange: str, f
         assert json.loads(db.execute("SELECT value FROM notes WHERE name = 'owner'").fetchone()[0])[0] == 1
 
 
-def as_release_0_2(file: Path) -> None:
-    with closing(sqlite3.connect(f"{file}.spool/spool.sqlite")) as db:
-        db.execute("ALTER TABLE models DROP COLUMN class_names")
-        db.execute("PRAGMA journal_mode = WAL")
-
-
 def test_a_spool_of_release_0_2_opens_whole(file: Path, link: Link) -> None:
     link.do("down")
     with logitx.Site(file) as site:
@@ -126,3 +134,34 @@ def test_a_spool_of_release_0_2_opens_whole(file: Path, link: Link) -> None:
     with logitx.Site(file) as site:
         submit(site, 1, [1], site.last_model())
         assert sorted(outcomes(drain(site))) == [(0, 1), (1, 1)]
+
+
+@pytest.mark.parametrize("is_made_anew", [False, True])
+def test_the_datasets_of_release_0_2_are_kept_for_their_own_exchange(
+    cluster: Cluster, exchange: str, file: Path, is_made_anew: bool
+) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        drain(site)
+        dataset = site.dataset()
+        support = site.support(versions=dataset.versions).tolist()
+    as_release_0_2(file)
+    owner = f"{Credentials.load(file).cluster} {exchange} 0 1".encode()
+    with closing(sqlite3.connect(f"{file}.spool/versions.sqlite")) as db:
+        db.create_function("crc", 1, lambda data: zlib.crc32(owner + data))
+        db.executescript("""
+            CREATE TABLE versions AS SELECT shard, number, dataset, crc(data) AS checksum, data FROM labels;
+            CREATE TABLE support AS SELECT shard, number, crc(data) AS checksum, data FROM counts;
+            DROP TABLE labels; DROP TABLE counts;""")
+    if is_made_anew:
+        cluster.run("exchange", "delete", exchange, "--confirm")
+        file.unlink()
+        with logitx.Reader(cluster.enrol(cluster.exchange(name=exchange), file)) as reader:
+            reader.labels()
+            with pytest.raises(logitx.RefusedError):
+                reader.dataset(versions=dataset.versions)
+        return
+    with closing(Link(file)) as link, logitx.Reader(file) as reader:
+        link.do("down")
+        assert reader.dataset(versions=dataset.versions).digest == dataset.digest
+        assert reader.support(versions=dataset.versions, timeout_s=0.1).tolist() == support

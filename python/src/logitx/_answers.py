@@ -36,8 +36,8 @@ class Refusal:
 
 Answer = Receipt | Refusal
 
-SET_ASIDE = ("withdrawn", "fixed_model", "leap")
-"""The reasons that are not final, and yet hold until somebody changes something."""
+SET_ASIDE = ("withdrawn", "fixed_model", "leap", "unpinned")
+"""The reasons that are not final, and yet hold until somebody changes something. The last is the client's own."""
 
 
 @dataclass(frozen=True)

@@ -3,16 +3,18 @@
 from __future__ import annotations
 
 import logging
-from collections.abc import Callable, Sequence
+import sqlite3
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
 
 from . import _notes as notes
 from ._database import DiscardedError, Disposable
+from ._errors import SpoolError
 from ._exchange import Credentials
 from ._frames import labels_checksum
+from ._made_for import MadeFor, fits
 from ._migration.databases import upgrade_cache
-from ._version import parse_version
+from ._version import Encoded, classes_in, parse_version
 
 log = logging.getLogger("logitx")
 
@@ -21,19 +23,24 @@ CREATE TABLE IF NOT EXISTS labels (shard INTEGER PRIMARY KEY, number INTEGER NOT
 -- The step in which a shard's labels were fetched, in eighths of a logit: 0 if exact, and 1 with no row.
 CREATE TABLE IF NOT EXISTS strides (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, stride INTEGER);
 CREATE TABLE IF NOT EXISTS checksums (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, checksum INTEGER);
+CREATE TABLE IF NOT EXISTS made_for (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, record BLOB);
 """
 _ROW = """
-SELECT CAST(number AS INTEGER) AS number, CAST(data AS BLOB) AS data, CAST(checksum AS INTEGER) AS checksum
-FROM labels LEFT JOIN checksums USING (shard) WHERE shard = ?
+SELECT shard, CAST(number AS INTEGER) AS number, CAST(data AS BLOB) AS data, CAST(checksum AS INTEGER) AS checksum,
+       CAST(coalesce(stride, 1) AS INTEGER) AS stride, CAST(record AS BLOB) AS made_for
+FROM labels LEFT JOIN checksums USING (shard) LEFT JOIN strides USING (shard) LEFT JOIN made_for USING (shard)
+WHERE shard = ?
 """
 
 
 class Cache:
-    """One version of each shard, and what is known of the exchange. All can be fetched again."""
+    """One version of each shard. A row that is damaged, or does not fit the exchange, is fetched again."""
 
-    def __init__(self, directory: Path, credentials: Credentials) -> None:
-        self._exchange = credentials.exchange
+    def __init__(self, directory: Path, credentials: Credentials, *, may_take_over: bool) -> None:
         self._credentials = credentials
+        self._now = MadeFor.of(credentials)
+        self._owner = [credentials.origin, credentials.exchange.name]
+        self._may_take_over = may_take_over
         self._path = directory / "labels.sqlite"
         try:
             self._open()
@@ -47,28 +54,23 @@ class Cache:
     def _open(self) -> None:
         credentials = self._credentials
         self._database = Disposable(self._path, notes.SCHEMA + _SCHEMA, lambda db: upgrade_cache(db, credentials))
-        owner = [credentials.origin, self._exchange.name]
         with self._database.write() as db:
-            if notes.get(db, "owner") != owner:
+            if not self._may_take_over:
+                self._check_owner(db)
+            if notes.get(db, "owner") != self._owner:
                 db.execute("DELETE FROM labels")
-                notes.put(db, "manifest", None)
-                notes.put(db, "description", None)
-                notes.put(db, "owner", owner)
+                db.execute("DELETE FROM notes")
+                notes.put(db, "owner", self._owner)
+
+    def _check_owner(self, db: sqlite3.Connection) -> None:
+        if notes.get(db, "owner", self._owner) != self._owner:
+            raise SpoolError(f"a reader of another exchange has taken {self._path.parent}; give each its own spool=")
 
     def close(self) -> None:
         self._database.close()
 
-    def manifest(self, fetch: Callable[[], str]) -> str:
-        """A pin never changes, so it is fetched once."""
-        with self._database.read() as db:
-            known = notes.get(db, "manifest")
-        digest: str = known or fetch()
-        with self._database.read() as db:
-            notes.put(db, "manifest", digest)
-        return digest
-
     def survey(self, shards: Sequence[int], stride: int) -> tuple[dict[int, int], set[int]]:
-        """`numbers`, and the shards to fetch whatever their number: too coarse, or damaged."""
+        """`numbers`, and the shards to fetch whatever their number: too coarse, damaged or unfit."""
         try:
             return self.numbers(), self._coarser_than(stride) | self._unproven(shards)
         except DiscardedError as error:
@@ -78,7 +80,10 @@ class Cache:
     def _unproven(self, shards: Sequence[int]) -> set[int]:
         with self._database.read() as db:
             rows = ((shard, db.execute(_ROW, (shard,)).fetchone()) for shard in shards)
-            return {s for s, row in rows if row and row["checksum"] != labels_checksum(s, row["number"], row["data"])}
+            return {s for s, row in rows if row and not (_is_whole(row) and self._fits(row))}
+
+    def _fits(self, row: sqlite3.Row) -> bool:
+        return fits(row["made_for"], self._now, classes=classes_in(row["data"]), shard=row["shard"])
 
     def numbers(self) -> dict[int, int]:
         with self._database.read() as db:
@@ -88,23 +93,16 @@ class Cache:
         with self._database.read() as db:
             return {shard for (shard,) in db.execute("SELECT shard FROM strides WHERE stride > ?", (stride,))}
 
-    def description(self) -> dict[str, Any] | None:
-        with self._database.read() as db:
-            described: dict[str, Any] | None = notes.get(db, "description")
-        return described
-
-    def put_description(self, described: dict[str, Any]) -> None:
-        with self._database.write() as db:
-            notes.put(db, "description", described)
-
-    def put(self, versions: list[bytes], stride: int, before: dict[int, int]) -> list[int]:
+    def put(self, versions: list[bytes], stride: int, before: dict[int, int], known: Credentials) -> list[int]:
         """`before` is what `numbers` gave before these were asked for. A later version that has come since stays.
 
         One that was there before gives way to a lower number, which only a restore can cause. Returns their shards.
+        `known` describes their exchange, which may have grown since the cache was opened.
         """
-        rows = [((v := parse_version(data, self._exchange)).shard, v.number, data) for data in versions]
+        rows = [((v := parse_version(data, known.exchange)).shard, v.number, data) for data in versions]
         shards = [shard for shard, *_ in rows]
         with self._database.write() as db:
+            self._check_owner(db)
             later = "SELECT 1 FROM labels WHERE shard = ? AND number > ? AND number != ?"
             rows = [row for row in rows if not db.execute(later, (*row[:2], before.get(row[0], 0))).fetchone()]
             db.executemany("INSERT OR REPLACE INTO labels VALUES (?, ?, ?)", rows)
@@ -112,6 +110,8 @@ class Cache:
             db.executemany(
                 "INSERT OR REPLACE INTO checksums VALUES (?, ?)", [(r[0], labels_checksum(*r)) for r in rows]
             )
+            made_for = MadeFor.of(known).encode()
+            db.executemany("INSERT OR REPLACE INTO made_for VALUES (?, ?)", [(shard, made_for) for shard, *_ in rows])
         return shards
 
     def drop(self, shard: int, number: int) -> None:
@@ -119,14 +119,19 @@ class Cache:
         with self._database.write() as db:
             db.execute("DELETE FROM labels WHERE shard = ? AND number = ?", (shard, number))
 
-    def versions(self, shards: Sequence[int]) -> dict[int, bytes]:
-        """The version of each of these shards that has one, in its binary form."""
+    def versions(self, shards: Sequence[int]) -> dict[int, Encoded]:
+        """The version of each of these shards that has one."""
         found = {}
         with self._database.read() as db:
             for shard in shards:
                 row = db.execute(_ROW, (shard,)).fetchone()
-                if row and row["checksum"] == labels_checksum(shard, row["number"], row["data"]):
-                    found[shard] = row["data"]
-                elif row:
+                if row and not _is_whole(row):
                     log.warning("the cached labels of shard %d are damaged, so it has none until a refresh", shard)
+                elif row and self._fits(row):
+                    found[shard] = Encoded(row["data"], row["stride"])
+            self._check_owner(db)
         return found
+
+
+def _is_whole(row: sqlite3.Row) -> bool:
+    return bool(row["checksum"] == labels_checksum(row["shard"], row["number"], row["data"]))

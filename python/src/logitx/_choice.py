@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import math
-import random
 import threading
 import time
 
 from ._addresses import Addresses
+from ._pace import chance
 
 _ADVICE_S = 4.0
 """How long a node is believed that has said that it is slow, unless it says otherwise."""
@@ -23,10 +23,10 @@ class Choice:
     def __init__(self, addresses: Addresses) -> None:
         self._addresses = addresses
         self._lock = threading.Lock()
-        self._salt = random.random()
+        self._salt = chance.random()
         self._slow_until: dict[str, float] = {}
         self._overtaken_at: dict[str, float] = {}
-        self._home = random.choice(addresses.current)
+        self._home = chance.choice(addresses.current)
         self._away_s = _FIRST_AWAY_S
         self._look_home_at = math.inf
         self.node = self._home
@@ -98,4 +98,4 @@ class Choice:
         self.node = node
 
     def _stay_away(self) -> None:
-        self._look_home_at = time.monotonic() + self._away_s * random.uniform(0.5, 1.5)
+        self._look_home_at = time.monotonic() + self._away_s * chance.uniform(0.5, 1.5)

@@ -67,6 +67,7 @@ class Dataset:
         self.versions = dict(versions or {})
         """The number of the version that each shard's labels are from."""
         self._items = items
+        self._first_class_count: int | None = None
 
     @classmethod
     def _of(
@@ -77,7 +78,9 @@ class Dataset:
         size = exchange.items_per_shard
         rows = (np.array(shards, np.int64)[known, None] * size + np.arange(size)).ravel()
         flat = (labels if known.all() else labels[known]).reshape(-1, len(exchange.classes))
-        return cls(rows, flat, items, exchange=exchange.name, classes=exchange.classes, versions=versions)
+        dataset = cls(rows, flat, items, exchange=exchange.name, classes=exchange.classes, versions=versions)
+        dataset._first_class_count = exchange.first_class_count
+        return dataset
 
     def __len__(self) -> int:
         return len(self.rows)
@@ -90,10 +93,10 @@ class Dataset:
     def digest(self) -> str:
         """The SHA-256 of the rows and their labels, to be put into a model that was trained on them.
 
-        It leaves out the last classes if they have no label, so appending one does not change it.
+        It leaves out the last classes if they were appended and have no label, so appending one does not change it.
         """
         width = self.labels.shape[1]
-        while width and np.isnan(self.labels[:, width - 1]).all():
+        while width > (self._first_class_count or width) and np.isnan(self.labels[:, width - 1]).all():
             width -= 1
         digest = hashlib.sha256(self.rows.astype("<i8").tobytes())
         for block in np.array_split(self.labels, 1 + np.size(self.labels) // _VALUES_IN_CACHE):
@@ -106,6 +109,7 @@ class Dataset:
             "exchange": self.exchange,
             "classes": self.classes,
             "versions": np.array(list(self.versions.items()), np.uint64).reshape(-1, 2),
+            "first_class_count": self._first_class_count or 0,
             "rows": self.rows,
             "labels": self.labels,
         }
@@ -122,7 +126,7 @@ class Dataset:
         """The dataset that `save` wrote, bit for bit."""
         try:
             with np.load(file) as saved:
-                return cls(
+                dataset = cls(
                     saved["rows"],
                     saved["labels"],
                     items,
@@ -130,5 +134,7 @@ class Dataset:
                     classes=saved["classes"].tolist(),
                     versions=dict(saved["versions"].tolist()),
                 )
+                dataset._first_class_count = int(saved.get("first_class_count", 0))
+                return dataset
         except (ValueError, TypeError, KeyError, EOFError, BadZipFile, zlib.error) as error:
             raise BadInputError(f"{os.fspath(file)} is damaged, or was not written by Dataset.save: {error}") from error

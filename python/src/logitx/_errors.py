@@ -23,6 +23,10 @@ class BadInputError(LogitxError, ValueError):
     """An argument cannot be right. Nothing was spooled."""
 
 
+class BadValuesError(BadInputError):
+    """An array holds values that no exchange would take, so there is no need to ask whether this one has grown."""
+
+
 class SpoolError(LogitxError):
     """The local files cannot be used: the disk is full or damaged, or they are another site's."""
 
@@ -71,7 +75,7 @@ class ProxyError(SetupError):
 class SetAsideError(SetupError):
     """Uploads wait in the spool, because the site is `withdrawn` or its `fixed_model` is forbidden, as `reason` says.
 
-    They also wait if a restore has undone the appending of their classes or shards.
+    They also wait if a restore has undone their classes, their shards or the pin of their items.
     They count if the operator changes that in time. Otherwise they end as `stale` or `superseded`.
     """
 

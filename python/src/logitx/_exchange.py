@@ -6,7 +6,6 @@ import hashlib
 import json
 import operator
 import re
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, SupportsIndex
@@ -23,8 +22,9 @@ def mark_of(digits: str | None) -> int:
     return int(digits[:12], 16) if digits else 0
 
 
-def mark_of_classes(names: Sequence[str]) -> int:
-    return mark_of(hashlib.sha256("\n".join(names).encode()).hexdigest())
+def origin_of(identity: int) -> str:
+    """It is empty for an exchange that has no identity."""
+    return f"exchange {identity:012x}" if identity else ""
 
 
 class Shard(int):
@@ -51,6 +51,11 @@ class Exchange:
     """This name and the number of items are as they were at enrolment. The operator may have replaced the set since."""
     earlier_class_counts: tuple[int, ...] = ()
     """How many classes it had before each time that the operator appended some."""
+
+    @property
+    def first_class_count(self) -> int:
+        """How many classes it was created with."""
+        return min(self.earlier_class_counts, default=len(self.classes))
 
     def shard(self, number: SupportsIndex) -> Shard:
         """The shard of this number, if the exchange has one."""
@@ -79,7 +84,7 @@ class Credentials:
     manifest: str | None
     """The reference set's digest, if the exchange was pinned by then."""
     description: dict[str, Any]
-    """The whole of the exchange's description at enrolment, or when it was last found to have grown."""
+    """The whole of the exchange's description, as it was last known."""
 
     @property
     def authority(self) -> str:
@@ -96,7 +101,7 @@ class Credentials:
     @property
     def origin(self) -> str:
         """Tells this exchange from any other of its name, as well as these credentials can."""
-        return f"exchange {self.identity:012x}" if self.identity else self.cluster
+        return origin_of(self.identity) or self.cluster
 
     @classmethod
     def load(cls, path: Path) -> Credentials:

@@ -61,12 +61,15 @@ def labels_checksum(shard: int, number: int, data: bytes) -> int:
     return zlib.crc32(data or b"", zlib.crc32(f"{int(shard)} {number}".encode()))
 
 
-def made_for(identity: int, reference: int, is_fixed: bool, class_names: int) -> dict[str, str]:
-    """The headers that say what the model behind a request's uploads, lookups or score was made for."""
+def made_for(identity: int, reference: int, is_fixed: bool, checked_in: int | None) -> dict[str, str]:
+    """The headers that say what the model behind a request's uploads, lookups or score was made for.
+
+    `checked_in` is the incarnation whose appended classes and shards it was found to fit.
+    """
     marks = [f"{name}={mark % _MARKS:012x}" for name, mark in (("id", identity), ("ref", reference)) if mark]
     parts = [*marks, "fixed"] if is_fixed else marks
     headers = {"Logitx-For": ",".join(parts)} if parts else {}
-    return {**headers, "Logitx-Classes": f"{class_names % _MARKS:012x}"} if class_names else headers
+    return headers if checked_in is None else {**headers, "Logitx-History": str(checked_in)}
 
 
 def frame(classes: int, shard: int, revision: int, generation: int, checksummed: bytes) -> bytes:

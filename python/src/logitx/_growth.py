@@ -12,9 +12,11 @@ from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar
 import numpy as np
 
 from . import _disk as disk
-from ._errors import BadInputError, ManifestError
+from ._errors import BadInputError, BadValuesError, ManifestError
 from ._exchange import Credentials, Exchange
 from ._frames import checksum
+from ._made_for import MadeFor
+from ._migration.databases import earlier_descriptions
 from ._values import Layout, names_of, positives_codes
 
 if TYPE_CHECKING:
@@ -24,7 +26,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 Client = TypeVar("Client", bound="Reader")
 
-_FILE = "exchange.json"
+_FILE = "description.json"
 
 
 def appended(clock: Mapping[str, Any]) -> int:
@@ -32,36 +34,62 @@ def appended(clock: Mapping[str, Any]) -> int:
     return int(clock.get("appended", 0))
 
 
-def grown(credentials: Credentials, described: dict[str, Any]) -> Credentials:
-    """The credentials with the classes and shards of another description: the same object if nothing differs."""
+def is_outdated(credentials: Credentials, clock: Mapping[str, Any]) -> bool:
+    """After a restore, as many classes and shards may have been appended as before it, but others."""
+    known = credentials.description
+    return (clock["history"], appended(clock)) != (known["history"], appended(known))
+
+
+def described_as(credentials: Credentials, described: dict[str, Any]) -> Credentials:
+    """Their `exchange` stays the same object unless its classes or shards differ."""
     x = dataclasses.replace(
         credentials.exchange,
         classes=tuple(described["classes"]),
         shards=described["shards"],
         earlier_class_counts=tuple(described.get("earlier_class_counts", ())),
     )
-    if x == credentials.exchange or not (appended(described) or appended(credentials.description)):
-        return credentials
-    return dataclasses.replace(credentials, exchange=x, description=described)
+    return dataclasses.replace(
+        credentials, exchange=credentials.exchange if x == credentials.exchange else x, description=described
+    )
+
+
+def grown(credentials: Credentials, described: dict[str, Any]) -> Credentials:
+    """Is `described_as`, but gives the same object unless the classes, the shards or the appended items differ."""
+    later = described_as(credentials, described)
+    has_same_items = described.get("extended_manifest") == credentials.description.get("extended_manifest")
+    return credentials if later.exchange is credentials.exchange and has_same_items else later
 
 
 def remember(directory: Path, credentials: Credentials) -> None:
-    text = json.dumps(credentials.description)
-    disk.replace(directory / _FILE, json.dumps([text, checksum(credentials.origin, text)]).encode())
+    text = json.dumps([credentials.clock, credentials.description])
+    disk.replace(directory / _FILE, json.dumps([text, _checksum(credentials, text)]).encode())
 
 
 def as_last_known(directory: Path, credentials: Credentials) -> Credentials:
     """What is damaged, another exchange's or older than the credentials is passed over. It can be fetched again."""
     try:
         text, saved_checksum = json.loads((directory / _FILE).read_bytes())
+    except FileNotFoundError:
+        return _latest(credentials, earlier_descriptions(directory, credentials))
     except (OSError, ValueError, TypeError):
         return credentials
-    if saved_checksum != checksum(credentials.origin, text):
+    if saved_checksum != _checksum(credentials, text):
         return credentials
-    saved = json.loads(text)
-    if saved["name"] != credentials.exchange.name:
-        return credentials
-    return grown(credentials, max(credentials.description, saved, key=lambda x: (x["history"], appended(x))))
+    clock, saved = json.loads(text)
+    # A wrong clock can give a later incarnation a lower number. What was fetched with these credentials is later.
+    is_later = clock == credentials.clock and saved["history"] != clock["history"]
+    return described_as(credentials, saved) if is_later else _latest(credentials, [saved])
+
+
+def _latest(credentials: Credentials, saved: list[dict[str, Any]]) -> Credentials:
+    def progress(x: dict[str, Any]) -> tuple[int, ...]:
+        return x["history"], appended(x), bool(x.get("manifest")), x["generation"]
+
+    return described_as(credentials, max([*saved, credentials.description], key=progress))
+
+
+def _checksum(credentials: Credentials, text: str) -> int:
+    return checksum(credentials.origin, credentials.exchange.name, text)
 
 
 def again_if_unfit(method: Callable[Concatenate[Client, P], T]) -> Callable[Concatenate[Client, P], T]:
@@ -78,14 +106,16 @@ def _following(method: Callable[..., T], *, is_read: bool) -> Callable[..., T]:
     @functools.wraps(method)
     def call(client: Reader, /, *args: Any, **kwargs: Any) -> T:
         args, kwargs = tuple(map(_repeatable, args)), {name: _repeatable(value) for name, value in kwargs.items()}
-        known = client.exchange
+        known = client._credentials
         try:
             result = method(client, *args, **kwargs)
-            if not is_read or client.exchange is known:
+            if not is_read or client.exchange is known.exchange:
                 return result
+        except BadValuesError:
+            raise
         except (BadInputError, ManifestError):
             client._catch_up()
-            if client.exchange is known:
+            if MadeFor.of(client._credentials) == MadeFor.of(known):
                 raise
         return method(client, *args, **kwargs)
 

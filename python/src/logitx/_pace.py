@@ -27,6 +27,9 @@ _READS_PER_HEDGE = 10
 # This covers the reads that are at a node when it turns slow. Later ones avoid it.
 _BURST_OF_HEDGES = 32
 
+chance = random.SystemRandom()
+"""The global generator is the program's, which may have seeded it. Forked children must not draw alike either."""
+
 
 class Pace:
     """Shared by every thread that uses one link."""
@@ -84,7 +87,7 @@ class Pace:
     def batch(self) -> int:
         """Uneven, so that lanes which share the link do not all end, and leave it idle, at the same moment."""
         size = self._batch
-        return random.randint(size - size // 3, size)
+        return chance.randint(size - size // 3, size)
 
     def gathering_s(self) -> float:
         """How far apart to send requests that are not full. Each costs a busy node more than the frames in it."""

@@ -5,25 +5,28 @@ from __future__ import annotations
 import json
 import logging
 import math
-import random
 import sqlite3
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from dataclasses import replace
 from typing import Any
 
 from . import _revisions as revisions
 from ._advice import Adviser
 from ._answers import SET_ASIDE, parse_standing, waits_for_appending
-from ._backlog import Backlog, Upload
+from ._backlog import REPEAT_CHANGES, Backlog, Upload
 from ._blocked import BlockedShards
 from ._database import Turn
 from ._errors import LogitxError, OverQuotaError, RefusedError, UnreachableError
+from ._exchange import Credentials
 from ._frames import frame, made_for
+from ._growth import appended, is_outdated
 from ._lanes import Lanes, ReplacedError, lookups
 from ._link import Link, SilenceError, is_verdict
-from ._pace import backoff_s
+from ._made_for import Fit, MadeFor, Verdict
+from ._pace import backoff_s, chance
 from ._signal import Signal
 from ._spool import Spool
 
@@ -49,7 +52,17 @@ _NOT_IN_SPOOL = {
 
 
 class Sender:
-    def __init__(self, spool: Spool, turn: Turn, link: Link, adviser: Adviser, may_send: Callable[[], bool]) -> None:
+    def __init__(
+        self,
+        spool: Spool,
+        turn: Turn,
+        link: Link,
+        adviser: Adviser,
+        may_send: Callable[[], bool],
+        known: Callable[[], Credentials],
+        describe: Callable[[], object],
+    ) -> None:
+        """`known` gives the exchange as it was last described, and `describe` asks the cluster for it."""
         self.wake = Signal()
         self._saved = threading.Event()
         self._hurry = Signal()
@@ -59,6 +72,8 @@ class Sender:
         self._spool, self._turn, self._link = spool, turn, link
         self._adviser = adviser
         self._may_send = may_send
+        self._known = known
+        self._describe = describe
         self._inherited_in: dict[int, int] = {}
         """For each model that was not scored because it came too soon, the generation in which that was."""
         self._barred: set[int] = set()
@@ -180,8 +195,8 @@ class Sender:
         else:
             standing = self._link.ask("GET", "/site").json()
         self._spool.observe(standing)
-        if _is_level_0(standing):
-            self._backlog.give_up_other_items()
+        if is_outdated(self._known(), standing) or (not idle and self._must_watch_for_pin()):
+            self._describe()
         self._status, self._status_at, self.fault = standing, time.monotonic(), None
         self._must_ask_about_losses = False
         told = parse_standing(standing)
@@ -189,6 +204,19 @@ class Sender:
         # A model that is still on its way has no score yet, so advice about its weights would be wrong.
         if idle and not unfixed and told.receipts:
             self._adviser.log_weights(told, [weight.positives for weight in told.weights])
+
+    def _must_watch_for_pin(self) -> bool:
+        """No other answer tells of a first pin. Without it, a later restore would leave appended shards in doubt."""
+        now = MadeFor.of(self._known())
+        return not now.manifests and now.shards > now.first_shards
+
+    def _compare(self, model: int, shards: Iterable[int]) -> tuple[list[Verdict], int | None]:
+        """Whether the model fits in each of these shards, and the incarnation on which that depends, if any."""
+        known = self._known()
+        now = MadeFor.of(known)
+        record = self._backlog.made_for(model, now)
+        verdicts = [record.part(shard=shard).compare(now) for shard in shards]
+        return verdicts, now.incarnation if appended(known.description) else None
 
     def _number(self, unfixed: list[sqlite3.Row]) -> Any:
         """Has the cluster settle their revisions. Its answer also has the site's status."""
@@ -228,8 +256,8 @@ class Sender:
         """Saves the answers to a lookup, and returns the uploads that are to be sent."""
         answers: list[tuple[Upload, dict[str, Any]]] = []
         not_received = []
-        for upload, line in zip(uploads, lines, strict=True):
-            answer = line.get("receipt") or line["refusal"]
+        for upload, line, verdict in zip(uploads, lines, self._judge(uploads), strict=True):
+            answer = _in_view_of(verdict, line.get("receipt") or line["refusal"])
             # future_generation is final here: the model is not sent, and claims a consensus that does not exist.
             if is_verdict(answer) or answer["reason"] == "future_generation":
                 answers.append((upload, answer))
@@ -248,6 +276,15 @@ class Sender:
         self._backlog.save(answers, not_received)
         self._saved.set()
         return not_received
+
+    def _judge(self, uploads: list[Upload]) -> list[Verdict]:
+        """They are of one model. None is held back or given up by a description that may be out of date."""
+        if not uploads:
+            return []
+        model, shards = uploads[0].model, [upload.shard for upload in uploads]
+        if any(verdict.fit is not Fit.FITS for verdict in self._compare(model, shards)[0]):
+            self._describe()
+        return self._compare(model, shards)[0]
 
     def _send_next(self, models: list[sqlite3.Row]) -> bool:
         """Uploads go oldest first. But a generation has few scores, so the newest model has its score before all."""
@@ -268,20 +305,27 @@ class Sender:
         self._inherited_in = {earlier: when for earlier, when in self._inherited_in.items() if when >= generation}
         if source["id"] in self._inherited_in or source["id"] in self._barred:
             return False
-        self._send_validation(source)
-        return True
+        (verdict,), checked_in = self._compare(source["id"], [0])
+        if verdict.fit is Fit.FITS:
+            self._send_validation(source, checked_in)
+        return verdict.fit is Fit.FITS
 
     def _send_uploads(self, model: sqlite3.Row, *, is_last: bool) -> bool:
         held_back = self._blocked.held_back(self._longest_pause_s())
         batch = self._link.pace.batch()
         uploads = self._backlog.take(model["id"], batch, held_back)
-        if uploads:
-            self._lanes.send(uploads)
+        verdicts, checked_in = self._compare(model["id"], (upload.shard for upload in uploads))
+        # The others stay in doubt, so a lookup settles them: they may have counted before the exchange changed.
+        fitting = [
+            replace(u, checked_in=checked_in) for u, v in zip(uploads, verdicts, strict=True) if v.fit is Fit.FITS
+        ]
+        if fitting:
+            self._lanes.send(fitting)
         if is_last and 0 < len(uploads) < batch:
             self._gathers_until = time.monotonic() + max(_LINGER_S, self._link.pace.gathering_s())
         return bool(uploads)
 
-    def _send_validation(self, model: sqlite3.Row) -> None:
+    def _send_validation(self, model: sqlite3.Row, checked_in: int | None) -> None:
         """The model's uploads go ahead whatever the answer is: with its own score, an inherited one, or none."""
         revision = model["revision"]
         checksummed = self._backlog.validation(model["id"])
@@ -290,7 +334,7 @@ class Sender:
         content = frame(len(model["positives"]), 0, revision, model["generation"], checksummed)
         path, origin = (
             f"/revisions/{revision}/validation",
-            made_for(model["identity"], model["reference"], model["is_fixed"], model["class_names"]),
+            made_for(model["identity"], model["reference"], model["is_fixed"], checked_in),
         )
         began = time.monotonic()
         try:
@@ -349,12 +393,21 @@ class Sender:
         return _ATTENDED_BACKOFF_S if is_attended else _UNATTENDED_BACKOFF_S
 
     def _pause(self, least_s: float) -> None:
-        began, draw = time.monotonic(), random.random()
+        began, draw = time.monotonic(), chance.random()
         while True:
             now = time.monotonic()
             left_s = began + least_s + backoff_s(self._failures, self._longest_pause_s(), draw) - now
             if left_s <= 0 or self._closed.wait(min(left_s, _POLL_S)):
                 return
+
+
+def _in_view_of(verdict: Verdict, answer: dict[str, Any]) -> dict[str, Any]:
+    """The cluster's answer to a lookup, unless that leaves the upload to be sent and it does not fit."""
+    is_open = answer.get("reason") in ("not_received", "unknown_shard")
+    if verdict.fit is Fit.FITS or not is_open:
+        return answer
+    advice = REPEAT_CHANGES if verdict.fit is Fit.NOT_YET else "submit a new model, made for the exchange as it is now"
+    return {"reason": verdict.reason, "detail": verdict.why, "next": advice, "final": verdict.fit is Fit.NEVER}
 
 
 def _is_level_0(standing: dict[str, Any]) -> bool:

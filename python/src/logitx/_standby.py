@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import math
-import random
 import threading
+
+from ._pace import chance
 
 KEEP_S = 50.0
 """How long an idle connection is kept."""
@@ -45,4 +46,4 @@ class Standby:
 
     def _put_off(self, now: float) -> None:
         """The time is random, so that sites which began together do not connect together."""
-        self._due_at = now + KEEP_S * random.uniform(0.5, 0.9)
+        self._due_at = now + KEEP_S * chance.uniform(0.5, 0.9)

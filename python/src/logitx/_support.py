@@ -39,6 +39,10 @@ def split(answer: bytes, shards: Sequence[int]) -> dict[int, bytes]:
     return {shard: part[_NUMBER_BYTES:] for shard, part in parts.items() if any(part[:_NUMBER_BYTES])}
 
 
+def classes_in(counts: bytes) -> int:
+    return len(counts) // len(COUNTED)
+
+
 def counts_of(found: Mapping[int, bytes], shards: Sequence[int], classes: int) -> Counts:
     """Shards x classes x `COUNTED`, with 0 for a shard or a class that was not found."""
     size = len(COUNTED) * classes

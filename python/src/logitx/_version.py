@@ -6,19 +6,21 @@ import hashlib
 import struct
 import zlib
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
 from ._errors import LogitxError
 from ._exchange import FORMAT, Exchange
-from ._frames import unpack
-from ._values import FINE, Floats
+from ._frames import pack, unpack
+from ._values import FINE, Floats, from_logits
 
 MEDIA_VERSION = "application/vnd.logitx.version"
 
 _NO_LABELS, _EXACT, COMPACT, SKETCHED = 0, 1, 2, 3
 _NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW = 0, 2, 3
 _WITHHELD_POOL = 255
+_NUMBERS_PER_INCARNATION = 1 << 22
 _HEADER = struct.Struct("<BBBBIQIIIII")
 _LISTED = struct.Struct("<QQIQBBB")
 _CHANGES = struct.Struct("<Q32sI")
@@ -96,6 +98,14 @@ class HeldList:
     """The exclusive or of the hashes."""
 
 
+class Encoded(NamedTuple):
+    """A version in its binary form."""
+
+    data: bytes
+    stride: int
+    """The step of its labels, in eighths of a logit. It is 0 if they are exact."""
+
+
 class WrongBaseError(LogitxError):
     """A version's changes do not lead from the list that is held to the list that the cluster has."""
 
@@ -112,9 +122,14 @@ def rebuild_version(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Ve
         raise LogitxError(f"cannot read a version of {exchange.name}: {error}") from error
 
 
-def is_exact(data: bytes) -> bool:
-    """Whether a version has its labels unrounded."""
-    return bool(_HEADER.unpack_from(data)[1] == _EXACT)
+def number_of(data: bytes) -> int:
+    """This is 0 if the version has no header."""
+    return int(_HEADER.unpack_from(data)[5]) if len(data) >= _HEADER.size else 0
+
+
+def incarnation_of(data: bytes) -> int:
+    """That of the cluster which made a version. An override numbers its first few from just below the incarnation's."""
+    return (number_of(data) + _NUMBERS_PER_INCARNATION // 2) // _NUMBERS_PER_INCARNATION
 
 
 def classes_in(data: bytes) -> int:
@@ -134,6 +149,12 @@ def with_compact_labels(data: bytes, packed: bytes) -> bytes:
     return _HEADER.pack(format_, COMPACT, *rest, len(packed)) + data[_HEADER.size : len(data) - size] + packed
 
 
+def coarsened(data: bytes, items: int, stride: int) -> bytes:
+    """A version with compact labels and no list, rounded as the cluster rounds the newest ones."""
+    logits = unpack(labels_in(data)[2], classes_in(data), items).T.astype(np.float64) * FINE
+    return with_compact_labels(data, pack(from_logits(logits, single_label=False, stride=stride), stride))
+
+
 def split_versions(data: bytes) -> list[bytes]:
     """The versions in an answer that has many, each after its length."""
     versions, at = [], 0
@@ -151,8 +172,8 @@ def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, He
     if has_list not in (_NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW):
         raise ValueError(f"a list of format {has_list} is unknown to this release")
     known = len(exchange.classes)
-    if items != exchange.items_per_shard or (classes < known and classes not in exchange.earlier_class_counts):
-        raise ValueError(f"it has {items} items and {classes} classes, unlike the credentials file")
+    if items != exchange.items_per_shard or classes not in (known, *exchange.earlier_class_counts):
+        raise ValueError(f"it has {items} items and {classes} classes, unlike the exchange as it is known here")
     at = _HEADER.size + classes
     present, labels = np.frombuffer(data[_HEADER.size : at], np.uint8), data[at : at + size]
     precision = np.float64 if exchange.single_label else np.float32  # labels that are normalised are rounded after that
@@ -165,8 +186,8 @@ def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, He
         p = _SIGMOID.astype(precision).take(unpack(labels, classes, items).T.view(np.uint8))
     p[:, present == 0] = np.nan
     if classes != known:
-        p = np.pad(p[:, :known], ((0, 0), (0, max(known - classes, 0))), constant_values=np.nan)
-    if exchange.single_label:
+        p = np.pad(p, ((0, 0), (0, known - classes)), constant_values=np.nan)
+    if exchange.single_label and np.count_nonzero(present) > 1:  # one class alone would always be certain
         p = np.maximum(p, 1e-12)  # all of an item's labels may have been rounded to 0
         p /= np.maximum(np.nansum(p, axis=1, keepdims=True), 1e-12)
 
@@ -194,8 +215,8 @@ def _parse_receipt(data: bytes, at: int, exchange: Exchange, classes: int, shard
     if pool == _WITHHELD_POOL:
         return Listed(receipt_id, site, version, revision, trained, (), (), calibration, None, None), at + 2 * classes
     known = len(exchange.classes)
-    positives = tuple(1 << code >> 1 for code in data[at : at + classes][:known].ljust(known, b"\0"))
-    quality_weight = tuple(data[at + classes : at + 2 * classes][:known].ljust(known, b"\0"))
+    positives = tuple(1 << code >> 1 for code in data[at : at + classes].ljust(known, b"\0"))
+    quality_weight = tuple(data[at + classes : at + 2 * classes].ljust(known, b"\0"))
     receipt = Listed(receipt_id, site, version, revision, trained, positives, quality_weight, calibration, pool, group)
     return receipt, at + 2 * classes
 

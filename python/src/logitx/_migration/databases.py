@@ -4,13 +4,16 @@ from __future__ import annotations
 
 import json
 import sqlite3
+import zlib
 from contextlib import closing, suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from .. import _notes as notes
-from .._exchange import Credentials, mark_of
+from .._exchange import Credentials, mark_of, origin_of
 from .._frames import checksum, labels_checksum, write_answer
+from .._made_for import UNKNOWN, MadeFor
 from . import FORMAT
 
 _UNKNOWN_INCARNATION = -1
@@ -49,9 +52,57 @@ def upgrade_spool(db: sqlite3.Connection, schema: str, directory: Path, credenti
             notes.put(db, "credentials_clock", credentials.clock)
 
 
+def guess_made_for(model: sqlite3.Row, known: MadeFor) -> MadeFor:
+    """An earlier release noted only a model's exchange and first pin. The rest is taken to be as it was last known."""
+    classes = (*known.classes, *[UNKNOWN] * model["width"])[: model["width"]]
+    return replace(known, origin=origin_of(model["identity"]), classes=classes).for_items(model["reference"])
+
+
 def upgrade_cache(db: sqlite3.Connection, credentials: Credentials) -> None:
-    if not checksum_notes(db):
+    if checksum_notes(db):
+        _upgrade_cache_of_format_1(db, credentials)
+    if not db.execute("SELECT 1 FROM made_for LIMIT 1").fetchall():
+        db.execute("INSERT INTO made_for SELECT shard, ? FROM labels", (MadeFor.of(credentials).encode(),))
+
+
+def upgrade_kept(db: sqlite3.Connection, directory: Path, credentials: Credentials) -> None:
+    """Release 0.2 kept only exact labels. Its checksums tell the cluster, and its cache which exchange of the name."""
+    if not db.execute("PRAGMA table_info(versions)").fetchall():
         return
+    owner, made_for = [credentials.origin, credentials.exchange.name], MadeFor.of(credentials).encode()
+    is_own = _cached_notes(directory).get("owner", owner) == owner
+
+    def new_checksum(shard: int, number: int, data: bytes | None, old: int) -> int | None:
+        covered = f"{credentials.cluster} {credentials.exchange.name} {shard} {number}".encode()
+        return labels_checksum(shard, number, data) if is_own and data and old == zlib.crc32(covered + data) else None
+
+    db.create_function("new_checksum", 4, new_checksum)
+    checked = "new_checksum(shard, number, CAST(data AS BLOB), checksum), ?"
+    db.execute(f"REPLACE INTO labels SELECT shard, number, 0, 0, {checked}, dataset, data FROM versions", (made_for,))
+    db.execute(f"REPLACE INTO counts SELECT shard, number, {checked}, data FROM support", (made_for,))
+    db.execute("DROP TABLE versions")
+    db.execute("DROP TABLE support")
+
+
+def earlier_descriptions(directory: Path, credentials: Credentials) -> list[dict[str, Any]]:
+    """Earlier releases kept one in the cache, and the pin beside it. Release 0.2 kept another if the exchange grew."""
+    noted, found = _cached_notes(directory), []
+    cluster, name = noted.get("owner", (None, None))
+    if cluster != credentials.origin and not _is_same_cluster(cluster, credentials):
+        name = None
+    if name != credentials.exchange.name:
+        noted = {}
+    if noted.get("description"):
+        found.append(noted["description"])
+    with suppress(OSError, ValueError, TypeError):
+        text, saved_checksum = json.loads((directory / "exchange.json").read_bytes())
+        if saved_checksum == checksum(credentials.origin, text):
+            found.append(json.loads(text))
+    pin = {"manifest": noted["manifest"]} if noted.get("manifest") else {}
+    return [pin | x for x in (*found, credentials.description) if x["name"] == credentials.exchange.name]
+
+
+def _upgrade_cache_of_format_1(db: sqlite3.Connection, credentials: Credentials) -> None:
     match notes.get(db, "owner"):
         case [cluster, exchange] if _is_same_cluster(cluster, credentials):
             notes.put(db, "owner", [credentials.origin, exchange])
@@ -96,13 +147,19 @@ def _add_checksums(db: sqlite3.Connection) -> None:
 
 
 def _cached_pin(directory: Path, owner: list[Any]) -> str | None:
+    noted = _cached_notes(directory)
+    pin: str | None = noted.get("manifest") or (noted.get("description") or {}).get("manifest")
+    return pin if noted.get("owner") == owner else None
+
+
+def _cached_notes(directory: Path) -> dict[str, Any]:
     """Opening the file as a `Cache` could empty it, and would wait for any writer."""
     path = directory / "labels.sqlite"
-    if not path.exists():
-        return None
-    with suppress(sqlite3.Error, ValueError, AttributeError), closing(sqlite3.connect(path)) as db:
-        noted = {name: json.loads(value) for name, value in db.execute("SELECT name, value FROM notes")}
-        if noted.get("owner") == owner:
-            pin: str | None = noted.get("manifest") or (noted.get("description") or {}).get("manifest")
-            return pin
-    return None
+    with (
+        suppress(sqlite3.Error, ValueError, TypeError),
+        closing(sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True)) as db,
+    ):
+        rows = db.execute("SELECT * FROM notes").fetchall()
+        noted = {name: notes.get(db, name) if checked else json.loads(value) for name, value, *checked in rows}
+        return {name: value for name, value in noted.items() if value is not None}
+    return {}

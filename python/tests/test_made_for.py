@@ -1,0 +1,240 @@
+"""Nothing that was saved is used for other classes, items or exchanges than it was made for."""
+
+import random
+import shutil
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from steps import drain, outcomes, submit
+
+import logitx
+from lab.cluster import Cluster
+from logitx import _reader
+
+ITEMS = 4
+
+
+class Scene:
+    """An exchange of two shards and three classes on a cluster of its own, and one site."""
+
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        self.cluster = cluster
+        self.folder = folder
+        self.exchange = cluster.exchange(shards=2, items=ITEMS)
+        self.file = cluster.enrol(self.exchange, folder / "clinic.json")
+
+    def items(self, names: str) -> Path:
+        """A reference set with a shard for each letter. It extends the one that lacks the last letter."""
+        folder = self.folder / names
+        if not folder.exists():
+            is_first = len(names) == 2
+            if not is_first:
+                shutil.copytree(self.items(names[:-1]), folder)
+            folder.mkdir(exist_ok=True)
+            for row in range(len(names) * ITEMS):
+                (folder / f"{row:03}.bin").write_text(f"{names[row // ITEMS]} {row}")
+            how = ("build", "--items-per-shard", ITEMS) if is_first else ("append",)
+            self.cluster.run("manifest", *how, folder, "--match", "*.bin")
+        return folder
+
+    def pin(self, names: str) -> None:
+        self.cluster.run("manifest", "pin", self.items(names), "--exchange", self.exchange)
+
+    def set(self, *flags: object) -> None:
+        self.cluster.run("exchange", "set", self.exchange, *flags)
+
+    def back_up(self) -> None:
+        (self.folder / "backup").unlink(missing_ok=True)
+        self.cluster.run("backup", self.folder / "backup")
+
+    def restore(self) -> None:
+        self.cluster.restore(self.folder / "backup")
+
+    def upload(self, shards: list[int], items: str = "") -> None:
+        with logitx.Site(self.file) as site:
+            site.generation()
+            if items:
+                site.reference(self.items(items))
+            submit(site, 1, shards)
+            assert all(isinstance(answer, logitx.Receipt) for answer in drain(site))
+
+    def connect(self) -> dict[int, str]:
+        """The answers that the site gets."""
+        with logitx.Site(self.file) as site:
+            site.standing()
+            return {answer.shard: getattr(answer, "reason", "receipt") for answer in site.flush(120)}
+
+
+@pytest.fixture
+def scene(tmp_path: Path) -> Iterator[Scene]:
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        yield Scene(cluster, tmp_path)
+
+
+def test_uploads_count_again_only_for_the_same_appended_items(scene: Scene) -> None:
+    scene.pin("ab")
+    scene.back_up()
+    for items in ("abc", "abcd"):
+        scene.pin(items)
+        scene.upload([len(items) - 3, len(items) - 1], items)
+    with logitx.Site(scene.file, spool=scene.folder / "elsewhere") as site:
+        site.reference(scene.items("abcd"))
+        scene.restore()
+        scene.pin("abc")
+        assert scene.connect() == {0: "receipt", 1: "receipt", 2: "receipt"}
+        scene.pin("abcx")
+        assert scene.connect() == {3: "wrong_exchange"}
+        site.generation()
+        with pytest.raises(logitx.ManifestError, match="out of date"):
+            submit(site, 2, [3])
+        with pytest.raises(logitx.ManifestError):
+            site.reference(scene.items("abcd"))
+
+
+@pytest.mark.parametrize(("items", "answer"), [("ab", "receipt"), ("xy", "wrong_exchange")])
+def test_uploads_wait_for_a_pin_that_a_restore_has_undone(scene: Scene, items: str, answer: str) -> None:
+    scene.back_up()
+    scene.pin("ab")
+    scene.upload([0], "ab")
+    scene.restore()
+    with pytest.raises(logitx.SetAsideError, match="unpinned"):
+        scene.connect()
+    scene.pin(items)
+    assert scene.connect() == {0: answer}
+    scene.upload([0], items)
+
+
+def test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned(scene: Scene) -> None:
+    scene.back_up()
+    scene.set("--shards", 3)
+    scene.upload([0, 2])
+    scene.restore()
+    scene.set("--shards", 3)
+    scene.pin("abc")
+    assert scene.connect() == {0: "receipt", 2: "wrong_exchange"}
+
+
+def test_an_extended_manifest_may_become_the_first_pin(scene: Scene) -> None:
+    scene.back_up()
+    scene.pin("ab")
+    scene.pin("abc")
+    scene.upload([0, 2], "abc")
+    scene.restore()
+    scene.set("--shards", 3)
+    scene.pin("abc")
+    assert scene.connect() == {0: "receipt", 2: "receipt"}
+    scene.upload([1])
+
+
+def test_a_reader_gives_no_label_of_an_undone_class_under_another_name(scene: Scene) -> None:
+    scene.back_up()
+    scene.set("--add-class", "fracture")
+    scene.upload([0])
+    with logitx.Reader(scene.file, spool=scene.folder / "reader") as reader:
+        old = reader.dataset()
+        reader.support(versions=old.versions)
+        scene.restore()
+        scene.set("--add-class", "hernia")
+        assert scene.connect() == {0: "wrong_exchange"}
+        scene.upload([1])
+        reader.version(1)
+        assert reader.exchange.classes[-1] == "hernia"
+        assert np.isnan(reader.labels(refresh=False)).all()
+        with pytest.raises(logitx.RefusedError):
+            reader.dataset(versions=old.versions)
+        with pytest.raises(logitx.RefusedError):
+            reader.support(versions=old.versions)
+
+
+def test_a_reader_that_can_save_nothing_learns_of_an_appended_class(
+    cluster: Cluster, exchange: str, file: Path
+) -> None:
+    cluster.run("exchange", "set", exchange, "--add-class", "c3")
+    with logitx.Site(file) as site:
+        site.generation()
+        submit(site, 1, [0])
+        assert outcomes(drain(site)) == [(0, 1)]
+    with logitx.Reader(file, spool=file / "not a folder") as reader:
+        assert reader.version(0).probabilities.shape == (20, 4)
+
+
+def test_a_reader_notices_that_another_exchanges_has_taken_its_folder(
+    cluster: Cluster, file: Path, tmp_path: Path
+) -> None:
+    other = cluster.enrol(cluster.exchange(), tmp_path / "other.json")
+    for credentials in (file, other):
+        with logitx.Site(credentials) as site:
+            submit(site, 1, [0])
+            drain(site)
+    with logitx.Reader(other, spool=tmp_path / "cache") as second:
+        first = logitx.Reader(file, spool=tmp_path / "cache", progress=lambda _: print(second.refresh()))
+        with first, pytest.raises(logitx.SpoolError, match="its own spool"):
+            first.labels()
+
+
+def test_labels_keep_their_shape_if_another_thread_learns_of_a_class(
+    cluster: Cluster, exchange: str, file: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    decode = vars(_reader)["labels_of"]
+
+    def decode_and_learn(*arguments: Any) -> Any:
+        decoded = decode(*arguments)
+        cluster.run("exchange", "set", exchange, "--add-class", "c3,c4,c5,c6")
+        reader.generation()
+        return decoded
+
+    monkeypatch.setattr(_reader, "labels_of", decode_and_learn)
+    with logitx.Reader(file) as reader:
+        assert reader.labels().shape == (160, 7)
+
+
+def test_no_value_appears_under_another_name_whatever_is_appended_and_restored(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each logit says which class and which items it is for."""
+    all_classes, all_items = ["c0", "c1", "c2", "tb", "covid", "mass"], "abcde"
+
+    def logits(classes: tuple[str, ...], letter: str) -> Any:
+        return np.tile([all_classes.index(name) - 3 + all_items.index(letter) / 8 for name in classes], (ITEMS, 1))
+
+    def visit(is_online: bool) -> None:
+        with monkeypatch.context() as patch:
+            patch.setattr(logitx.Site, "_may_send", lambda _: is_online)
+            with logitx.Site(scene.file) as site, suppress(logitx.SetAsideError):
+                model = site.new_model(site.generation())
+                for shard in {rng.randrange(len(items)), len(items) - 1}:
+                    site.submit(model, shard, logits=logits(site.exchange.classes, items[shard]))
+                site.flush(120 * is_online)
+
+    def check(*, refresh: bool) -> int:
+        labels = reader.labels(refresh=refresh).reshape(len(items), ITEMS, -1)
+        expected = np.stack([logits(reader.exchange.classes, letter) for letter in items])
+        known = ~np.isnan(labels)
+        np.testing.assert_allclose(np.log(labels / (1 - labels))[known], expected[known], atol=0.01)
+        return int(known.sum())
+
+    rng, items, checked = random.Random(1), "ab", 0
+    scene.pin(items)
+    with logitx.Reader(scene.file, spool=scene.folder / "reader") as reader:
+        for _ in range(5):
+            if items == "ab" or rng.random() < 0.3:
+                scene.back_up()
+                saved = items
+            else:
+                scene.restore()
+                items = saved
+            for step in rng.sample(["class", "shard", "shard", "online", "online", "offline"], 6):
+                if step == "class":
+                    scene.set("--add-class", rng.choice(all_classes[3:]))
+                elif step == "shard":
+                    items += rng.choice(all_items[2:])
+                    scene.pin(items)
+                else:
+                    visit(step == "online")
+                    reader.generation()
+                    checked += check(refresh=False) + check(refresh=True)
+    assert checked > 500
