@@ -69,6 +69,10 @@ refused, and those that were accepted count until they are stale.`,
 			change.ForbidFixedModels = forbid
 		}
 		changed, err := c.ChangeExchange(ctx, args[0], change)
+		if quota := change.SiteQuotaBytes; err == nil && quota != 0 && changed.SiteQuotaBytes != quota {
+			// Below level 2, an append raises a default quota even if that very quota comes with it.
+			changed, err = c.ChangeExchange(ctx, args[0], wire.ExchangeChange{SiteQuotaBytes: quota})
+		}
 		if err != nil {
 			return err
 		}

@@ -173,3 +173,12 @@ func TestWhatAFreedSlotHasReplacedOrSupersededNeverCountsAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuotaThatComesWithAnAppendHoldsEvenIfItIsThePresentOne(t *testing.T) {
+	s := newGrowingScript(wire.Level2, 1, 0)
+	quota := s.Exchanges[0].QuotaBytes(0)
+	s.adminOp(AdminOp{Change: &wire.ExchangeChange{Shards: 4000, SiteQuotaBytes: quota}})
+	if got := s.Exchanges[0].QuotaBytes(0); got != quota {
+		t.Errorf("the quota is %d bytes, want %d", got, quota)
+	}
+}

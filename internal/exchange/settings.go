@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"strings"
@@ -17,7 +18,7 @@ func (e *Exchange) change(c *wire.ExchangeChange) (string, *wire.Refusal) {
 		return "", refusal
 	}
 	var done []string
-	if c.SiteQuotaBytes != 0 && c.SiteQuotaBytes != e.siteQuotaBytes() {
+	if c.SiteQuotaBytes != 0 && c.SiteQuotaBytes != e.quotaUnlessGiven(c) {
 		e.AmendedQuotaBytes = c.SiteQuotaBytes
 		done = append(done, fmt.Sprintf("set the quota of each site to %d bytes", c.SiteQuotaBytes))
 	}
@@ -48,6 +49,14 @@ func (e *Exchange) change(c *wire.ExchangeChange) (string, *wire.Refusal) {
 		done = append(done, e.changeConfig(c)...)
 	}
 	return strings.Join(done, "; "), nil
+}
+
+// quotaUnlessGiven is the quota after a change that names none. A default one grows with the shards and classes, which level 1 overlooks.
+func (e *Exchange) quotaUnlessGiven(c *wire.ExchangeChange) uint64 {
+	if e.state.Level < wire.Level2 {
+		return e.siteQuotaBytes()
+	}
+	return cmp.Or(e.AmendedQuotaBytes, e.settingsAfter(c).SiteQuotaBytes)
 }
 
 func (e *Exchange) checkChange(c *wire.ExchangeChange) *wire.Refusal {
