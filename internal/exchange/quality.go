@@ -171,7 +171,11 @@ func (e *Exchange) setTrend(trend Trend) {
 func (e *Exchange) forgetQualityOf(id uint32) {
 	e.voidQualityReports()
 	e.setPredictions(id, nil)
-	e.setFindings(id, Findings{})
+	var kept Findings
+	if e.state.Level >= wire.Level2 { // its score stays, and weighs its uploads if it is admitted again
+		kept.Skill = e.Sites[id].Findings.Skill
+	}
+	e.setFindings(id, kept)
 }
 
 // forgetValidationQuality is for when the validation set is replaced. Predictions for the old set are of no use, and

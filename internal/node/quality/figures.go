@@ -66,6 +66,7 @@ func (w *watch) measureFigures(report *exchange.RecordQuality, source Source, e 
 	var rule wire.Rule
 	var blameLabels bool
 	recorded := map[uint32]exchange.Findings{}
+	skills := map[uint32]wire.WarningKind{}
 	complete := false
 	exchange.InStretches(func(s exchange.Stretch) (sites int) {
 		complete = false
@@ -84,6 +85,10 @@ func (w *watch) measureFigures(report *exchange.RecordQuality, source Source, e 
 			for id, site := range e.SitesIn(s) {
 				if site.Findings != (exchange.Findings{}) {
 					recorded[uint32(id)] = site.Findings
+					// A withdrawal takes the card and leaves the score, which the site's later models inherit.
+					if blameLabels || site.Revoked && !site.Withdrawn && site.Live == 0 || e.NewestScore(uint32(id)) == nil {
+						skills[uint32(id)] = "" // unless it still has a card
+					}
 				}
 			}
 			sites, complete = len(e.Sites), true
@@ -107,10 +112,6 @@ func (w *watch) measureFigures(report *exchange.RecordQuality, source Source, e 
 	if !f.isEndOf(trend) {
 		report.Figures = new(f.figures)
 		report.BestSites = f.bestSites
-	}
-	skills := map[uint32]wire.WarningKind{}
-	for site := range recorded {
-		skills[site] = "" // unless it still has a card
 	}
 	for i, card := range f.cards {
 		if !blameLabels {

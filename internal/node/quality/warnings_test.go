@@ -245,3 +245,26 @@ func TestAHospitalThatLacksAClassIsNotTakenForAShiftedOne(t *testing.T) {
 	n.publish("hospital", n.InFirstClass(qualitytest.Shifted(n.unrelated(50, 0.6), -8), model))
 	n.want(warnings{})
 }
+
+func TestAWarningAboutAScoreLastsWhileThatScoreCanWeighAnUpload(t *testing.T) {
+	n := newNetwork(t, usualTask())
+	n.publishHonest(5, 0)
+	amend := func(a wire.Amendment) {
+		n.administer(exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "hospital", Amendment: a}})
+	}
+	n.publish("hospital", n.KnowsLabels(n.Honest(9, 0.6)))
+	n.wait(promised)
+	for _, step := range []struct {
+		wire.Amendment
+		warned bool
+	}{{wire.Amendment{Withdraw: new(true)}, false}, {wire.Amendment{Withdraw: new(false)}, true}, {wire.Amendment{Revoke: true}, true}} {
+		if step.Revoke {
+			n.publish("hospital", n.KnowsLabels(n.Honest(9, 0.6)))
+		}
+		amend(step.Amendment)
+		n.wait(promised)
+		if got := n.warnings()["hospital"]; slices.Contains(got, wire.WarnTooGood) != step.warned {
+			t.Errorf("after %+v its warnings are %v", step, got)
+		}
+	}
+}
