@@ -1,0 +1,84 @@
+package node_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
+)
+
+// scatteredCrowd has three clinics, each of which is absent from one of the three shards.
+func scatteredCrowd(t *testing.T) *crowd {
+	c := newCrowd(startNodes(t, 1, node.ListThresholds{})[0], 3, 3, oneValue)
+	answers := make(answerChannel, 1)
+	for i, site := range c.sites {
+		for shard := range c.shards {
+			if int(shard) == i {
+				continue
+			}
+			u := new(node.Upload)
+			u.Init(site, 1, wire.Frame{Shard: shard, Revision: 1, Content: c.contentOf(byte(10 * i))}, answers)
+			c.Submit(u)
+			if a := <-answers; a.refusal != nil {
+				t.Fatal(a.refusal)
+			}
+		}
+	}
+	return c
+}
+
+// published gives what any participant can read of each shard: its labels, and the names in its list.
+func (c *crowd) published() (labels [][]byte, names [][]string) {
+	barrier, err := c.Barrier()
+	require(c.t, err)
+	for shard := range c.shards {
+		q := node.Query{Shard: shard, Labels: wire.ExactLabels, List: true}
+		var encoded []byte
+		require(c.t, c.Version(barrier, node.Caller{Principal: c.sites[0], Of: crowdExchange}, q, func(v *wire.Version) { encoded = wire.AppendVersion(nil, v) }))
+		v, err := wire.ParseVersion(encoded)
+		require(c.t, err)
+		var listed []string
+		for _, line := range v.List {
+			listed = append(listed, line.Site)
+		}
+		labels, names = append(labels, v.Labels), append(names, listed)
+	}
+	return labels, names
+}
+
+func (c *crowd) amend(name string, a wire.Amendment) {
+	c.administer(crowdExchange, exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: name, Amendment: a}})
+}
+
+func TestAMuteDoesNotShowWhichClinicItIsOf(t *testing.T) {
+	if knownbug.Expect(t, "ADM-12", "the labels have changed on just the shards of site1") {
+		return
+	}
+	c := scatteredCrowd(t)
+	before, names := c.published()
+	c.amend("site1", wire.Amendment{Mute: &wire.MuteChange{Class: "c0"}})
+	after, _ := c.published()
+	for shard := range after {
+		if bytes.Equal(before[shard], after[shard]) == slices.Contains(names[shard], "site1") {
+			return
+		}
+	}
+	t.Error("the labels have changed on just the shards of site1")
+}
+
+func TestListsDoNotShowWhichSiteWasWithdrawn(t *testing.T) {
+	if knownbug.Expect(t, "REC-5", "site1 alone has left the list, within the bound") {
+		return
+	}
+	c := scatteredCrowd(t)
+	_, before := c.published()
+	c.amend("site1", wire.Amendment{Withdraw: new(true)})
+	_, after := c.published()
+	if left := slices.DeleteFunc(before[0], func(name string) bool { return slices.Contains(after[0], name) }); len(left) == 1 {
+		t.Errorf("%s alone has left the list, within the bound", left[0])
+	}
+}
