@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -51,8 +53,21 @@ func (n *Node) learnActivity(ctx context.Context, peers []ledger.Member, relay b
 }
 
 // Activity adds up the recent activity of every node, at one of activity.Steps. That includes nodes which no longer answer.
-func (n *Node) Activity(ctx context.Context, resolution int, exchange string) wire.Activity {
+func (n *Node) Activity(ctx context.Context, resolution int, name string) wire.Activity {
 	asked := time.Now()
 	n.learnActivity(ctx, n.otherMembers(), false)
-	return n.Recent.Sum(resolution, exchange, time.Since(asked))
+	return n.Recent.Sum(resolution, n.ActivityKey(name), time.Since(asked))
+}
+
+// ActivityKey gives the name under which Recent keeps an exchange's sites. It differs from that of any deleted exchange.
+func (n *Node) ActivityKey(name string) string {
+	key := name
+	n.Machine.View(func(s *exchange.State) {
+		for _, e := range s.Exchanges {
+			if e.Deleted && e.Name == name {
+				key = fmt.Sprintf("%s after %d", name, e.ID)
+			}
+		}
+	})
+	return key
 }

@@ -47,3 +47,14 @@ func TestAnAppendBeyondALimitNeverReachesTheLedger(t *testing.T) {
 		t.Errorf("two million validation labels get %v", err)
 	}
 }
+
+func TestAnExchangeInheritsNoContactsFromADeletedOne(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], 1, 1, oneValue)
+	get(api.New(c.Node, slog.New(slog.DiscardHandler)), "/generation")
+	before := c.Activity(t.Context(), 0, crowdExchange).Sites
+	c.administer(crowdExchange, exchange.AdminOp{Delete: new(struct{})})
+	c.administer("", exchange.AdminOp{Create: &wire.NewExchange{Settings: wire.Settings{Name: crowdExchange, Classes: []string{"a"}, Shards: 1, ItemsPerShard: 1}}})
+	if after := c.Activity(t.Context(), 0, crowdExchange).Sites; len(before) != 1 || len(after) != 0 {
+		t.Errorf("the deleted exchange had the contacts %v, and the new one has %v", before, after)
+	}
+}

@@ -52,7 +52,7 @@ func (a *API) overview(w http.ResponseWriter, r *http.Request, c node.Caller) er
 	if err != nil {
 		return err
 	}
-	from.Contacts = a.node.Recent.Sum(0, c.Of, 0).Sites
+	from.Contacts = a.node.Recent.Sum(0, a.node.ActivityKey(c.Of), 0).Sites
 	return reply(w, overview.Make(&from, query), nil)
 }
 

@@ -183,7 +183,7 @@ func (a *API) handler(rt route) http.HandlerFunc {
 			err = a.handle(rt, w, r, c)
 		}
 		if c.Role == wire.RoleSite && err == nil {
-			a.node.Recent.Contact(c.Of, c.Name, nil)
+			a.node.Recent.Contact(a.node.ActivityKey(c.Of), c.Name, nil)
 		}
 		if c.Role == wire.RoleSite && wire.IsRefusal(err, wire.CatchingUp) {
 			a.node.RefusedWhileCatchingUp(c.Principal)

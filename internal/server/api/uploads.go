@@ -74,6 +74,8 @@ type uploadStream struct {
 	shape     wire.Shape
 	buffers   *sync.Pool
 	order     chan *pending // nil is the end
+	// activityKey stays that of the stream's own exchange, even once that is deleted.
+	activityKey string
 	// wake tells the writer of an answer or of the end. An arrival does not wake it, as it would have nothing to write.
 	wake   chan struct{}
 	pulsed pulsed
@@ -117,9 +119,10 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if err != nil {
 		return err
 	}
+	activityKey := a.node.ActivityKey(c.Of)
 	admitted, refusal := a.gate.Open(c.Account())
 	if refusal != nil {
-		a.node.Recent.Contact(c.Of, c.Name, refusal)
+		a.node.Recent.Contact(activityKey, c.Name, refusal)
 		return refusal
 	}
 	defer admitted.Close()
@@ -136,7 +139,8 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	}
 
 	s := &uploadStream{
-		api: a, admitted: admitted, caller: c, userAgent: r.UserAgent(), order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
+		api: a, admitted: admitted, caller: c, userAgent: r.UserAgent(), activityKey: activityKey,
+		order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
 	}
 	if wantsPulses {
 		s.pulsed.wake = s.wakeWriter
@@ -285,7 +289,7 @@ func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
 			s.api.pulse.receipts.Add(1)
 		}
 		s.api.Metrics.Upload(p.arrived, p.refusal)
-		s.api.node.Recent.Upload(s.caller.Of, s.caller.Name, p.arrived, p.refusal)
+		s.api.node.Recent.Upload(s.activityKey, s.caller.Name, p.arrived, p.refusal)
 		lines = s.appendAnswer(lines, index, p)
 	}
 }

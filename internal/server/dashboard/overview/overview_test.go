@@ -172,3 +172,13 @@ func BenchmarkAnOverviewOfManySites(b *testing.B) {
 		ask(b, from, "")
 	}
 }
+
+func TestEveryRefusalOfAnUploadThatLastsIsAProblem(t *testing.T) {
+	for _, reason := range []wire.Reason{wire.WrongExchange, wire.WrongShape, wire.UnknownShard, wire.Conflict, wire.Leap, wire.FixedModel} {
+		from := newSources(2)
+		from.Contacts[from.Sites[0].Name] = wire.Contact{LastRefusal: &wire.LastRefusal{Reason: reason}}
+		if got := ask(t, from, "sort=name").Sites[0].State; got != "being_refused" {
+			t.Errorf("a site that gets only %s is %s", reason, got)
+		}
+	}
+}

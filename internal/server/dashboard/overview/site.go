@@ -17,7 +17,7 @@ const (
 
 // lastingRefusals will not pass until somebody acts. A full quota is a problem in its own right.
 var lastingRefusals = []wire.Reason{
-	wire.Stale, wire.FutureGeneration, wire.WrongShape, wire.UnknownShard, wire.Conflict,
+	wire.Stale, wire.FutureGeneration, wire.WrongShape, wire.UnknownShard, wire.Conflict, wire.WrongExchange,
 	wire.Leap, wire.FixedModel, wire.TooLarge, wire.Malformed, wire.UnknownFormat,
 }
 

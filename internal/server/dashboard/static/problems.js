@@ -7,6 +7,7 @@ const REFUSALS = {
   future_generation: "its model claims a generation that has not begun",
   wrong_shape: "its predictions have the wrong number of items or classes",
   unknown_shard: "it sends shards that the exchange does not have",
+  wrong_exchange: "its model was made for other items, other classes or another exchange",
   conflict: "it sends different predictions under the same revision",
   leap: "its revision is too far above its earlier ones",
   fixed_model: "its model is fixed, and the operator has forbidden those",
