@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -130,15 +132,24 @@ which items they are. Muted uploads do not return: those sites count again from 
 	})
 }
 
+var auditDoubts = map[wire.AuditDoubt]string{
+	wire.DoubtUnchecked:        `its labels are still being compared with the uploads, and "logitx exchange quality" will have the result`,
+	wire.DoubtFitsNobody:       "its labels fit no site's uploads, so check the order of the table's rows and columns",
+	wire.DoubtValidationLabels: "no model is better than a guess on the validation set, so check the order of that set's labels",
+}
+
 // printProtection says which classes the audit protects, and how to protect the rest.
 func printProtection(w io.Writer, exchange string, q *wire.Quality) {
 	var protected, others []string
 	labelled := false
+	doubted := map[wire.AuditDoubt][]string{}
 	for _, c := range q.Classes {
 		labelled = labelled || c.AuditItems > 0
 		switch {
 		case c.Protected:
 			protected = append(protected, c.Class)
+		case c.AuditDoubt != "":
+			doubted[c.AuditDoubt] = append(doubted[c.AuditDoubt], c.Class)
 		case c.AuditItems >= q.AuditItemsNeeded:
 			others = append(others, c.Class+" (its share of cases is far from the validation set's, so it is not audited)")
 		default:
@@ -149,7 +160,11 @@ func printProtection(w io.Writer, exchange string, q *wire.Quality) {
 	if q.ValidationItems == 0 {
 		steps = "give the exchange a validation set, " + steps
 	}
+	for _, doubt := range slices.Sorted(maps.Keys(doubted)) {
+		fmt.Fprintf(w, "The audit does not protect %s: %s.\n", strings.Join(doubted[doubt], ", "), auditDoubts[doubt])
+	}
 	switch {
+	case len(others) == 0 && len(doubted) > 0:
 	case len(others) == 0:
 		fmt.Fprintln(w, "The audit protects every class.")
 	case !labelled:

@@ -65,7 +65,7 @@ func (e *Exchange) Rule() wire.Rule {
 	switch {
 	case e.state.Level == wire.Level0:
 		return wire.RuleOfLevel0
-	case e.Protected:
+	case e.Protected && !e.suspendsAudit():
 		return wire.RuleAudited
 	}
 	return wire.RuleUnaudited
@@ -75,10 +75,10 @@ func (e *Exchange) auditItemsNeeded() int {
 	return max(protectingItems, protectingPerShard*int(e.Shards))
 }
 
-// reviewProtection must follow any change of the audit set, the validation set, the classes or the number of shards.
+// reviewProtection must follow any change of the audit set or its verdict, the validation set, the classes or the number of shards.
 func (e *Exchange) reviewProtection() {
 	unprotected := func(s AuditScale) bool { return !s.Protects }
-	if protected := !slices.ContainsFunc(e.AuditScales(), unprotected); protected != e.Protected {
+	if protected := e.DoubtedAudit == nil && !slices.ContainsFunc(e.AuditScales(), unprotected); protected != e.Protected {
 		e.Protected = protected
 		e.saveProgress()
 	}
@@ -101,6 +101,7 @@ func (e *Exchange) changeAudit(c *wire.AuditChange) (string, *wire.Refusal) {
 		return "", refusal
 	}
 	e.saveAudit(set)
+	e.awaitAuditVerdict()
 	e.reviewProtection()
 	e.voidQualityReports()
 	if c.Clear {
@@ -174,9 +175,11 @@ func (e *Exchange) validationCases(class int) (cases, items int) {
 	return countLabels(e.Validation.Labels[class*size:][:size])
 }
 
-// An AuditScale is what the audit takes from the validation set for one class.
+// An AuditScale is what the audit takes from the two sets for one class.
 type AuditScale struct {
 	Guess int8
+	// Labelled counts the audit items that have a label, and Cases the positive ones.
+	Labelled, Cases int
 	// Fitted is false if the set has too few cases for a loss to claim anything.
 	Fitted bool
 	// Usable is false if the two sets disagree about the class's prevalence, as they can once the validation set has been replaced.
@@ -195,7 +198,7 @@ func (e *Exchange) AuditScales() []AuditScale {
 		found, among := countLabels(set.Of(class))
 		usable := !scoring.DifferInPrevalence(found, among, cases, items)
 		scales[class] = AuditScale{
-			Guess: scoring.Guess(cases, items), Fitted: min(cases, items-cases) >= scoring.FewestCases,
+			Guess: scoring.Guess(cases, items), Labelled: among, Cases: found, Fitted: min(cases, items-cases) >= scoring.FewestCases,
 			Usable: usable, Protects: usable && among >= e.auditItemsNeeded(),
 		}
 	}
@@ -218,7 +221,8 @@ func (e *Exchange) describeAudit(q *wire.Quality) {
 		cases, items := countLabels(e.audit.Of(class))
 		c := &q.Classes[class]
 		c.AuditItems, c.AuditPositives = uint32(items), uint32(cases)
-		c.Protected = scale.Protects
+		c.AuditDoubt = e.auditDoubt(class)
+		c.Protected = scale.Protects && c.AuditDoubt == ""
 	}
 	for _, site := range e.Sites {
 		for _, m := range site.Mutes {

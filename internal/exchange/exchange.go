@@ -112,6 +112,8 @@ type Progress struct {
 	Identity wire.Mark `json:",omitempty"`
 	// Protected says that the audit protects every class: see reviewProtection.
 	Protected bool `json:",omitempty"`
+	// DoubtedAudit is nil in place of an empty verdict.
+	DoubtedAudit *AuditVerdict `json:",omitempty"`
 	// NextToFree is where the search for slots that no receipt needs goes on.
 	NextToFree FreeingCursor `json:",omitzero"`
 	// WithdrawalMarks has one for each class: see markWithdrawal. It is replaced, never modified.

@@ -275,7 +275,7 @@ func (e *Exchange) testReferenceLoss() {
 }
 
 func (b *referenceLoss) checksum() checksum.Sum {
-	sum := checksum.Of(0, b.thresholds).With(b.serial)
+	sum := checksum.Of(0, b.thresholds).With(b.serial, checksum.Flag(b.labelsUnproven))
 	if b.labelsFitNobody {
 		return ^sum
 	}

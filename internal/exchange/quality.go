@@ -7,7 +7,7 @@ import (
 )
 
 // The rules do not measure quality. The leader does, with package quality, and the rules keep what it reports, so that
-// every node gives the same answer and none of it is lost with a node. Only a report's failures of the audit have any effect on a label.
+// every node gives the same answer and none of it is lost with a node. Only what it reports of the audit has any effect on a label.
 
 // Findings is what has been found about one site. It is part of the site's profile.
 type Findings struct {
@@ -94,6 +94,8 @@ type RecordQuality struct {
 	Sites     []SiteFindings `json:",omitempty"`
 	// Failing are to be muted. Only an exchange with audit labels has any, so level 0 never does.
 	Failing []SiteClass `json:",omitempty"`
+	// Verdict is nil if it has not changed, and below level 2.
+	Verdict *AuditVerdict `json:",omitempty"`
 }
 
 // SiteFindings replaces the findings about one site.
@@ -112,6 +114,9 @@ func (s *State) RecordQuality(c *RecordQuality) *wire.Refusal {
 	e.voidQualityReports()
 	for _, f := range c.Sites {
 		e.setFindings(f.Site, f.Findings)
+	}
+	if c.Verdict != nil {
+		e.recordAuditVerdict(*c.Verdict)
 	}
 	for _, at := range c.Failing {
 		e.failAudit(at)

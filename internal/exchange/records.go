@@ -52,7 +52,8 @@ func (p Progress) withLocal(own Progress) Progress {
 	p.FirstBucket, p.NextToFree = own.FirstBucket, own.NextToFree
 	p.CrowdedIn, p.CrowdedFor = own.CrowdedIn, own.CrowdedFor
 	p.QualityRecords, p.LastCalibration = own.QualityRecords, own.LastCalibration
-	p.Protected, p.ValidationManifest = own.Protected, own.ValidationManifest
+	p.Protected, p.DoubtedAudit = own.Protected, own.DoubtedAudit
+	p.ValidationManifest = own.ValidationManifest
 	return p
 }
 

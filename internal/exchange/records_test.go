@@ -29,7 +29,7 @@ var leftOut = map[string][]string{
 	"the sites bring it back": {
 		"Profile.Scores", "Profile.LastScoredIn", "Profile.ScoredCount", "Profile.Plan", "Profile.Models", "Profile.ClaimedGeneration", "Profile.Triage",
 	},
-	"it is worked out again": {"Progress.Protected", "Profile.Findings"},
+	"it is worked out again": {"Progress.Protected", "Progress.DoubtedAudit", "Profile.Findings"},
 	"it is carried in another form, which TestRestoresWithAListAndTheSitesUploadsGiveBackTheLostCluster tries": {
 		"Meta.EndedTokens", "Meta.EndedTokensSum", "Config.DeletedShards", "Profile.Place",
 	},

@@ -29,8 +29,8 @@ type referenceLoss struct {
 	judges []scoring.Judges
 	// thresholds is what follows from the judges of each class.
 	thresholds []thresholds
-	// labelsFitNobody is what scoring.LabelsFitNobody says of the judges.
-	labelsFitNobody bool
+	// These are what scoring.LabelsFitNobody and scoring.LabelsUnproven say of the judges.
+	labelsFitNobody, labelsUnproven bool
 	// serial rises whenever the weights that the sites remember may be out of date.
 	serial uint64
 	// storedChecksum covers all but the judges.
@@ -63,7 +63,7 @@ func (e *Exchange) setReferenceLoss() {
 		for id := range e.Sites {
 			e.recountJudge(uint32(id))
 		}
-		e.referenceLoss.setThresholds()
+		e.setThresholds()
 	})
 }
 
@@ -72,7 +72,7 @@ func (e *Exchange) setReferenceLoss() {
 func (e *Exchange) setReferenceLossAfterScore(site uint32) {
 	e.changeReferenceLoss(func() {
 		e.recountJudge(site)
-		e.referenceLoss.setThresholds()
+		e.setThresholds()
 	})
 }
 
@@ -104,7 +104,8 @@ func (e *Exchange) countJudge(site *Site, losses []uint32) {
 	site.judgeLosses = losses
 }
 
-func (b *referenceLoss) setThresholds() {
+func (e *Exchange) setThresholds() {
+	b := &e.referenceLoss
 	for class := range b.judges {
 		judges := &b.judges[class]
 		now := thresholds{referenceLoss: judges.ReferenceLoss(), yieldAbove: judges.YieldAbove(), outclassedAbove: judges.OutclassedAbove()}
@@ -114,6 +115,18 @@ func (b *referenceLoss) setThresholds() {
 		}
 	}
 	b.labelsFitNobody = scoring.LabelsFitNobody(b.judges)
+	b.labelsUnproven = scoring.LabelsUnproven(b.judges) && e.canShowSkill()
+}
+
+// canShowSkill is false if the validation set has too few cases of every class to fit it.
+func (e *Exchange) canShowSkill() bool {
+	e.TestedValidation()
+	for class := range e.Classes {
+		if cases, items := e.validationCases(class); min(cases, items-cases) >= scoring.FewestCases {
+			return true
+		}
+	}
+	return false
 }
 
 // LabelsFitNobody says whether the scores speak against the validation labels, and not against the models.
@@ -122,14 +135,15 @@ func (e *Exchange) LabelsFitNobody() bool {
 	return e.referenceLoss.labelsFitNobody
 }
 
-// distrustsLabels says whether calibrations are set aside. One that is fitted to the labels of other items turns any model into a constant.
-func (e *Exchange) distrustsLabels() bool {
-	return e.referenceLoss.labelsFitNobody && e.state.Level >= wire.Level1
+// DistrustsLabels says whether calibrations are set aside. One that is fitted to the labels of other items turns any model into a constant.
+func (e *Exchange) DistrustsLabels() bool {
+	e.testReferenceLoss()
+	return e.referenceLoss.labelsFitNobody && e.state.Level >= wire.Level1 || e.referenceLoss.labelsUnproven && e.state.Level >= wire.Level2
 }
 
 // calibrationOf gives the calibration that a score lends to an upload now.
 func (e *Exchange) calibrationOf(score *Score) wire.CalibrationID {
-	if e.distrustsLabels() {
+	if e.DistrustsLabels() && (e.referenceLoss.labelsFitNobody || !score.frozen() && !scoring.ShowsSkill(score.Losses)) {
 		return wire.Identity
 	}
 	return score.Calibration

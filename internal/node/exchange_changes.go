@@ -1,6 +1,10 @@
 package node
 
 import (
+	"context"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -21,6 +25,25 @@ func (n *Node) ReplaceValidationSet(c Caller, set wire.ValidationSet) error {
 		return err
 	}
 	return n.Administer(c, exchange.AdminOp{Validation: &set})
+}
+
+// auditVerdictWait is enough for the leader to go through a few thousand uploads.
+const auditVerdictWait = 3 * time.Second
+
+// ChangeAudit is Administer for the audit's labels. It waits a little for the verdict on them, so that the caller can be told of it.
+func (n *Node) ChangeAudit(ctx context.Context, c Caller, change *wire.AuditChange) error {
+	if err := n.Administer(c, exchange.AdminOp{Audit: change}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, auditVerdictWait)
+	defer cancel()
+	for awaited := true; awaited && pace.Sleep(ctx, watchEvery); {
+		n.Machine.View(func(s *exchange.State) {
+			e, refusal := c.enter(s)
+			awaited = refusal == nil && e.AuditVerdict().Awaited && !e.DistrustsLabels()
+		})
+	}
+	return nil
 }
 
 // ExchangeConfigAfter is ExchangeConfig with every change that was made before a barrier.

@@ -51,11 +51,25 @@ type ClassQuality struct {
 	AuditPositives uint32 `json:"audit_positives"`
 	// Protected says that those are enough for the audit to stop one site from ruining the class.
 	Protected bool `json:"protected"`
+	// AuditDoubt, if set, says why its labels protect nothing now.
+	AuditDoubt AuditDoubt `json:"audit_doubt,omitempty"`
 	// MutedSites counts the sites that are muted in the class.
 	MutedSites uint32 `json:"muted_sites"`
 	// WarningKinds has those of the exchange's warnings that name this class.
 	WarningKinds []WarningKind `json:"warning_kinds"`
 }
+
+// An AuditDoubt is a reason not to rely on a class's audit labels.
+type AuditDoubt string
+
+const (
+	// DoubtUnchecked lasts until the leader has compared new labels with the uploads.
+	DoubtUnchecked AuditDoubt = "unchecked"
+	// DoubtFitsNobody is for labels on which sites fail, while none bears them out.
+	DoubtFitsNobody AuditDoubt = "fits_nobody"
+	// DoubtValidationLabels is for an exchange whose validation labels no model bears out.
+	DoubtValidationLabels AuditDoubt = "validation_labels"
+)
 
 // QualityPoint is the quality at the end of one generation.
 type QualityPoint struct {
@@ -121,6 +135,8 @@ const (
 	WarnClassUncalibrated WarningKind = "class_uncalibrated"
 	// WarnLabelsFitNobody is for validation labels on which every model fails, as when they are in the wrong order.
 	WarnLabelsFitNobody WarningKind = "labels_fit_nobody"
+	// WarnAuditFitsNobody is the same for the audit's labels.
+	WarnAuditFitsNobody WarningKind = "audit_fits_nobody"
 	// WarnGroupsDisagree is for shards on which the clinics agree with each other, and so do the hospitals, but the two groups do not.
 	WarnGroupsDisagree WarningKind = "groups_disagree"
 	// WarnGenerationHeld is for a generation that does not end, because one or two sites would age out the rest.
@@ -134,5 +150,5 @@ func SiteWarningKinds() []WarningKind {
 
 // ExchangeWarningKinds lists every kind of warning about an exchange.
 func ExchangeWarningKinds() []WarningKind {
-	return []WarningKind{WarnFell, WarnBehindBestSite, WarnClassBehind, WarnClassYielded, WarnClassUncalibrated, WarnLabelsFitNobody, WarnGroupsDisagree, WarnGenerationHeld}
+	return []WarningKind{WarnFell, WarnBehindBestSite, WarnClassBehind, WarnClassYielded, WarnClassUncalibrated, WarnLabelsFitNobody, WarnAuditFitsNobody, WarnGroupsDisagree, WarnGenerationHeld}
 }

@@ -78,6 +78,26 @@ func LabelsFitNobody(classes []Judges) bool {
 	return bestExcess > 0 && medianExcess > 0
 }
 
+// LabelsUnproven says whether there are judges, but too few for LabelsFitNobody, and none of them does better than luck would.
+func LabelsUnproven(classes []Judges) (unproven bool) {
+	for i := range classes {
+		judges := &classes[i].sites
+		if judges.total == 0 {
+			continue
+		}
+		if judges.total >= fewestHospitalJudges || judges.sorted(0) <= beyondLuck {
+			return false
+		}
+		unproven = true
+	}
+	return unproven
+}
+
+// ShowsSkill says whether one of a model's losses is better than luck would make it.
+func ShowsSkill(losses []uint32) bool {
+	return slices.ContainsFunc(losses, func(loss uint32) bool { return loss <= beyondLuck })
+}
+
 // ReferenceLoss returns the loss that models are measured against. Given two judges or more it is never the lowest loss,
 // so a site that has learned the validation labels cannot make everybody else look bad.
 func (j *Judges) ReferenceLoss() uint32 {

@@ -23,7 +23,7 @@ const (
 	// A balance that still lacks some of its site's live uploads must be so many times as low to fail. Otherwise each new
 	// leader, which starts from nothing, would give every honest site a fresh chance of an unlucky start.
 	partialFailsAt = 4
-	// Wrong labels, or a shift that no score has undone yet, cost all sites alike. So a site may lose so many times
+	// Labels that are partly wrong, or a shift that no score has undone yet, cost all sites alike. So a site may lose so many times
 	// what the median of at least fewestToCompare does, on top of the failing balance.
 	sharedLossAllowed, fewestToCompare = 2, 3
 	// Applying a mute visits every shard, and receipts wait meanwhile. One report may make so many visits, or have one mute.
@@ -44,6 +44,8 @@ type audit struct {
 	shards []auditedShard
 	next   uint32 // the shard to look at first
 	sites  []auditedSite
+	// hasGoneRound is true once every shard has been looked at.
+	hasGoneRound bool
 }
 
 type auditedShard struct {
@@ -97,8 +99,8 @@ func auditOf(e *exchange.Exchange, last *audit) *audit {
 	return a
 }
 
-// round reads payloads and takes them off the budget. It gives those who now fail.
-func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, budget *int, permit sched.Job, catcher *panics.Catcher) (failing []exchange.SiteClass) {
+// round reads payloads and takes them off the budget. It gives those who now fail, and the verdict on the labels if that has changed.
+func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, budget *int, permit sched.Job, catcher *panics.Catcher) (failing []exchange.SiteClass, verdict *exchange.AuditVerdict) {
 	var muted []exchange.SiteClass
 	view(source, e, func(e *exchange.Exchange) { muted = a.newlyMuted(e) })
 	for _, at := range muted {
@@ -128,8 +130,18 @@ func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, 
 		a.shards[r.shard].countedUpTo = max(a.shards[r.shard].countedUpTo, r.completes)
 	}
 
-	view(source, e, func(e *exchange.Exchange) { failing = a.failing(e) })
-	return failing
+	hasSeenAll := a.hasGoneRound && !slices.ContainsFunc(readings, func(r *reading) bool { return r.failed })
+	view(source, e, func(e *exchange.Exchange) {
+		if e.DistrustsLabels() { // no upload is calibrated then
+			return
+		}
+		misfits, recorded := a.misfits(e), e.AuditVerdict()
+		failing = a.failing(e, slices.Concat(misfits, recorded.Misfits))
+		if hasSeenAll && e.Level() >= wire.Level2 && (recorded.Awaited || !slices.Equal(misfits, recorded.Misfits)) {
+			verdict = &exchange.AuditVerdict{Misfits: misfits}
+		}
+	})
+	return failing, verdict
 }
 
 func (a *audit) addSites(e *exchange.Exchange) {
@@ -174,6 +186,7 @@ func (a *audit) plan(source Source, e *exchange.Exchange, budget *int) (readings
 			for ; left > 0 && r == nil && e.Shape() == a.shape; left-- {
 				shard := a.next
 				a.next = (a.next + 1) % uint32(len(a.shards))
+				a.hasGoneRound = a.hasGoneRound || a.next == 0
 				if e.NewestNumber(shard) != a.shards[shard].countedUpTo {
 					var listed int
 					r, listed = a.unread(e, shard, max(*budget/eachPayload, 1))
@@ -303,10 +316,7 @@ func (a *audit) sharedLoss(e *exchange.Exchange, class int) float64 {
 }
 
 // failing gives the lowest balances first. Those for which the report has no room are in the next.
-func (a *audit) failing(e *exchange.Exchange) (failing []exchange.SiteClass) {
-	if e.LabelsFitNobody() { // no upload is calibrated then
-		return nil
-	}
+func (a *audit) failing(e *exchange.Exchange, misfits []uint16) (failing []exchange.SiteClass) {
 	shared := make([]float64, a.shape.Classes)
 	for class := range shared {
 		shared[class] = a.sharedLoss(e, class)
@@ -317,7 +327,7 @@ func (a *audit) failing(e *exchange.Exchange) (failing []exchange.SiteClass) {
 			limit *= partialFailsAt
 		}
 		for class, balance := range site.balances {
-			if balance <= limit-int64(sharedLossAllowed*shared[class]*float64(site.counted)) && live > 0 {
+			if balance <= limit-int64(sharedLossAllowed*shared[class]*float64(site.counted)) && live > 0 && !slices.Contains(misfits, uint16(class)) {
 				failing = append(failing, exchange.SiteClass{Site: uint32(id), Class: uint16(class)})
 			}
 		}

@@ -136,15 +136,15 @@ func TestWhatAllSitesLoseAlikeMutesNoneOfThem(t *testing.T) {
 	task := func() *qualitytest.Task {
 		return &qualitytest.Task{Classes: 3, Shards: 100, Items: 20, ValidationItems: 2000, Spread: 2}
 	}
-	t.Run("labels that are a row off", func(t *testing.T) {
+	t.Run("labels of which half are a row off", func(t *testing.T) {
 		n := newNetwork(t, task())
 		n.publishHonest(5, 3)
 		labels := n.Audit(4)
-		labels.Labels = append(labels.Labels[1:], labels.Labels[0])
+		for class := range slices.Chunk(labels.Labels, len(labels.Items)) {
+			copy(class[:len(class)/2], class[1:])
+		}
 		n.administer(exchange.AdminOp{Audit: labels})
 		n.wantMuted()
-		n.publish("c9", n.crude(n.Honest(9, 0.5)))
-		n.wantMuted("c9/class0")
 	})
 	t.Run("shifted models that have no score yet", func(t *testing.T) {
 		n := newNetwork(t, task())

@@ -85,6 +85,10 @@ func TestEachWarningHasACaseThatOnlyItCatches(t *testing.T) {
 		wire.WarnLabelsFitNobody: func(n *network) {
 			n.publishEach("h", 5, func(i uint64) qualitytest.Model { return n.unrelated(i, 0.6) })
 		},
+		wire.WarnAuditFitsNobody: func(n *network) {
+			n.publishHonest(5, 0)
+			n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(100))})
+		},
 		wire.WarnGenerationHeld: func(n *network) {
 			n.publishHonest(5, 0)
 			n.nextGeneration()

@@ -3,7 +3,6 @@ package api
 import (
 	"net/http"
 
-	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -14,5 +13,5 @@ func (a *API) changeAudit(w http.ResponseWriter, r *http.Request, c node.Caller)
 	if err := readJSON(w, r, maxAdminBody, &change); err != nil {
 		return err
 	}
-	return noContent(w, a.node.Administer(c, exchange.AdminOp{Audit: &change}))
+	return noContent(w, a.node.ChangeAudit(r.Context(), c, &change))
 }

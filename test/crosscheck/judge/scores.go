@@ -188,7 +188,8 @@ func (h *history) explains(scores []*record.Op, r *receipt, given rule.Calibrati
 			break
 		}
 		s := h.scoreOf(op.Upload)
-		if bytes.Equal(s.calibration, given) && possibleWeights(line.Quality, s.losses) && blindWhereLowered(s, r, line) {
+		mayFitNobody := line.Calibration == 0 && !slices.ContainsFunc(s.losses, func(loss int) bool { return loss != rule.NoLoss && loss <= 950 })
+		if (bytes.Equal(s.calibration, given) || mayFitNobody) && possibleWeights(line.Quality, s.losses) && blindWhereLowered(s, r, line) {
 			return true
 		}
 		mayHaveLapsed := max(op.Generation, h.clock.at(op.Start)) < generation-h.x.Bound

@@ -16,6 +16,8 @@ const (
 	offsetPenalty = 8192
 	// guessLoss is the loss of a guess. A model is blind in a class in which its own loss is above blindAbove.
 	guessLoss, blindAbove = 1000, 980
+	// luckAbove is the loss above which a model has not shown that the validation labels are right.
+	luckAbove = 950
 	// The loss over all classes counts in that of each class as much as this many cases.
 	overallCases = 20
 )

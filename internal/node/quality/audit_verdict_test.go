@@ -1,0 +1,113 @@
+package quality
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func auditedTask(seed uint64) *qualitytest.Task {
+	return &qualitytest.Task{Classes: 3, Shards: 5, Items: 80, ValidationItems: 1000, Spread: 3, Seed: seed}
+}
+
+func aRowOff(labels *wire.AuditChange) *wire.AuditChange {
+	labels.Labels = append(labels.Labels[1:], labels.Labels[0])
+	return labels
+}
+
+func firstColumnsSwapped(labels *wire.AuditChange) *wire.AuditChange {
+	n := len(labels.Items)
+	labels.Labels = slices.Concat(labels.Labels[n:2*n], labels.Labels[:n], labels.Labels[2*n:])
+	return labels
+}
+
+// wantProtected also requires the clinics to be trimmed unless all classes are protected.
+func (n *network) wantProtected(want ...bool) {
+	n.Helper()
+	var got []bool
+	for _, class := range n.exchange().DescribeQuality().Classes {
+		got = append(got, class.Protected)
+	}
+	if rule := n.exchange().Rule(); !slices.Equal(got, want) || (rule == wire.RuleUnaudited) != slices.Contains(want, false) {
+		n.Fatalf("with seed %d, the protection is %v under rule %d, want %v", n.Seed, got, rule, want)
+	}
+}
+
+func TestAuditLabelsOfOtherItemsMuteNobodyAndProtectNothing(t *testing.T) {
+	for seed, sites := range [][2]int{{1, 0}, {0, 2}, {2, 1}, {5, 3}, {3, 30}} {
+		for _, labelsFirst := range []bool{false, true} {
+			n := newNetwork(t, auditedTask(uint64(seed)))
+			if labelsFirst {
+				n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(80))})
+			}
+			n.publishHonest(sites[0], sites[1])
+			if !labelsFirst {
+				n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(80))})
+				n.wantProtected(false, false, false)
+			}
+			for range 2 {
+				n.wantMuted()
+				n.wantProtected(false, false, false)
+				n.inspector = NewInspector(n)
+			}
+			n.administer(exchange.AdminOp{Audit: n.Audit(80)})
+			n.publish("liar", n.crude(n.Honest(9, 0.5)))
+			n.wantMuted("liar/class0")
+			n.wantProtected(true, true, true)
+		}
+	}
+}
+
+func TestAuditLabelsOfOtherItemsMuteNobodyAtLevel1Either(t *testing.T) {
+	n := newNetworkAt(t, auditedTask(0), wire.Level1)
+	n.publishHonest(2, 0)
+	n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(80))})
+	n.wantMuted()
+	n.wantProtected(true, true, true) // as the nodes of release 0.2 have it
+	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level2}})
+	n.wantMuted()
+	n.wantProtected(false, false, false)
+}
+
+func TestTheSecondSiteToFailShowsThatAuditColumnsAreSwapped(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	n.administer(exchange.AdminOp{Audit: firstColumnsSwapped(n.Audit(80))})
+	n.publish("h0", n.Honest(0, 0.5))
+	n.wantMuted("h0/class0", "h0/class1")
+	n.publish("h1", n.Honest(1, 0.5))
+	n.wantMuted()
+	n.wantProtected(false, false, true)
+}
+
+func TestLiarsCannotDiscreditLabelsThatOneSiteBearsOut(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	n.publishHonest(1, 0)
+	for i := range uint64(20) {
+		n.publish(fmt.Sprint("c", i), n.crude(n.Honest(10+i, 0.5)))
+	}
+	n.administer(exchange.AdminOp{Audit: n.Audit(80)})
+	n.wait(promised)
+	n.wantProtected(true, true, true)
+}
+
+func TestValidationLabelsOfOtherItemsFlattenNobodyAndEndNoTrimming(t *testing.T) {
+	for seed := range uint64(5) {
+		n := newNetwork(t, auditedTask(seed))
+		n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "a-row-off", Labels: append(n.Labels()[1:], 0)}})
+		n.administer(exchange.AdminOp{Audit: n.Audit(80)})
+		for i := range uint64(4) {
+			n.publish(fmt.Sprint("h", i), n.Honest(i, 0.5))
+			n.wantMuted()
+			n.wantProtected(false, false, false)
+		}
+		for r := range n.exchange().LiveRows(0) {
+			if r.Calibration != wire.Identity {
+				t.Errorf("with seed %d, site %d is calibrated by %v", seed, r.Site, n.exchange().Calibration(r.Calibration))
+			}
+		}
+	}
+}
