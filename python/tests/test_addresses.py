@@ -21,7 +21,8 @@ def test_a_site_and_a_reader_outlive_every_founding_node(tmp_path: Path) -> None
         exchange = cluster.exchange()
         file = cluster.enrol(exchange, tmp_path / "clinic.json")
         student = cluster.enrol(exchange, tmp_path / "student.json", "reader")
-        with logitx.Site(cluster.enrol(exchange, tmp_path / "hospital.json")) as running:
+        auditor = cluster.enrol(exchange, tmp_path / "auditor.json", "reader")
+        with logitx.Site(cluster.enrol(exchange, tmp_path / "hospital.json")) as running, logitx.Reader(file) as idle:
             for round_, node in enumerate(["node1", "node2", "node3"], 1):
                 cluster.replace(node)
                 with logitx.Site(file) as site, logitx.Reader(student) as reader:
@@ -30,6 +31,9 @@ def test_a_site_and_a_reader_outlive_every_founding_node(tmp_path: Path) -> None
                     assert reader.refresh([0]) == 1
                 submit(running, round_, [1])
                 assert outcomes(drain(running)) == [(1, round_)]
+                with logitx.Reader(auditor) as reader:
+                    assert reader.version(1).number == round_
+            assert idle.generation() == 1  # another client has told it, through their folder
         assert not set(json.loads(cluster.admin.read_text())["addresses"]) & set(cluster.credentials["addresses"])
 
 

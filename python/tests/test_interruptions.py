@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from steps import drain, submit
 
 import logitx
 from lab.cluster import Link
@@ -117,6 +118,58 @@ with logitx.Site(sys.argv[1]) as site:
     assert [answer.version for answer in answers + site.flush()] == [1]
 assert errors and all("signal handler" in error for error in errors), errors
 """
+
+FORK_AFTER_A_REQUEST = """
+import os, ssl, sys, threading, time
+import logitx
+
+def slow_handshake(self, block=False):
+    inside.append(True)
+    began.set()
+    try:
+        time.sleep(0.05)
+        handshake(self, block)
+    finally:
+        inside.pop()
+
+def note_import(event, arguments):
+    if event == "import" and threading.current_thread() is not threading.main_thread():
+        imported.append(arguments[0])
+
+inside, imported, began, handshake = [], [], threading.Event(), ssl.SSLSocket.do_handshake
+ssl.SSLSocket.do_handshake = slow_handshake
+sys.addaudithook(note_import)
+with logitx.Site(sys.argv[1]) as site:
+    began.wait()
+    if os.fork() == 0:
+        os._exit(len(inside))
+    assert os.wait()[1] == 0, "the child was forked during a handshake"
+    site.generation()
+assert not imported, imported
+"""
+
+OUTLIVE_THE_MAIN_THREAD = """
+import sys, threading
+import logitx
+
+def read():
+    threading.main_thread().join()
+    with logitx.Reader(sys.argv[1]) as reader:
+        print(reader.refresh(), len(reader.dataset(versions={0: 1})))
+
+threading.Thread(target=read).start()
+"""
+
+
+def test_a_fork_meets_no_thread_that_is_importing_or_shaking_hands(file: Path) -> None:
+    subprocess.run([sys.executable, "-c", FORK_AFTER_A_REQUEST, file], check=True, timeout=150)
+
+
+def test_a_thread_may_read_labels_after_the_main_one_has_ended(file: Path) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, range(8))
+        drain(site)
+    assert subprocess.check_output([sys.executable, "-c", OUTLIVE_THE_MAIN_THREAD, file], timeout=150) == b"8 20\n"
 
 
 @pytest.mark.parametrize("other", ["fork", "program"])

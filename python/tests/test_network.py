@@ -151,3 +151,11 @@ def test_authorities_that_are_named_for_other_programs_are_not_trusted(
     monkeypatch.setenv(variable, str(proxy.bundle))
     with logitx.Reader(file) as reader, pytest.raises(logitx.TrustError):
         reader.generation()
+
+
+@pytest.mark.parametrize("body", [b'{"title": "Bad Gateway"}', b'{"reason": "forbidden"}', b"[]", b'"\xe9"'])
+def test_a_gateways_own_problem_is_taken_for_being_offline(file: Path, proxy: Proxy, body: bytes) -> None:
+    proxy.meddle = lambda *_: httpx.Response(502, content=body, headers={"Content-Type": "application/problem+json"})
+    with logitx.Site(file) as site:
+        assert site.generation() == 1
+        assert np.isnan(site.labels()).all()

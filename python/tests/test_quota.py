@@ -29,3 +29,13 @@ def test_uploads_wait_in_the_spool_until_there_is_room(
 
         cluster.run("site", "quota", "clinic", "--exchange", exchange, "--size", "1MB")
         assert sorted(outcomes(drain(site))) == [(shard, 2) for shard in range(8)]
+
+
+def test_shards_that_wait_for_the_quota_hold_back_no_others(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = cluster.exchange("--site-quota", "2kB", shards=16)
+    with logitx.Site(cluster.enrol(exchange, tmp_path / "clinic.json")) as site:
+        submit(site, 1, range(8))
+        drain(site)
+        submit(site, 2, range(16))
+        wait_for("the shards that have had no receipt", lambda: site.pending == 8, timeout_s=30)
+        assert sorted(outcomes(site.flush(timeout_s=0))) == [(shard, 1) for shard in range(8, 16)]

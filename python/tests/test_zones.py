@@ -2,11 +2,14 @@
 
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
+import pytest
 from steps import drain, submit
 
 import logitx
 from lab.cluster import Cluster, wait_for
+from logitx import _blocked
 
 
 def test_shards_that_cannot_be_stored_hold_back_no_others(tmp_path: Path) -> None:
@@ -32,3 +35,16 @@ def test_shards_that_cannot_be_stored_hold_back_no_others(tmp_path: Path) -> Non
             answers += drain(site)
             assert sorted(a.shard for a in answers) == list(range(40))
             assert all(isinstance(a, logitx.Receipt) and a.version == 1 for a in answers)
+
+
+def test_shards_whose_owners_are_back_wait_for_no_others(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_blocked, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
+    blocked, dead, back = _blocked.BlockedShards(), set(range(170)), set(range(170, 340))
+    for shard in sorted(dead | back):
+        blocked.add(shard, shard in dead)
+    clock.monotonic = lambda: 1.0
+    while sent := back - set(blocked.held_back(60)):
+        back -= sent
+        for shard in sent:
+            blocked.answered(shard)
+    assert (back, len(blocked.held_back(60))) == (set(), 169)

@@ -21,9 +21,16 @@ class Addresses:
         self._enrolled = [a.rstrip("/") for a in credentials.addresses]
         self._owner = [credentials.cluster, self._enrolled]  # an operator's new file is the later word
         self._path = directory / "addresses.json"
-        self._lock = threading.Lock()
-        self.current = self._load() or self._enrolled
+        self._lock = threading.RLock()
+        self._loaded = self._load()
+        self.current = self._loaded or self._enrolled
         """The nodes, as last heard of."""
+
+    def reload(self) -> None:
+        """Takes in what another process has learnt."""
+        with self._lock:
+            if (loaded := self._load()) and loaded != self._loaded:
+                self.current = self._loaded = loaded
 
     def beginning_with(self, first: str) -> list[str]:
         """Each once. Those of the credentials are never given up: a cluster may be restored there."""

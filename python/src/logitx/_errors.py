@@ -52,10 +52,6 @@ class UnavailableShardsError(UnreachableError):
         self.shards = shards
 
 
-class OverQuotaError(UnreachableError):
-    """The site has used its quota. Only the sender sees this: it keeps the uploads, warns, and tries again."""
-
-
 class SetupError(LogitxError):
     """Waiting will not help: somebody has to change something. The spool keeps its uploads meanwhile."""
 

@@ -103,6 +103,11 @@ class Pace:
         with self._lock:
             self._silence_s = max(silence_s, 0.7 * self._silence_s)
 
+    def waited(self, silence_s: float) -> None:
+        """Notes a wait within a transfer that has gone on since."""
+        with self._lock:
+            self._silence_s = max(silence_s, self._silence_s)
+
     def replied(self, wait_s: float) -> None:
         """Notes the longest wait for an answer to a request of uploads, not counting the time to connect."""
         with self._lock:

@@ -17,6 +17,10 @@ class Placement:
         self._zones: list[list[str]] = [[z["addresses"][i] for i in z["slices"]] for z in zones if z["addresses"]]
         """For each zone, the holder of each of the partitions."""
 
+    def owners(self, shard: int) -> tuple[str, ...]:
+        """Shards with the same owners can be stored at the same times."""
+        return tuple(zone[shard % len(zone)] for zone in self._zones)
+
     def holders(self, shard: int, home: str, known: Sequence[str]) -> tuple[str, ...]:
         """The shard's holder in each zone, beginning in that of `home`. A token goes only to `known` addresses."""
         first = next((i for i, zone in enumerate(self._zones) if home in zone), 0)

@@ -7,6 +7,7 @@ import logging
 import ssl
 import threading
 from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ import httpx
 
 from ._disk import replace
 from ._exchange import Credentials
+from ._threads import between_forks
 
 log = logging.getLogger("logitx")
 
@@ -55,7 +57,7 @@ class _ClosedByItsLastUser(ssl.SSLSocket):
         return self._use(super().recv, *args)
 
     def send(self, *args: Any) -> Any:
-        return self._use(super().send, *args)
+        return self._use(between_forks, self, partial(super().send, *args))
 
     def close(self) -> None:
         with self._lock:
@@ -117,7 +119,7 @@ class Revoked:
 
         class Socket(_ClosedByItsLastUser):
             def do_handshake(self, block: bool = False) -> None:
-                super().do_handshake(block)
+                between_forks(self, super().do_handshake)
                 check(self.getpeercert())
 
         class Tunnelled(ssl.SSLObject):

@@ -8,7 +8,7 @@ import math
 import sqlite3
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any
@@ -19,11 +19,11 @@ from ._answers import SET_ASIDE, parse_standing, waits_for_appending
 from ._backlog import REPEAT_CHANGES, Backlog, Upload
 from ._blocked import BlockedShards
 from ._database import Turn
-from ._errors import LogitxError, OverQuotaError, RefusedError, UnreachableError
+from ._errors import LogitxError, RefusedError, UnreachableError
 from ._exchange import Credentials
 from ._frames import frame, made_for
 from ._growth import appended, is_outdated
-from ._lanes import Lanes, ReplacedError, lookups
+from ._lanes import Answered, Lanes, ReplacedError, blocks_shard, lookups
 from ._link import Link, SilenceError, is_verdict
 from ._made_for import Fit, MadeFor, Verdict
 from ._pace import backoff_s, chance
@@ -82,7 +82,7 @@ class Sender:
         self._must_ask_about_losses = self._backlog.has_receipts()
         """True until the first attempt to learn the site's status has ended, if there are receipts to lose."""
         self._blocked = BlockedShards()
-        self._lanes = Lanes(link, self.wake, self._blocked)
+        self._lanes = Lanes(link, self.wake)
         self._status: dict[str, Any] = {}
         self._status_at = -math.inf
         self._trimmed_at = -math.inf
@@ -171,7 +171,7 @@ class Sender:
     def _collect(self) -> None:
         answers, failures = self._lanes.collect()
         if answers:
-            self._backlog.save(answers)
+            self._save(answers)
             self._failures = 0
             self._saved.set()
         if failures and isinstance(failures[0], ReplacedError):
@@ -179,10 +179,27 @@ class Sender:
         elif failures:
             raise failures[0]
 
+    def _save(self, answers: list[Answered], not_received: Sequence[Upload] = ()) -> None:
+        self._backlog.save([(upload, answer) for upload, answer in answers if not blocks_shard(answer)], not_received)
+        for upload, answer in answers:
+            if answer.get("reason") == "over_quota":
+                self._wait_for_quota(upload.shard, answer)
+            elif blocks_shard(answer):
+                self._blocked.add(upload.shard, self._link.placement().owners(upload.shard))
+            elif not upload.bodiless:
+                self._blocked.answered(upload.shard)
+
+    def _wait_for_quota(self, shard: int, refusal: dict[str, Any]) -> None:
+        least_s, longest_s = refusal["retry_after_ms"] / 1000, refusal["numbers"]["accepted_in_s"] + 1
+        self._blocked.add(shard, "quota", least_wait_s=least_s, longest_wait_s=longest_s)
+        if time.monotonic() - self._warned_at > _QUOTA_WARNING_S:
+            self._warned_at = time.monotonic()
+            log.warning("this site is at its quota, so its uploads wait in the spool: %(detail)s; %(next)s", refusal)
+
     def _leave_lanes(self, replaced: ReplacedError) -> None:
         """Goes on at once at the node that has just answered. Each further question would cost a round trip."""
         log.info("%s", replaced)
-        self._lanes = Lanes(self._link, self.wake, self._blocked)
+        self._lanes = Lanes(self._link, self.wake)
         self._link.pace.cut(timed_out=False)
         self._settle(replaced.uploads, replaced.lines)
 
@@ -273,7 +290,7 @@ class Sender:
                 not_received.append(upload)
         if not_received:
             self._barred.clear()
-        self._backlog.save(answers, not_received)
+        self._save(answers, not_received)
         self._saved.set()
         return not_received
 
@@ -361,14 +378,14 @@ class Sender:
         """Lets the open lanes end, then pauses. The next step asks for the status and looks up what is in doubt."""
         errors = [error]
         if isinstance(error, SilenceError):  # the other lanes lead to the same node
-            self._lanes = Lanes(self._link, self.wake, self._blocked)
+            self._lanes = Lanes(self._link, self.wake)
         try:
             while self._lanes.open and not self._closed.is_set():
                 self.wake.wait(_POLL_S)
                 self.wake.clear()
                 answers, failures = self._lanes.collect()
                 errors += failures
-                self._backlog.save(answers)
+                self._save(answers)
         except LogitxError as another:
             error = another
         if self._closed.is_set():
@@ -377,10 +394,7 @@ class Sender:
         self._link.pace.cut(timed_out=any(isinstance(e, SilenceError) for e in errors))
         self._status_at = -math.inf
         self._failures += 1
-        if isinstance(error, OverQuotaError) and time.monotonic() - self._warned_at > _QUOTA_WARNING_S:
-            self._warned_at = time.monotonic()
-            log.warning("this site is at its quota, so its uploads wait in the spool: %s", error)
-        elif isinstance(error, UnreachableError):
+        if isinstance(error, UnreachableError):
             log.log(logging.INFO if self._failures == 1 else logging.DEBUG, "will try again: %s", error)
         elif str(error) != str(self.fault):
             log.error("cannot send: %s", error, exc_info=None if isinstance(error, LogitxError) else error)
