@@ -77,9 +77,10 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	cobra.EnableCommandSorting = false
 	root := rootCommand()
-	root.SetOut(os.Stdout)
+	root.SetOut(console.TextOnly(os.Stdout))
+	root.SetErr(console.TextOnly(os.Stderr))
 	if err := root.ExecuteContext(ctx); err != nil {
-		console.Explain(os.Stderr, err)
+		console.Explain(root.ErrOrStderr(), err)
 		os.Exit(1)
 	}
 }

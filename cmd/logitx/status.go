@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/url"
 	"sync"
 	"time"
@@ -67,7 +68,7 @@ func look(ctx context.Context, c *client.Client) (wire.Status, error) {
 	return c.Status(ctx)
 }
 
-// lookAsAClient counts a node as lost if its certificate is refused here. The other nodes cannot see that.
+// lookAsAClient counts a node as lost if its certificate or a connection to it is refused here. The other nodes cannot see that.
 func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 	began := time.Now()
 	s, err := look(ctx, c)
@@ -80,7 +81,7 @@ func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 	var probes sync.WaitGroup
 	for i, n := range s.Nodes {
 		if n.State != wire.NodeUnreachable {
-			probes.Go(func() { refusals[i] = c.Distrusts(ctx, n.Address) })
+			probes.Go(func() { refusals[i] = c.CannotUse(ctx, n.Address) })
 		}
 	}
 	probes.Wait()
@@ -89,7 +90,11 @@ func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 	for i, n := range s.Nodes {
 		if refusals[i] != nil {
 			lost[cmp.Or(n.Zone, n.Name)] = true
-			s.Summary = append(s.Summary, fmt.Sprintf("These credentials do not trust the certificate of %s, so it counts as lost: %v.", n.Name, refusals[i]))
+			why := "These credentials do not trust the certificate"
+			if _, unreachable := errors.AsType[*net.OpError](refusals[i]); unreachable {
+				why = "Nothing answers at the public address"
+			}
+			s.Summary = append(s.Summary, fmt.Sprintf("%s of %s, so it counts as lost: %v.", why, n.Name, refusals[i]))
 		}
 	}
 	if len(lost) == 0 {

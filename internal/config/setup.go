@@ -152,14 +152,7 @@ func (a authority) found(dir string, nodes []Address, edits []func(*Node)) (wire
 // AddNode writes the file of a node that will join the cluster set up in dir, and may ask the others.
 // It replaces an earlier file of that name. Such a node's disk can never be created, only caught up.
 func AddNode(dir string, self Address, others []Address, edits ...func(*Node)) (path string, err error) {
-	a, err := readAuthority(dir)
-	if err != nil {
-		return "", err
-	}
-	others = slices.DeleteFunc(slices.Clone(others), func(o Address) bool { return o.Name == self.Name })
-	// Clients may have been told a higher number than the cluster now has, if an override has given a removal up.
-	notRevoked := func(n *Node) { n.Succession = max(n.Succession, a.Retired[n.Name]) }
-	n, err := a.node(self.Name, append(others, self), append(slices.Clip(edits), notRevoked))
+	n, err := DraftNode(dir, self, others, edits...)
 	if err != nil {
 		return "", err
 	}
@@ -168,6 +161,18 @@ func AddNode(dir string, self Address, others []Address, edits ...func(*Node)) (
 	}
 	path = NodeFile(dir, n.Name)
 	return path, n.Save(path)
+}
+
+// DraftNode gives the file that AddNode would write.
+func DraftNode(dir string, self Address, others []Address, edits ...func(*Node)) (*Node, error) {
+	a, err := readAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	others = slices.DeleteFunc(slices.Clone(others), func(o Address) bool { return o.Name == self.Name })
+	// Clients may have been told a higher number than the cluster now has, if an override has given a removal up.
+	notRevoked := func(n *Node) { n.Succession = max(n.Succession, a.Retired[n.Name]) }
+	return a.node(self.Name, append(others, self), append(slices.Clip(edits), notRevoked))
 }
 
 // Introduce names a new machine in the files in dir of the others, and spends those files. A node whose disk is

@@ -46,10 +46,11 @@ func (w *laggingWriter) Write(b []byte) (int, error) {
 		return len(b), nil
 	}
 	w.begun = true
-	passed := len(w.held) - heldBytes
+	// The node's answer is not read during a write, so one that takes long on a slow pipe would have the node give up.
+	passed := min(len(w.held)-heldBytes, len(b))
 	if _, err := w.to.Write(w.held[:passed]); err != nil {
 		return 0, err
 	}
-	w.held = append(w.held[:0], w.held[passed:]...)
+	w.held = w.held[passed:]
 	return len(b), nil
 }

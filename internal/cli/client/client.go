@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -113,8 +114,9 @@ func TLSConfig(credentials wire.Credentials) (*tls.Config, error) {
 	return config, err
 }
 
-// Distrusts says why the certificate at an address fails to verify. It sends no token, and gives nil for any other outcome.
-func (c *Client) Distrusts(ctx context.Context, address string) error {
+// CannotUse says why the certificate at an address fails to verify, or why no connection can be made to one of the client's own addresses.
+// It sends no token, and gives nil for any other outcome, such as silence.
+func (c *Client) CannotUse(ctx context.Context, address string) error {
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, address+"/healthz", nil)
 	if err == nil {
 		_, err = c.answerTo(r)
@@ -124,6 +126,9 @@ func (c *Client) Distrusts(ctx context.Context, address string) error {
 	}
 	if refused, ok := errors.AsType[revokedError](err); ok {
 		return refused
+	}
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" && !failed.Timeout() && slices.Contains(c.credentials.Addresses, address) {
+		return failed
 	}
 	return nil
 }

@@ -128,7 +128,7 @@ func TestAMemberThatShowsAnEndedCertificateIsDistrusted(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	if c.Distrusts(t.Context(), server.URL) == nil {
+	if c.CannotUse(t.Context(), server.URL) == nil {
 		t.Error("status would count on a node that this client refuses")
 	}
 }

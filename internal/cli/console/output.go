@@ -22,7 +22,7 @@ func PrintTable[T any](w io.Writer, headings string, items []T, row func(T) []an
 	for _, item := range items {
 		var cells []string
 		for _, cell := range row(item) {
-			cells = append(cells, fmt.Sprint(cell))
+			cells = append(cells, oneCell.Replace(fmt.Sprint(cell)))
 		}
 		fmt.Fprintln(t, strings.Join(cells, "\t"))
 	}
