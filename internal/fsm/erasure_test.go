@@ -19,12 +19,9 @@ import (
 
 // The erased upload is a twentieth of its file.
 func TestAnErasedUploadLeavesTheDiskHoweverTheNodeLearnsOfIt(t *testing.T) {
-	withdraw := func(erase bool) exchange.AdminOp {
-		return exchange.AdminOp{Exchange: "x", Amend: &exchange.Amend{Role: wire.RoleSite, Name: "ann", Amendment: wire.Amendment{Withdraw: new(true), Erase: erase}}}
-	}
 	for what, ops := range map[string][]exchange.AdminOp{
-		"an erasure":                  {withdraw(true)},
-		"an erasure after the window": {withdraw(false), withdraw(true)},
+		"an erasure":                  {withdrawAnn(true)},
+		"an erasure after the window": {withdrawAnn(false), withdrawAnn(true)},
 		"a deletion":                  {{Exchange: "x", Delete: &struct{}{}}},
 	} {
 		for _, level := range []wire.Level{wire.Level1, wire.Level2} {
@@ -116,4 +113,28 @@ func (r *erasureRig) awaitErasure(t *testing.T) {
 			t.Error("an upload of the other exchange has gone too")
 		}
 	}
+}
+
+func TestLevel2DatesADeletionAndLogsALateErasure(t *testing.T) {
+	r := newErasureRig(t, wire.Level2)
+	for _, erase := range []bool{false, true} {
+		r.administer(t, withdrawAnn(erase))
+		r.passAMinute()
+	}
+	if log := must(r.AuditEntries()); log[len(log)-1].What != "site ann: erased its uploads" {
+		t.Errorf("the audit log ends with %q", log[len(log)-1].What)
+	}
+	r.administer(t, exchange.AdminOp{Exchange: "x", Delete: &struct{}{}})
+	deletedAtMs := r.Clock().Ms
+	r.passAMinute()
+	r.restoreOwnSnapshot()
+	r.View(func(s *exchange.State) {
+		if got := s.ErasedBeforeMs(); got != deletedAtMs+exchange.MaxStepMs {
+			t.Errorf("a deletion at %d ms is dated %d ms", deletedAtMs, got)
+		}
+	})
+}
+
+func withdrawAnn(erase bool) exchange.AdminOp {
+	return exchange.AdminOp{Exchange: "x", Amend: &exchange.Amend{Role: wire.RoleSite, Name: "ann", Amendment: wire.Amendment{Withdraw: new(true), Erase: erase}}}
 }
