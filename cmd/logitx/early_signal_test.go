@@ -1,9 +1,18 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestANodeStopsForARebootThatIsAnnouncedWhileItReadsItsFile(t *testing.T) {
@@ -19,5 +28,37 @@ func TestANodeStopsForARebootThatIsAnnouncedWhileItReadsItsFile(t *testing.T) {
 	await(t, "the node to stop", node.Ended)
 	if node.Err != nil {
 		t.Error(node.Err)
+	}
+}
+
+// Go's trace of the packages that it initializes goes to a pipe that is full, which holds the process in that gap.
+func TestANodeStopsForARebootThatIsAnnouncedBeforeItsOwnCodeRuns(t *testing.T) {
+	d, ok := openBugDesk(t, "CORE-7", "the node has gone on to serve")
+	if !ok {
+		return
+	}
+	d.run("init --dir . --data-dir {name} " + unusedHost())
+	d.run("create --config node1.json")
+	log, stderr, err := os.Pipe()
+	ensure(err)
+	defer log.Close()
+	must(stderr.Write(bytes.Repeat([]byte("\n"), must(unix.FcntlInt(stderr.Fd(), unix.F_GETPIPE_SZ, 0)))))
+	node := d.command("serve --config node1.json")
+	node.Env = append(node.Environ(), "GODEBUG=inittrace=1")
+	node.Stderr = stderr
+	ensure(errors.Join(node.Start(), stderr.Close()))
+	defer func() { _ = errors.Join(node.Process.Kill(), node.Wait()) }()
+	isIn := func(mask string) bool {
+		_, status, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", node.Process.Pid)))), mask)
+		return must(strconv.ParseUint(strings.Fields(status)[0], 16, 64))&(1<<(syscall.SIGUSR2-1)) != 0
+	}
+	await(t, "Go to take the signal over", func() bool { return isIn("SigCgt:") })
+	ensure(node.Process.Signal(syscall.SIGUSR2))
+	await(t, "the signal to be delivered", func() bool { return !isIn("ShdPnd:") })
+	time.Sleep(time.Second) // the end of its handler leaves no trace to wait for
+	for lines := bufio.NewScanner(log); lines.Scan(); {
+		if strings.Contains(lines.Text(), `"msg":"answering"`) {
+			t.Fatal("the node has gone on to serve")
+		}
 	}
 }
