@@ -59,6 +59,7 @@ func TestNoWordAboutRestoresCoversADamagedEndOfTheLog(t *testing.T) {
 		"a zeroed sector":         {zeroLastSector, 0, "node vouch node1 --confirm"},
 		"flipped bits":            {flipABitInFourRecords, 0, "node vouch node1 --torn --confirm"},
 		"records the anchor knew": {cutOffTheReceipt, 2, "node vouch node1 --torn --confirm"},
+		"the very last records":   {cutOffTheReceipt, 0, "node vouch node1 --torn --confirm"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t)
@@ -68,6 +69,7 @@ func TestNoWordAboutRestoresCoversADamagedEndOfTheLog(t *testing.T) {
 			for shard := range uint32(40) {
 				d.upload(site, 0, 10+shard, 1)
 			}
+			await(t, "a link to the anchor", func() bool { return os.Link(d.file("node1/ledger/anchor"), d.file("earlier-anchor")) == nil })
 			time.Sleep(2 * time.Second)
 			sizeBefore := int(must(os.Stat(d.newestSegment(1))).Size())
 			saved := d.upload(site, 0, 0, 1)
@@ -76,6 +78,9 @@ func TestNoWordAboutRestoresCoversADamagedEndOfTheLog(t *testing.T) {
 				await(t, "a new anchor", func() bool { return d.read("node1/ledger/anchor") != was })
 			}
 			d.cutPower(nodes)
+			if c.renewals == 0 { // a power cut can undo one that has come by chance
+				ensure(os.Rename(d.file("earlier-anchor"), d.file("node1/ledger/anchor")))
+			}
 			d.editLog(1, func(segment []byte) []byte { return c.damage(segment, sizeBefore) })
 			d.trustDisks("node1.json", "node3.json")
 			d.serve(1)

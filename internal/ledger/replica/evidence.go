@@ -25,7 +25,7 @@ const (
 	Copied
 	// Behind is a log that ends before an entry which a peer recalls it to have had.
 	Behind
-	// Shortened is a log that ends before a record which its anchor says to have been synced.
+	// Shortened is a log that ends before a record which another file says to have been synced.
 	Shortened
 )
 
