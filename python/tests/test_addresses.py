@@ -144,3 +144,27 @@ def test_a_removed_machine_cannot_make_a_client_refuse_the_members_for_good(tmp_
             server.shutdown()
         with logitx.Reader(file) as reader:
             reader._link.ask("GET", "/generation", timeout_s=60)
+
+
+def test_a_restore_that_is_rehearsed_on_a_retired_host_gets_no_site(tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        file = cluster.enrol(cluster.exchange(), tmp_path / "clinic.json")
+        retired = json.loads((cluster.directory / "node1.json").read_text())["nodes"][0]
+        cluster.replace("node1")
+        with logitx.Reader(file) as reader:
+            reader.refresh()
+        backup, rehearsal = tmp_path / "backup", tmp_path / "rehearsal"
+        cluster.run("backup", backup)
+        places = "--authority", cluster.directory / "authority.json", "--dir", rehearsal, "--data-dir", "{name}"
+        host = f"{retired['public']},{retired['peer']}".removeprefix("https://")
+        cluster.run("restore", "--backup", backup, *places, host)
+        cluster.run("create", "--config", rehearsal / "node1.json", "--backup", backup)
+        cluster.close()
+        cluster.directory, cluster.admin = rehearsal, rehearsal / "admin.json"
+        cluster.restart("node1")
+        cluster.healthy_leader()
+        with logitx.Reader(file) as reader:
+            assert "has left this address" in str(reader._describe(60)[1])
+        Path(f"{file}.spool/addresses.json").unlink()
+        with logitx.Reader(file) as reader:
+            assert reader.generation() == 1

@@ -6,7 +6,10 @@ import json
 import logging
 import threading
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
+
+import httpx
 
 from ._disk import replace
 from ._exchange import Credentials
@@ -22,39 +25,59 @@ class Addresses:
         self._owner = [credentials.cluster, self._enrolled]  # an operator's new file is the later word
         self._path = directory / "addresses.json"
         self._lock = threading.RLock()
-        self._loaded = self._load()
-        self.current = self._loaded or self._enrolled
+        self._enrolled_in = credentials.clock.get("history")
+        self._cluster: str | None = None
+        """The one that last said where its nodes are."""
+        self._loaded = b""
+        self.current = self._enrolled
         """The nodes, as last heard of."""
+        self.reload()
 
     def reload(self) -> None:
-        """Takes in what another process has learnt."""
-        with self._lock:
-            if (loaded := self._load()) and loaded != self._loaded:
-                self.current = self._loaded = loaded
+        """Takes in what any process has learnt."""
+        with self._lock, suppress(OSError, ValueError, KeyError, TypeError):
+            content = self._path.read_bytes()
+            if content == self._loaded:
+                return
+            self._loaded = content
+            file = json.loads(content)
+            if file["owner"] == self._owner and file["addresses"] and _are_https(file["addresses"]):
+                self.current = list(file["addresses"])
+                self._cluster = file.get("cluster") if file.get("enrolled_in") == self._enrolled_in else None
+
+    def check(self, url: httpx.URL, cluster: str | None) -> None:
+        """Rejects another cluster's answer from a host that this one has left, where a restore may be rehearsed."""
+        if self._cluster not in (None, cluster) and all(httpx.URL(a).netloc != url.netloc for a in self.current):
+            raise ConnectionRefusedError(
+                "the cluster has left this address, and another answers there. "
+                f"If the operator says that it has been restored there, delete {self._path} and start again"
+            )
 
     def beginning_with(self, first: str) -> list[str]:
-        """Each once. Those of the credentials are never given up: a cluster may be restored there."""
+        """Each once. Those of the credentials are never given up: a node may come back there."""
         current = self.current
         at = current.index(first) if first in current else 0
         return list(dict.fromkeys([first, *current[at:], *current[:at], *self._enrolled]))
 
-    def learn(self, told: Sequence[str], asked: str) -> None:
+    def learn(self, told: Sequence[str], asked: str, cluster: str | None) -> None:
         """A site that was given a tunnel or a gateway, and not a node's own address, keeps to it."""
         with self._lock:
-            if asked not in told or set(told) == set(self.current) or not _are_https(told):
+            has_moved = set(told) != set(self._enrolled)
+            is_news = set(told) != set(self.current) or (has_moved and cluster != self._cluster)
+            if asked not in told or not is_news or not _are_https(told):
                 return
             self.current = list(told)
+            self._cluster = cluster
+            file = {
+                "owner": self._owner,
+                "addresses": self.current,
+                "cluster": cluster,
+                "enrolled_in": self._enrolled_in,
+            }
             try:
-                replace(self._path, json.dumps({"owner": self._owner, "addresses": self.current}).encode())
+                replace(self._path, json.dumps(file).encode())
             except OSError as error:
                 log.warning("cannot keep the nodes' new addresses for the next start: %s", error)
-
-    def _load(self) -> list[str]:
-        try:
-            file = json.loads(self._path.read_bytes())
-            return list(file["addresses"]) if file["owner"] == self._owner and _are_https(file["addresses"]) else []
-        except (OSError, ValueError, KeyError, TypeError):
-            return []
 
 
 def _are_https(addresses: Sequence[object]) -> bool:

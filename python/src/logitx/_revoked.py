@@ -154,6 +154,12 @@ class Revoked:
             return {}
 
 
+def cluster_of(response: httpx.Response) -> str | None:
+    """The cluster that the node's certificate names. A restored one has another name."""
+    machine = _machine(_certificate(response))
+    return machine[0] if machine else None
+
+
 def _certificate(response: httpx.Response) -> Any:
     stream = response.extensions.get("network_stream")
     session = stream and stream.get_extra_info("ssl_object")

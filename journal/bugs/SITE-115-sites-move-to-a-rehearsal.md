@@ -1,0 +1,13 @@
+# SITE-115. A restore that was rehearsed on a retired host captured sites
+
+State: fixed.
+
+**Found by** an independent check of the sites.
+
+**How it showed.** After a drop of their link, 6 to 8 of 20 sites got receipts from the rehearsal, and forgot the real addresses.
+
+**Cause.** A client never gives up the addresses in its credentials, and stayed with whichever cluster answered there.
+
+**Fix.** It notes which cluster told it the addresses, by the node's certificate. At an address which that cluster has left, it rejects any other's answer. A real restore at such an address now needs a step at the site, which the error names. A site that has not heard of the move cannot tell.
+
+**Test.** `test_a_restore_that_is_rehearsed_on_a_retired_host_gets_no_site`.
