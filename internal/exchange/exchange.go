@@ -87,6 +87,8 @@ type Progress struct {
 	Manifest    wire.Digest
 	// ExtendedManifest is as in wire.Exchange.
 	ExtendedManifest wire.Digest `json:",omitzero"`
+	// EarlierManifests is as in wire.Exchange. It is replaced, never modified.
+	EarlierManifests *[]wire.EarlierManifest `json:",omitempty"`
 	// ValidationManifest lists the items of the present validation set. Replacing the set clears it.
 	ValidationManifest wire.Digest    `json:",omitzero"`
 	SmallCopy          wire.SmallCopy `json:",omitzero"`
@@ -132,7 +134,8 @@ func (e *Exchange) Describe() wire.Exchange {
 	settings.SiteQuotaBytes = e.siteQuotaBytes()
 	return wire.Exchange{
 		Settings: settings, Generation: e.Clock(), Earlier: e.Earlier, Manifest: e.Manifest, ExtendedManifest: e.ExtendedManifest,
-		ValidationItems: uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
+		EarlierManifests: e.earlierManifests(),
+		ValidationItems:  uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
 		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,
 		WithdrawalMarks: e.withdrawalMarks(), Identity: e.Identity, SmallCopy: e.SmallCopy,
 	}

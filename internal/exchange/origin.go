@@ -40,11 +40,29 @@ func (e *Exchange) checkOrigin(f wire.MadeFor) *wire.Refusal {
 		return nil
 	case pinned != 0:
 		return wire.Refuse(wire.WrongExchange, "the model predicted the items of manifest %s, and exchange %s is pinned to %s", f.Reference, e.Name, pinned)
-	case f.Identity != e.Identity:
-		// If they are equal, a restore has undone the pin.
+	case f.Identity != e.Identity && e.state.Level < wire.Level2:
+		// A pin can end this refusal, so from level 2 it is awaitPin's.
 		return wire.Refuse(wire.WrongExchange, "the model was made for an exchange that was pinned to manifest %s, which %s is not", f.Reference, e.Name)
 	}
 	return nil
+}
+
+// awaitPin sets aside predictions whose pin a restore has undone, since the next pin may be of other items.
+// Leap is the reason that clients of every release wait on.
+func (e *Exchange) awaitPin(f wire.MadeFor) *wire.Refusal {
+	if e.state.Level < wire.Level2 || f.Reference == 0 || e.Manifest != (wire.Digest{}) {
+		return nil
+	}
+	refusal := wire.Refuse(wire.Leap, "the model predicted the items of manifest %s, and exchange %s is not pinned", f.Reference, e.Name)
+	refusal.Next = `keep it, and ask the operator to run "logitx manifest pin"`
+	return refusal
+}
+
+func (e *Exchange) earlierManifests() []wire.EarlierManifest {
+	if e.EarlierManifests == nil {
+		return nil
+	}
+	return *e.EarlierManifests
 }
 
 // noteFixed marks a site whose newest model is fixed. A restore may have undone the declaration.

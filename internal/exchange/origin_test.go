@@ -43,6 +43,21 @@ func TestTheLedgerRefusesWhatWasMadeForSomethingElse(t *testing.T) {
 	expect(wire.MadeFor{Fixed: true}, wire.FixedModel)
 }
 
+func TestAnUploadThatNamesAManifestWaitsForAPin(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level2}})
+	manifest := wire.HashToken("manifest")
+	for _, want := range []wire.Reason{wire.Leap, ""} {
+		for shard, identity := range []wire.Mark{0, n.state.Exchanges[0].Identity} {
+			madeFor := wire.MadeFor{Identity: identity, Reference: wire.MarkOf(manifest)}
+			if got := n.send(0, exchange.Upload{Shard: uint32(shard), Revision: 1, Generation: 1, For: madeFor}); got != want {
+				t.Errorf("an upload for %q got %q, and not %q", madeFor, got, want)
+			}
+		}
+		n.apply(n.adminOp("x", exchange.AdminOp{Manifest: &manifest}))
+	}
+}
+
 func TestARecordSaysWhatItsUploadsWereMadeForInAByteEach(t *testing.T) {
 	record := exchange.Command{Record: &exchange.Record{Uploads: make([]exchange.Upload, 100)}}
 	plain := record.Encode()

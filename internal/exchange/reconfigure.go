@@ -78,7 +78,11 @@ func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
 	next.Appended += uint32(len(next.Classes)-len(e.Classes)) + next.Shards - e.Shards
 	done = e.adopt(next)
 	if next.Shards > e.Shards && c.Manifest != nil {
+		replaced := wire.EarlierManifest{Digest: c.Manifest.Extends, Shards: e.Shards}
 		e = e.state.Exchanges[e.ID]
+		if e.state.Level >= wire.Level2 {
+			e.EarlierManifests = new(append(slices.Clip(e.earlierManifests()), replaced))
+		}
 		e.ExtendedManifest = c.Manifest.Digest
 		e.saveProgress()
 		done = append(done, fmt.Sprintf("extended the manifest to %s", c.Manifest.Digest))

@@ -40,9 +40,7 @@ func (b *batch) detach(uploads []*Upload) {
 	var copied []*Upload
 	for _, u := range uploads {
 		if size := len(u.stored); b.group.reserve(size) {
-			c := &Upload{record: u.record, stored: slices.Clone(u.stored), contentBytes: u.contentBytes, sink: detachedSink{b.group, size}}
-			c.record.Positives = slices.Clone(u.record.Positives) // it points into the content
-			copied = append(copied, c)
+			copied = append(copied, u.copyFor(detachedSink{b.group, size}))
 		}
 		b.refuseShard(u, "node %s cannot get shard %d stored in a majority of the zones in time")
 	}
@@ -52,6 +50,13 @@ func (b *batch) detach(uploads []*Upload) {
 	outOfLine := func() {}
 	rest := &batch{n: b.n, group: b.group, uploads: copied, archive: b.archive, takeTurn: outOfLine, passTurn: outOfLine, detached: true}
 	b.running.Go(rest.run)
+}
+
+// copyFor gives an upload that may outlive this one's content. The rules must judge the two alike.
+func (u *Upload) copyFor(sink Sink) *Upload {
+	c := &Upload{record: u.record, madeFor: u.madeFor, stored: slices.Clone(u.stored), contentBytes: u.contentBytes, sink: sink}
+	c.record.Positives = slices.Clone(u.record.Positives) // it points into the content
+	return c
 }
 
 // refuseShard refuses an upload for a reason that other shards do not share. Naming the shard among the

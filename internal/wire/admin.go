@@ -82,6 +82,8 @@ type Exchange struct {
 	Manifest Digest `json:"manifest,omitzero"`
 	// ExtendedManifest also lists the shards that have been appended since. Uploads go on naming Manifest.
 	ExtendedManifest Digest `json:"extended_manifest,omitzero"`
+	// EarlierManifests are those that an extension has replaced since level 2, oldest first.
+	EarlierManifests []EarlierManifest `json:"earlier_manifests,omitempty"`
 	// ValidationManifest is the digest of the list of the validation set's items, if the operator has pinned one.
 	ValidationManifest Digest    `json:"validation_manifest,omitzero"`
 	SmallCopy          SmallCopy `json:"small_copy,omitzero"`

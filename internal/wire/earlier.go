@@ -35,6 +35,12 @@ type ManifestExtension struct {
 	Extends Digest `json:"extends"`
 }
 
+// EarlierManifest lists the first so many of an exchange's shards.
+type EarlierManifest struct {
+	Digest Digest `json:"digest"`
+	Shards uint32 `json:"shards"`
+}
+
 // WholeManifest is the digest of the manifest that lists all of the exchange's shards, if it is pinned.
 func (x *Exchange) WholeManifest() Digest { return cmp.Or(x.ExtendedManifest, x.Manifest) }
 

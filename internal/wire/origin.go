@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"strconv"
@@ -13,8 +12,8 @@ import (
 const (
 	// ForHeader holds the MadeFor of every upload, lookup or score in a site's request.
 	ForHeader = "Logitx-For"
-	// ClassesHeader holds the MarkOfClasses of every upload or score in a site's request.
-	ClassesHeader = "Logitx-Classes"
+	// HistoryHeader holds the incarnation with whose appended classes and shards the site has compared its model.
+	HistoryHeader = "Logitx-History"
 	// SeenHeader holds the latest Seen that the caller has been given.
 	SeenHeader = "Logitx-Seen"
 )
@@ -26,11 +25,6 @@ const markDigits = 12
 
 // MarkOf is the first 12 digits of a digest.
 func MarkOf(d Digest) Mark { return Mark(binary.BigEndian.Uint64(d[:]) >> (64 - 4*markDigits)) }
-
-// MarkOfClasses tells lists of classes apart, also by their order.
-func MarkOfClasses(names []string) Mark {
-	return MarkOf(sha256.Sum256([]byte(strings.Join(names, "\n"))))
-}
 
 func (m Mark) String() string { return fmt.Sprintf("%0*x", markDigits, uint64(m)) }
 

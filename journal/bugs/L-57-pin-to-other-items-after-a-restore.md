@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** The cluster accepted an upload that named a manifest while it had none.
 
-**Fix.** The client sets such uploads aside until there is a pin to compare with. So they now wait for the operator.
+**Fix.** The client sets such uploads aside until there is a pin to compare with. At level 2 the cluster does so too, which protects clients of 0.2. So they now wait for the operator.
 
-**Test.** `test_uploads_wait_for_a_pin_that_a_restore_has_undone`.
+**Test.** `test_uploads_wait_for_a_pin_that_a_restore_has_undone` and `TestAnUploadThatNamesAManifestWaitsForAPin`.

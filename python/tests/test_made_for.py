@@ -13,7 +13,7 @@ from steps import drain, outcomes, submit
 
 import logitx
 from lab.cluster import Cluster
-from logitx import _reader
+from logitx import _reader, _sender
 
 ITEMS = 4
 
@@ -106,6 +106,36 @@ def test_uploads_wait_for_a_pin_that_a_restore_has_undone(scene: Scene, items: s
     scene.pin(items)
     assert scene.connect() == {0: answer}
     scene.upload([0], items)
+
+
+def test_a_site_that_missed_an_extension_loses_nothing_to_a_restore(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    scene.pin("ab")
+    scene.pin("abc")
+    with monkeypatch.context() as patch:
+        patch.setattr(logitx.Site, "_may_send", lambda _: False)
+        with logitx.Site(scene.file) as site:
+            submit(site, 1, [2])
+    scene.pin("abcd")
+    scene.back_up()
+    scene.restore()
+    assert scene.connect() == {2: "receipt"}
+
+
+def test_a_site_that_has_not_noticed_a_restore_is_stopped_by_the_cluster(
+    scene: Scene, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_sender, "_BUSY_STANDING_S", 600.0)
+    scene.back_up()
+    scene.set("--add-class", "fracture")
+    with logitx.Site(scene.file) as site:
+        model = submit(site, 1, [0], site.new_model(site.generation()))
+        drain(site)
+        scene.restore()
+        scene.set("--add-class", "hernia")
+        submit(site, 1, [1], model)
+        assert outcomes(drain(site)) == [(0, "wrong_exchange"), (1, "wrong_exchange")]
 
 
 def test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned(scene: Scene) -> None:

@@ -64,13 +64,6 @@ func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Cal
 	if frames.Next() || p.frame.Shard != 0 {
 		return p, wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0")
 	}
-	config, err := a.node.ExchangeConfig(c)
-	if err != nil {
-		return p, err
-	}
-	if refusal := checkClasses(c, config, p.classes); refusal != nil {
-		return p, refusal
-	}
 	return p, nil
 }
 

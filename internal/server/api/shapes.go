@@ -50,12 +50,3 @@ func untilAppended(refusal *wire.Refusal, userAgent string) *wire.Refusal {
 }
 
 var earlierPythonClient = regexp.MustCompile(`^logitx-python($|/0\.[12]\.)`)
-
-// checkClasses is for a frame whose shape fits. After a restore, other classes may have been appended than before it.
-// No node can know other names than the ledger does, since an incarnation only appends to them.
-func checkClasses(c node.Caller, config *exchange.Config, classes int) *wire.Refusal {
-	if c.Classes == 0 || classes <= len(config.Classes) && c.Classes == wire.MarkOfClasses(config.Classes[:classes]) {
-		return nil
-	}
-	return wire.Refuse(wire.WrongExchange, "the model was made for other classes, or another order of them, than exchange %s now has", config.Name)
-}

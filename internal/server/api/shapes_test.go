@@ -108,3 +108,13 @@ func TestWhatAnAppendCanMakeFitIsSetAsideAndNotFinallyRefused(t *testing.T) {
 		t.Errorf("after the append they get %v", got)
 	}
 }
+
+func TestAnUploadThatWasComparedWithAnotherIncarnationIsPutOff(t *testing.T) {
+	r := newUploadRig(t, cluster.StartTest(t, cluster.Options{Nodes: 1}).Admin(), "x")
+	for history, want := range map[string]string{"7": `"unavailable"`, "x": `"malformed"`, "0": `"receipt"`} {
+		_, body := r.do(0, "POST", "/uploads", frame(0, 1, rigShape, 5, wire.Plain), wire.HistoryHeader, history)
+		if !bytes.Contains(body, []byte(want)) {
+			t.Errorf("for history %s the answer is %s", history, body)
+		}
+	}
+}

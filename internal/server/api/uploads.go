@@ -96,9 +96,13 @@ func (s *uploadStream) wakeWriter() {
 
 // withOrigin takes in what a site or reader says of its models and of the generation, before any rule is asked.
 func (a *API) withOrigin(c node.Caller, h http.Header) (_ node.Caller, err error) {
-	if mark := h.Get(wire.ClassesHeader); mark != "" {
-		if err := c.Classes.UnmarshalText([]byte(mark)); err != nil {
-			return c, wire.Refuse(wire.Malformed, "in %s, %v", wire.ClassesHeader, err)
+	if text := h.Get(wire.HistoryHeader); text != "" {
+		incarnation, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return c, wire.Refuse(wire.Malformed, "%s must be a history's number, unlike %.40q", wire.HistoryHeader, text)
+		}
+		if err := a.node.CheckIncarnation(uint32(incarnation)); err != nil {
+			return c, err
 		}
 	}
 	if c.For, err = wire.ParseMadeFor(h.Get(wire.ForHeader)); err != nil || h.Get(wire.SeenHeader) == "" {
@@ -205,9 +209,7 @@ func (s *uploadStream) readFrames(config *exchange.Config, body *patientBody, ad
 		}
 		p := &pending{stream: s, buffers: s.buffers, content: s.buffers.Get().(*[]byte)}
 		var f wire.Frame
-		if f, refusal = frames.Read(*p.content); refusal == nil {
-			refusal = checkClasses(s.caller, config, frames.Classes())
-		}
+		f, refusal = frames.Read(*p.content)
 		p.shard, p.revision, p.arrived = f.Shard, f.Revision, time.Now()
 		s.owe(p)
 		if refusal != nil {

@@ -417,7 +417,7 @@ class Sender:
 
 def _in_view_of(verdict: Verdict, answer: dict[str, Any]) -> dict[str, Any]:
     """The cluster's answer to a lookup, unless that leaves the upload to be sent and it does not fit."""
-    is_open = answer.get("reason") in ("not_received", "unknown_shard")
+    is_open = answer.get("reason") in ("not_received", "unknown_shard", "leap")
     if verdict.fit is Fit.FITS or not is_open:
         return answer
     advice = REPEAT_CHANGES if verdict.fit is Fit.NOT_YET else "submit a new model, made for the exchange as it is now"
