@@ -62,6 +62,8 @@ type auditedSite struct {
 	balances []int64
 	// counted is the number of shards on which it has entries.
 	counted uint64
+	// items is the number of audit items on those shards.
+	items uint64
 	// mutesBegun has exchange.Mute.Begun by class, as of the last round.
 	mutesBegun []uint32
 }
@@ -231,11 +233,18 @@ func (a *audit) unread(e *exchange.Exchange, shard uint32, most int) (r *reading
 	return r, len(v.List)
 }
 
+// itemsOf gives the range of a shard's items in the audit set.
+func (a *audit) itemsOf(shard uint32) (first, end int) {
+	start := uint64(shard) * uint64(a.shape.Items)
+	first, _ = slices.BinarySearch(a.set.Items, start)
+	end, _ = slices.BinarySearch(a.set.Items, start+uint64(a.shape.Items))
+	return first, end
+}
+
 // read works out the entries of a reading's uploads. It changes nothing else, so several can run at once.
 func (a *audit) read(ctx context.Context, source Source, r *reading) error {
 	start := uint64(r.shard) * uint64(a.shape.Items)
-	first, _ := slices.BinarySearch(a.set.Items, start)
-	end, _ := slices.BinarySearch(a.set.Items, start+uint64(a.shape.Items))
+	first, end := a.itemsOf(r.shard)
 	if first == end || len(r.uploads) == 0 {
 		return nil
 	}
@@ -281,7 +290,10 @@ func (a *audit) count(shard, id uint32, version uint64, entries []int32) {
 		sh.receipts = append(sh.receipts, 0)
 		sh.entries = append(sh.entries, make([]int32, a.shape.Classes)...)
 	}
-	site.counted += min(version, 1) - min(sh.receipts[place], 1)
+	first, end := a.itemsOf(shard)
+	joined := min(version, 1) - min(sh.receipts[place], 1) // it wraps round for a site that leaves
+	site.counted += joined
+	site.items += joined * uint64(end-first)
 	sh.receipts[place] = version
 	kept := sh.entries[int(place)*a.shape.Classes:][:a.shape.Classes]
 	for class, before := range kept {

@@ -40,6 +40,13 @@ func (t *testimony) isAgainst(fewestFailing int) bool {
 	return t.best < beyondLuck && t.failing >= fewestFailing && t.failing > failuresPerSupport*t.supporting
 }
 
+// mostLostToOrder is what a model that is right and certain of everything loses for each item, if the labels are those of other items.
+func mostLostToOrder(s exchange.AuditScale) float64 {
+	const certainAndWrong, leastShare = 16 * nat, 0.1 // the share in a few items can be far above the mean
+	cases := float64(s.Cases) / float64(max(s.Labelled, 1))
+	return certainAndWrong * max(2*cases*(1-cases), leastShare)
+}
+
 // misfits lists the classes whose labels fit no site.
 //
 // Rows that are out of order show in all classes together. A wrong column takes two sites to show,
@@ -49,7 +56,8 @@ func (a *audit) misfits(e *exchange.Exchange) (classes []uint16) {
 	byClass := make([]testimony, a.shape.Classes)
 	for _, site := range a.sites {
 		for class, balance := range site.balances {
-			if balance != 0 { // else it abstains, or is muted
+			// A site that abstains or is muted has 0, and one that loses more than any labels explain says nothing of these.
+			if balance != 0 && float64(-balance) <= mostLostToOrder(a.scales[class])*float64(site.items) {
 				all.add(balance)
 				byClass[class].add(balance)
 			}
@@ -58,7 +66,9 @@ func (a *audit) misfits(e *exchange.Exchange) (classes []uint16) {
 	canBeBorneOut := slices.ContainsFunc(a.scales, func(s exchange.AuditScale) bool { return s.Cases >= scoring.FewestCases })
 	rowsAreWrong, before := canBeBorneOut && all.isAgainst(1), e.AuditVerdict().Misfits
 	for class, muted := range e.AuditMutedSites() {
-		byClass[class].failing += muted
+		if byClass[class].failing > 0 { // mutes alone may all have been for crude lies
+			byClass[class].failing += muted
+		}
 		// It is no acquittal that some, or all, of the uploads which spoke against the labels have gone.
 		stands := slices.Contains(before, uint16(class)) && (all.supporting == 0 || byClass[class].isAgainst(1))
 		if a.scales[class].Labelled > 0 && (rowsAreWrong || stands || byClass[class].isAgainst(2)) {

@@ -111,3 +111,14 @@ func TestValidationLabelsOfOtherItemsFlattenNobodyAndEndNoTrimming(t *testing.T)
 		}
 	}
 }
+
+func TestALieThatNoOrderOfTheLabelsExplainsIsMutedWithNobodyToBearThemOut(t *testing.T) {
+	task := auditedTask(0)
+	task.Classes, task.Spread = 1, 2
+	n := newNetwork(t, task)
+	n.administer(exchange.AdminOp{Audit: n.Audit(80)})
+	n.publish("h0", n.crude(n.Honest(0, 0.5)))
+	n.publish("h1", n.crude(n.Honest(1, 0.5)))
+	n.wantMuted("h0/class0", "h1/class0")
+	n.wantProtected(true)
+}
