@@ -20,6 +20,7 @@ import logitx
 from lab import agents, files
 from lab.cluster import Cluster, wait_for
 from logitx._agent import cases, export, items, learner, models, settings
+from logitx._agent.earlier import EarlierModels
 from logitx._agent.head import Head
 from logitx._agent.problems import ProblemError
 from logitx._agent.settings import Preprocess
@@ -308,8 +309,13 @@ def test_an_export_that_differs_from_its_head_does_not_replace_the_last(cluster:
     backbone = models.load(x.model, x.preprocess, 1)
     other_features = np.array(backbone.run(paths[::-1]))
     exchange = logitx.Exchange(clinic.exchange, ("c0", "c1", "c2"), 1, 1)
+    head = Head(np.ones((201, 3)))
+    assert x.learner
     with pytest.raises(ProblemError, match="fails its trial"):
-        export.write(file, backbone, Head(np.ones((201, 3))), exchange, 1, paths, other_features)
+        EarlierModels(x, x.learner).install(
+            export.joined(backbone, head, exchange, {}),
+            lambda new: export.try_new(new, file, backbone, head, exchange, 1, paths, other_features),
+        )
     assert [path.read_bytes() for path in tmp_path.glob("triage.onnx*")] == [earlier]
 
 

@@ -1,24 +1,27 @@
 """Earlier triage models and the labels that taught them, in a folder beside the exported file.
 
-Model 17 is `17.onnx`, and counts only once `17.json` describes it. The present model is among them, as a second name
-of the exported file where the disk allows that. Labels are in `labels-DIGEST.npz`, for as long as a model names them.
+Model 17 is `17.onnx`, and counts only once `17.json` describes it. A copy of the present model is among them.
+Labels are in `labels-DIGEST.npz`, for as long as a model names them.
+
+`in-use.json` lists the models that have come into use, by digest and in order, and says whether each was held there by
+a rollback. It is written just before the exported file is replaced, so its last line may not have come about.
 """
 
 from __future__ import annotations
 
 import json
-import os
 import shutil
 import time
 import zipfile
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 from .. import _disk as disk
 from .._database import Turn
+from .._exchange import Exchange
 from . import export
 from .labels import RoundLabels
 from .problems import ProblemError
@@ -43,6 +46,14 @@ class Entry:
     weights: str
     """Files with the same weights are one model, whatever their notes say."""
     labels: list[str]
+    is_tried: bool = True
+    """It is False for a file that a rollback found in use, and that may be damaged. It is kept, but not put back."""
+
+
+@dataclass(frozen=True)
+class _Use:
+    digest: str
+    is_held: bool = False
 
 
 class EarlierModels:
@@ -50,7 +61,11 @@ class EarlierModels:
         self._settings = settings
         self._export = learner.export
         self.folder = learner.export.with_name(f"{learner.export.stem}-models")
-        self._held = self.folder / "rolled-back"
+        self._list = self.folder / "in-use.json"
+        self._marker = self.folder / "rolled-back"
+        """Release 0.2 had this, and no list."""
+        self.lacked_room = False
+        """Whether models have had to go for that reason."""
 
     @contextmanager
     def locked(self) -> Iterator[None]:
@@ -67,7 +82,7 @@ class EarlierModels:
     def entries(self) -> list[Entry]:
         """Newest first."""
         found = []
-        for file in self.folder.glob("*.json"):
+        for file in self.folder.glob("[0-9]*.json"):
             with suppress(OSError, ValueError, TypeError):  # a damaged one must not stop the site
                 found.append(Entry(**json.loads(file.read_bytes())))
         return sorted((entry for entry in found if self.file_of(entry).exists()), key=lambda entry: -entry.number)
@@ -77,40 +92,97 @@ class EarlierModels:
 
     def present(self) -> Entry | None:
         """The entry that is the exported file, byte for byte."""
-        if not self._export.exists():
-            return None
-        digest = export.digest_of(self._export)
+        return self._entry_of(self._digest())
+
+    def _digest(self) -> str | None:
+        return export.digest_of(self._export) if self._export.exists() else None
+
+    def _entry_of(self, digest: str | None) -> Entry | None:
         return next((entry for entry in self.entries() if entry.digest == digest), None)
 
-    def is_held(self) -> bool:
-        """Whether the exported file is one that somebody has gone back to. To delete it is to ask for a new one."""
-        return self._held.exists() and self._export.exists()
-
-    def keep_present(self) -> Entry | None:
-        """Gives None if there is no file, or none that can be read as the agent's."""
-        if known := self.present():
-            return known
-        notes = export.notes_of(self._export)
-        if notes is None:
-            return None
-        entries, digest = self.entries(), export.digest_of(self._export)
-        entry = Entry(
-            number=entries[0].number + 1 if entries else 1,
-            written_at=self._export.stat().st_mtime,
-            digest=digest,
-            weights=notes.get("weights", digest),
-            labels=list(notes.get("versions", {})),
-        )
-        disk.make_folder(self.folder)
-        self.file_of(entry).unlink(missing_ok=True)
+    def _uses(self) -> list[_Use]:
+        """Oldest first, and without the models that a rollback has gone back from."""
+        digest = self._digest()
         try:
-            os.link(self._export, self.file_of(entry))
-        except OSError:  # some file systems have no second names
-            disk.replace(self.file_of(entry), self._export.read_bytes())
-        disk.replace(self.file_of(entry).with_suffix(".json"), json.dumps(asdict(entry)).encode())
+            listed = [_Use(**use) for use in json.loads(self._list.read_bytes())]
+        except (FileNotFoundError, ValueError, TypeError):
+            listed = [_Use(entry.digest) for entry in reversed(self.entries()) if entry.is_tried]
+            was_rolled_back = self._list.exists() and _Use(digest or "") in listed[:-1]
+            if digest and (self._marker.exists() or was_rolled_back):
+                listed.append(_Use(digest, is_held=True))
+        if len(listed) > 1 and listed[-1].digest != digest == listed[-2].digest:
+            listed.pop()
+        uses: list[_Use] = []
+        for use in listed:
+            if use.digest in (digests := [earlier.digest for earlier in uses]):
+                place = digests.index(use.digest)
+                del uses[place : None if use.is_held else place + 1]
+            uses.append(use)
+        return uses
+
+    def _note(self, use: _Use) -> None:
+        uses = self._uses()
+        if uses[-1:] != [use] or not self._list.exists():
+            disk.delete_unfinished(self._list)
+            disk.replace(self._list, json.dumps([asdict(each) for each in (*uses, use)]).encode())
+        self._marker.unlink(missing_ok=True)
+
+    def history(self) -> list[Entry]:
+        """The models that have been in use and were not gone back from, the latest first."""
+        by_digest = {entry.digest: entry for entry in self.entries()}
+        return [by_digest[use.digest] for use in reversed(self._uses()) if use.digest in by_digest]
+
+    def is_held(self) -> bool:
+        """Whether somebody has gone back to a model. To delete the exported file is to ask for a new one."""
+        return self._export.exists() and any(use.is_held for use in self._uses()[-1:])
+
+    def release(self) -> None:
+        for use in self._uses()[-1:]:
+            self._note(_Use(use.digest))
+
+    def install(
+        self, content: bytes, trial: Callable[[Path], None], labels: RoundLabels | None = None, *, hold: bool = False
+    ) -> None:
+        """Is the only way in which a model comes into use. `trial` is shown it as a file, and raises to refuse it."""
+
+        def prepare(unfinished: Path) -> None:
+            trial(unfinished)
+            unfinished.chmod(export.MODE)
+            if labels is not None:
+                self._keep_labels(labels)  # first, so that no crash leaves a model without them
+            self._keep(unfinished, is_tried=True)
+            self._note(_Use(export.digest_of(unfinished), hold))
+
+        disk.delete_unfinished(self._export)
+        if not hold:  # a rollback must not lose the model that it is after
+            self.tidy()
+        disk.replace(self._export, content, prepare)
+
+    def keep_present(self, *, is_tried: bool) -> Entry | None:
+        """For a file that may not have come by `install`. Gives None if there is none that reads as the agent's."""
+        entry = self._keep(self._export, is_tried=is_tried) if self._export.exists() else None
+        if entry and entry.is_tried:
+            self._note(_Use(entry.digest, self.is_held()))
         return entry
 
-    def keep_labels(self, labels: RoundLabels) -> None:
+    def _keep(self, file: Path, *, is_tried: bool) -> Entry | None:
+        digest = export.digest_of(file)
+        if known := self._entry_of(digest):
+            entry = replace(known, is_tried=is_tried or known.is_tried)
+        elif (notes := export.notes_of(file)) is not None:
+            number = max((entry.number for entry in self.entries()), default=0) + 1
+            labels = list(notes.get("versions", {}))
+            entry = Entry(number, file.stat().st_mtime, digest, notes.get("weights", digest), labels, is_tried)
+        else:
+            return None
+        copy = self.file_of(entry)
+        if not copy.exists() or copy.samefile(file) or export.digest_of(copy) != digest:  # release 0.2 made links
+            disk.replace(copy, file.read_bytes(), lambda unfinished: unfinished.chmod(export.MODE))
+        if entry != known:
+            disk.replace(copy.with_suffix(".json"), json.dumps(asdict(entry)).encode())
+        return entry
+
+    def _keep_labels(self, labels: RoundLabels) -> None:
         file = self._file_of_labels(labels.digest)
         with suppress(OSError, EOFError, zipfile.BadZipFile, zlib.error), zipfile.ZipFile(file) as kept:
             if kept.testzip() is None:
@@ -121,17 +193,21 @@ class EarlierModels:
     def _file_of_labels(self, digest: str) -> Path:
         return self.folder / f"labels-{digest}.npz"
 
-    def tidy(self, present: Entry) -> bool:
-        """Deletes the models that are not worth keeping. Returns False if others had to go for lack of room."""
-        others = [entry for entry in worth_keeping(self.entries()) if entry != present]
-        self._delete_all_but([present, *others])
-        wanted_bytes = _SPARE_BYTES + _SPARE_MODELS * self._export.stat().st_size
-        has_room = True
+    def tidy(self) -> None:
+        """Deletes the models that are not worth keeping, and others too if the disk is nearly full."""
+        if not self.folder.exists():
+            return
+        history = self.history()
+        needed = [*history[:1], *filter(None, [self.present()])]
+        others = [entry for entry in worth_keeping(history) if entry not in needed]
+        others += [entry for entry in self.entries()[:_NEWEST_KEPT] if entry not in history + needed]
+        self._delete_all_but(needed + others)
+        sizes = (self.file_of(entry).stat().st_size for entry in needed)
+        wanted_bytes = _SPARE_BYTES + _SPARE_MODELS * max(sizes, default=0)
         while others and shutil.disk_usage(self.folder).free < wanted_bytes:
             others.pop()
-            self._delete_all_but([present, *others])
-            has_room = False
-        return has_room
+            self._delete_all_but(needed + others)
+            self.lacked_room = True
 
     def _delete_all_but(self, entries: Sequence[Entry]) -> None:
         wanted = {self.folder / f"{entry.number}.{kind}" for entry in entries for kind in ("json", "onnx")}
@@ -142,22 +218,26 @@ class EarlierModels:
             if is_ours and kind.startswith(("json", "onnx", "npz")) and file not in wanted:
                 file.unlink()
 
-    def go_back_to(self, entry: Entry) -> None:
-        """The hold comes first, so that no crash leaves the earlier model open to the next round."""
+    def go_back_to(self, entry: Entry, exchange: Exchange) -> None:
         file = self.file_of(entry)
-        if export.digest_of(file) != entry.digest:
-            raise ProblemError(f"{file} is damaged. Choose another model: `logitx-site rollback --list` has them.")
-        disk.replace(self._held, b"")
-        disk.replace(self._export, file.read_bytes(), lambda copy: copy.chmod(export.MODE))
 
-    def release(self) -> None:
-        self._held.unlink(missing_ok=True)
+        def trial(copy: Path) -> None:
+            if export.digest_of(copy) != entry.digest:
+                fault = "is damaged"
+            elif not entry.is_tried:
+                fault = "is not as the agent wrote it, and may be damaged"
+            else:
+                fault = export.fault_of(copy, exchange)
+            if fault:
+                raise ProblemError(f"{file} {fault}. Choose another model: `logitx-site rollback --list` has them.")
+
+        self.install(file.read_bytes(), trial, hold=True)
 
 
 def worth_keeping(entries: Sequence[Entry]) -> list[Entry]:
-    """Takes and gives them newest first."""
-    distinct = [*{entry.weights: entry for entry in reversed(entries)}.values()]
-    distinct.sort(key=lambda entry: -entry.number)
+    """Takes and gives them with the one that was last in use first."""
+    latest = {entry.weights: entry for entry in reversed(entries)}
+    distinct = [entry for entry in entries if latest[entry.weights] is entry]
     numbers = {entry.number for entry in distinct[:_NEWEST_KEPT]}
     for span_s in _SPANS_S:
         last_of_each = {entry.written_at // span_s: entry.number for entry in reversed(distinct)}

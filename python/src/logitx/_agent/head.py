@@ -6,7 +6,7 @@ The second term needs only the sums in `Consensus`, so a fit costs the same for 
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -33,11 +33,11 @@ class Head:
     def logits(self, features: Floats) -> Doubles:
         return np.asarray(features @ self.weights[:-1] + self.weights[-1])
 
-    def widened(self, classes: int, *, single_label: bool) -> Head:
-        """The same head for an exchange to which classes have been appended."""
-        weights = np.pad(self.weights, ((0, 0), (0, classes - self.weights.shape[1])))
-        weights[-1, self.weights.shape[1] :] = unknown_logit(single_label=single_label)
-        return Head(weights)
+    def for_classes(self, own: Sequence[str], classes: Sequence[str], *, single_label: bool) -> Head:
+        """The same head, which is for its `own` classes, for an exchange that has these."""
+        weights = np.pad(self.weights, ((0, 0), (0, 1)))
+        weights[-1, -1] = unknown_logit(single_label=single_label)
+        return Head(weights[:, [own.index(name) if name in own else -1 for name in classes]])
 
 
 def unknown_logit(*, single_label: bool) -> float:

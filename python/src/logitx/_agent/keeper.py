@@ -21,7 +21,6 @@ import io
 import logging
 import os
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
 from itertools import compress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -49,40 +48,70 @@ log = logging.getLogger("logitx")
 NAME_DIGITS = 12
 
 
-def replace_export(
-    context: Context,
-    models: EarlierModels,
-    labels: RoundLabels,
-    choose: Callable[[], tuple[dict[str, Head], dict[str, Any]]],
-) -> tuple[dict[str, Head], dict[str, Any]]:
-    """Lets `choose` replace the triage model, unless it has been rolled back. The one that goes is kept."""
-    record = context.record
-    with models.locked():
-        before = models.keep_present()
-        if models.is_held():
-            return {}, {"is_rolled_back": True, "withdrawals": record.labels_withdrawals}
-        models.release()
-        is_another = before and before.digest != record.lesson.get("export_digest", before.digest)
-        if is_another or record.lesson.get("is_rolled_back"):
-            for fact in ("kept", "withdrawals", "taught", "versions"):  # the file's own notes are to be believed
-                record.lesson.pop(fact, None)
-        models.keep_labels(labels)  # first, so that no crash leaves a model without them
-        heads, facts = choose()
-        if present := models.keep_present():
-            facts |= {"weights": present.weights, "export_digest": present.digest}
-            if not models.tidy(present):
-                context.warn(f"The disk is nearly full, so earlier triage models have gone from {models.folder}.")
-    for name, why in facts["held_back"].items():
-        log.info("%s: the triage model keeps what stronger labels taught of %s: %s", labels.exchange.name, name, why)
-    return heads, facts
-
-
 class Exported(NamedTuple):
     heads: Mapping[str, Head]
     notes: dict[str, Any]
     logits: Doubles | None
     """It is None if there is no model to keep."""
     has_failed: bool
+
+
+class Choice(NamedTuple):
+    heads: dict[str, Head]
+    """Those that the exported file is to have."""
+    notes: dict[str, Any] | None
+    """It is None if the file stays as it is."""
+    facts: dict[str, Any]
+    """What to record of it."""
+
+
+def replace_export(
+    context: Context,
+    settings: LearnerSettings,
+    backbone: Network,
+    labels: RoundLabels,
+    paths: Sequence[Path],
+    features: Floats,
+    choose: Callable[[Exported], Choice],
+) -> tuple[dict[str, Head], dict[str, Any]]:
+    """Installs what `choose` makes of the triage model, unless that is to be left alone. Both are tried on `paths`."""
+    record, x, models = context.record, context.exchange, EarlierModels(context.settings, settings)
+    left_alone = {"is_rolled_back": True, "withdrawals": record.labels_withdrawals}
+    with models.locked():
+        try:
+            old = examine(context, settings, backbone, saved_heads(context, backbone), paths, features)
+            if old.logits is not None and not old.has_failed:
+                models.keep_present(is_tried=True)
+            if models.is_held():
+                if (held := models.history()[:1]) and models.present() is None:
+                    models.go_back_to(held[0], x)  # the disk has damaged it
+                return {}, left_alone
+            digest = export.digest_of(settings.export) if old.notes else None
+            if record.lesson.get("is_rolled_back") or (digest and digest != record.lesson.get("export_digest", digest)):
+                for fact in ("kept", "withdrawals", "taught", "versions"):  # the file's own notes are to be believed
+                    record.lesson.pop(fact, None)
+            heads, notes, facts = choose(old)
+            if notes is not None:
+                head, threads = heads["triage"], context.top.threads
+                models.install(
+                    export.joined(backbone, head, x, notes | {"heads": packed(heads, heads_key(context, backbone))}),
+                    lambda new: export.try_new(new, settings.export, backbone, head, x, threads, paths, features),
+                    labels,
+                )
+        except export.UndoneClassesError as error:
+            context.complain(str(error))
+            return {}, left_alone
+        finally:
+            models.tidy()
+            if models.lacked_room:
+                context.warn(f"The disk is nearly full, so earlier triage models have gone from {models.folder}.")
+        facts["export_content"] = export.content_of(settings.export, x)
+        if present := models.present():
+            facts |= {"weights": present.weights, "export_digest": present.digest}
+    warn_of_withdrawal(context, settings.export, facts)
+    for name, why in facts["held_back"].items():
+        log.info("%s: the triage model keeps what stronger labels taught of %s: %s", x.name, name, why)
+    return heads, facts
 
 
 def examine(
@@ -102,7 +131,7 @@ def examine(
     try:
         old = export.present(settings.export, backbone, x, threads)
         notes = old.notes if old else {}
-        own_heads = noted_heads(context, backbone, notes)
+        own_heads = noted_heads(context, backbone, old) if old else {}
         heads = own_heads or heads
         if not old or (heads and not old.gives(heads["triage"], paths, features)):
             heads, has_failed = own_heads, bool(own_heads)  # one that does not give its own heads is damaged
@@ -128,22 +157,21 @@ def examine(
 def choose(
     context: Context,
     settings: LearnerSettings,
-    backbone: Network,
     cases: Sequence[Case],
     lesson: Lesson,
     judge: HeldOut,
-    heads: Mapping[str, Head],
     teaching: Teaching,
-) -> tuple[dict[str, Head], dict[str, Any]]:
-    """Exports the lesson if it is no worse. Returns the heads of the exported file, and what to record of it.
+    old: Exported,
+) -> Choice:
+    """Takes the lesson if it is no worse than the old model.
 
     What the consensus taught the file of a class goes once its teachers are discredited, even if the whole file must go
     with it. Nothing else would drive a lie out of it. Otherwise weaker labels do not replace what stronger ones taught.
     """
-    record, x, threads = context.record, context.exchange, context.top.threads
+    record, x = context.record, context.exchange
     assert settings.cases
     folder, paths = settings.cases.parent, [case.path for case in cases if case.held_out]
-    heads, notes, old_logits, has_failed = examine(context, settings, backbone, heads, paths, judge.features)
+    heads, notes, old_logits, has_failed = old
     is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, folder)
 
     stated = {**record.lesson, **notes}  # a damaged file may give no notes
@@ -202,14 +230,8 @@ def choose(
         **teaching.notes(labels_before, taken, lesson.from_consensus),
     }
     renewed = taken & lesson.borrowed
-    warn_of_withdrawal(context, settings.export, _names(x.classes, taken & lesson.from_consensus & holds.discredited))
-    if is_kept or taken.any() or has_failed:
-        whole = notes | {"heads": packed(heads, heads_key(context, backbone))}
-        export.write(settings.export, backbone, heads["triage"], x, threads, paths, judge.features, whole)
-    if is_kept:
-        record.kept_saw = [case_name(case.path, folder) for case in cases if not case.held_out]
     labelled = teaching.labels.labelled.any(axis=0)  # a class with no labels has nothing to hold back
-    return heads, {
+    facts = {
         **notes,
         **holds.facts(taken, renewed),
         "is_kept": is_kept,
@@ -223,11 +245,15 @@ def choose(
         "frozen_classes": _names(x.classes, lesson.borrowed & old_known & (not can_carry_over and not is_kept)),
         "unknown_classes": _names(x.classes, ~known),
         "untested_classes": _names(x.classes, known & ~lesson.judged),
-        "export_content": export.content_of(settings.export, x),
+        "dropped_classes": _names(x.classes, taken & holds.discredited),
     }
+    return Choice(heads, notes if is_kept or taken.any() or has_failed else None, facts)
 
 
-def warn_of_withdrawal(context: Context, file: Path, relearnt: Sequence[str], untaught: Sequence[str] = ()) -> None:
+def warn_of_withdrawal(context: Context, file: Path, facts: Mapping[str, Any]) -> None:
+    """Is called once the model has been renewed."""
+    relearnt = [name for name in facts["dropped_classes"] if name in facts["taught"]]
+    untaught = [name for name in facts["dropped_classes"] if name not in facts["known_classes"]]
     if relearnt:
         context.warn(
             f"A site that taught {', '.join(relearnt)} was withdrawn or muted, so {file} has that from the others now."
@@ -274,21 +300,23 @@ def heads_key(context: Context, backbone: Network) -> str:
     return fingerprint(backbone.identity, context.exchange.classes)
 
 
-def heads_in(context: Context, backbone: Network, load: Callable[[str], dict[str, Head]]) -> dict[str, Head]:
-    """Gives what `load` finds under the present key, or under one from before classes were appended."""
+def saved_heads(context: Context, backbone: Network) -> dict[str, Head]:
+    """Those of the last round, which may have been before classes were appended."""
     x = context.exchange
-    for classes in (len(x.classes), *x.earlier_class_counts):
-        if heads := load(fingerprint(backbone.identity, x.classes[:classes])):
-            return {name: head.widened(len(x.classes), single_label=x.single_label) for name, head in heads.items()}
+    for own in (x.classes[:count] for count in (len(x.classes), *x.earlier_class_counts)):
+        if heads := load_heads(context.settings.state / "heads.npz", fingerprint(backbone.identity, own)):
+            return _for_exchange(context, heads, own)
     return {}
 
 
-def saved_heads(context: Context, backbone: Network) -> dict[str, Head]:
-    return heads_in(context, backbone, partial(load_heads, context.settings.state / "heads.npz"))
+def noted_heads(context: Context, backbone: Network, triage: export.Triage) -> dict[str, Head]:
+    heads = unpacked(triage.notes.get("heads", ""), fingerprint(backbone.identity, triage.classes))
+    return _for_exchange(context, heads, triage.classes)
 
 
-def noted_heads(context: Context, backbone: Network, notes: Mapping[str, Any]) -> dict[str, Head]:
-    return heads_in(context, backbone, partial(unpacked, notes.get("heads", "")))
+def _for_exchange(context: Context, heads: Mapping[str, Head], own: Sequence[str]) -> dict[str, Head]:
+    x = context.exchange
+    return {name: head.for_classes(own, x.classes, single_label=x.single_label) for name, head in heads.items()}
 
 
 def export_stamp(file: Path) -> list[int]:

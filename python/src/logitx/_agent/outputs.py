@@ -154,6 +154,14 @@ class Outputs:
         return True
 
 
+def is_intact(item: Item) -> bool:
+    try:
+        item.verify()
+    except ManifestError:
+        return False
+    return True
+
+
 def _checked_path(item: Item | Case) -> Path:
     try:
         if isinstance(item, Item):

@@ -12,10 +12,10 @@ from pathlib import Path
 
 import numpy as np
 
-from .._errors import ManifestError
 from .._reference import File, Item
 from .._values import Doubles
 from .models import Network, fingerprint
+from .outputs import is_intact
 from .problems import UnreadableError
 
 _JITTER = 1 / 16
@@ -51,7 +51,7 @@ class Probe:
         """Tries a newly loaded function, on the `offered` items if the last ones are gone. Returns whether it could."""
         now, edition = self._ask(network, root), self.edition_of(network.files_digest)
         if now is None:
-            other = Probe([list(map(astuple, item.files)) for item in offered if _are_intact([item])])
+            other = Probe([list(map(astuple, item.files)) for item in offered if is_intact(item)])
             if (now := other._ask(network, root)) is None:
                 return False
             self.items = other.items
@@ -76,7 +76,7 @@ class Probe:
     def _ask(self, network: Network, root: Path) -> Doubles | None:
         """It is flat, and NaN for an item that the function fails on. It is None if that is so of all."""
         items = [Item(root, tuple(File(*file) for file in files)) for files in self.items]
-        if not _are_intact(items):
+        if not all(map(is_intact, items)):
             return None
         unread = np.full(network.width, np.nan)
         rows = [unread if isinstance(row, UnreadableError) else row for row in network.run([i.path for i in items])]
@@ -102,12 +102,3 @@ def _gaps(ours: Doubles, theirs: Doubles) -> Doubles:
     """The distances where both have a number. If there is no such place, they are infinitely far apart."""
     gaps = np.abs(ours - theirs) if len(ours) == len(theirs) else np.array([np.nan])
     return np.array([np.inf]) if np.isnan(gaps).all() else gaps[~np.isnan(gaps)]
-
-
-def _are_intact(items: Sequence[Item]) -> bool:
-    try:
-        for item in items:
-            item.verify()
-    except ManifestError:
-        return False
-    return True

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 
 from .._exchange import Credentials
+from .._reader import Reader
 from . import export
 from .earlier import EarlierModels, Entry
 from .problems import ProblemError
@@ -23,13 +24,14 @@ def obey(settings: Settings, arguments: argparse.Namespace, say: Callable[[str],
             say(f"The agent {'again' if was_held else 'already'} replaces {learner.export} when it learns a new model.")
             return
         export.refuse_foreign(learner.export)
-        present = models.keep_present()
+        present = models.keep_present(is_tried=False)
         if arguments.list:
             lines = [_described(entry) + " (in use)" * (entry == present) for entry in models.entries()]
             say("\n".join(lines) or f"There is no model in {models.folder} yet.")
             return
         wanted = _wanted(models, present, arguments.to)
-        models.go_back_to(wanted)
+        with Reader(x.credentials) as reader:  # it knows of appended classes, also offline
+            models.go_back_to(wanted, reader.exchange)
     say(f"{learner.export} is now {_described(wanted)}. Have your triage software load it again.")
     say("The agent leaves it as it is until you run: logitx-site rollback --resume")
 
@@ -46,9 +48,9 @@ def _chosen(settings: Settings, name: str | None) -> tuple[ExchangeSettings, Lea
 
 
 def _wanted(models: EarlierModels, present: Entry | None, number: int | None) -> Entry:
-    for entry in models.entries():
-        is_earlier = present is None or (entry.number < present.number and entry.weights != present.weights)
-        if entry.number == number or (number is None and is_earlier):
+    for entry in models.history() if number is None else models.entries():
+        is_another = not (present and present.is_tried and entry.weights == present.weights)
+        if entry.number == number or (number is None and is_another):
             return entry
     which = "earlier model" if number is None else f"model {number}"
     raise ProblemError(f"There is no {which} in {models.folder}. `logitx-site rollback --list` says what there is.")

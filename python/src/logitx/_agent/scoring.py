@@ -68,7 +68,7 @@ def _triage_logits(
     triage = export.present(settings.export, outputs.network, context.exchange, context.top.threads)
     if triage is None:
         return None
-    if heads := keeper.noted_heads(context, outputs.network, triage.notes):
+    if heads := keeper.noted_heads(context, outputs.network, triage):
         return heads["triage"].logits(table.rows)
     logits = np.zeros((len(table.rows), len(context.exchange.classes)))  # it has an earlier backbone
     logits[table.readable] = triage.logits([validation.items[row].path for row in table.readable], context.on_progress)

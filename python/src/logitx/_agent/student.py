@@ -25,11 +25,11 @@ from .._version import parse_version
 from . import export, keeper, learner
 from .context import Context
 from .earlier import EarlierModels
-from .head import Consensus, Head
+from .head import Consensus
 from .holds import Holds
 from .labels import RoundLabels
 from .models import fingerprint
-from .outputs import Outputs, Table
+from .outputs import Outputs, Table, is_intact
 from .settings import LearnerSettings
 from .strength import NO_LABELS, Teaching, withdrawn_from
 
@@ -125,9 +125,14 @@ def learn(
     x, backbone = context.exchange, outputs.network
     context.do("reading the reference items")
     shards = [shard for shard in shards if shard_table(outputs, shard) is not None]
-    if not shards or (table := shard_table(outputs, shards[0])) is None:
+    for shard in shards:
+        # The model is tried on these very files, so their saved features must not hide damage to them.
+        listed = reference.items(shard)
+        outputs.forget([item for item in listed if not is_intact(item)])
+        if table := shard_table(outputs, shard):
+            break
+    else:
         return {}
-    listed = reference.items(shards[0])
     features, paths = table.rows[table.readable], [listed[row].path for row in table.readable]
     context.refresh_labels(shards)
     context.do("learning from the consensus")
@@ -136,22 +141,17 @@ def learn(
         if not consensus.known.any() and not settings.export.exists():
             return {}
         learnt = dict.fromkeys(("kept", "triage"), learner.from_consensus_alone(features, consensus, x))
-        key, saved = keeper.heads_key(context, backbone), context.settings.state / "heads.npz"
 
-        def choose() -> tuple[dict[str, Head], dict[str, Any]]:
-            old = keeper.examine(context, settings, backbone, keeper.saved_heads(context, backbone), paths, features)
+        def choose(old: keeper.Exported) -> keeper.Choice:
             before = {} if old.logits is None else {**context.record.lesson, **old.notes}
             renewal = _Renewal(context, teaching, before, by_class=bool(old.heads) and not x.single_label)
             heads = learnt if renewal.taken.all() else keeper.with_classes(old.heads, learnt, renewal.taken)
-            if renewal.taken.any() or old.has_failed:
-                whole = {**renewal.notes, export.ECHO: True, "heads": keeper.packed(heads, key)}
-                export.write(settings.export, backbone, heads["triage"], x, context.top.threads, paths, features, whole)
-            renewal.warn(settings.export)
-            return heads, {**renewal.notes, **renewal.facts, "export_content": export.content_of(settings.export, x)}
+            notes = {**renewal.notes, export.ECHO: True} if renewal.taken.any() or old.has_failed else None
+            return keeper.Choice(heads, notes, renewal.notes | renewal.facts)
 
-        models = EarlierModels(context.settings, settings)
-        heads, facts = keeper.replace_export(context, models, teaching.labels, choose)
-        disk.replace(saved, learner.pack_heads(key, heads))
+        heads, facts = keeper.replace_export(context, settings, backbone, teaching.labels, paths, features, choose)
+        packed = learner.pack_heads(keeper.heads_key(context, backbone), heads)
+        disk.replace(context.settings.state / "heads.npz", packed)
         facts.pop("versions", None)  # the file has them, and the record is saved every few seconds
         return {**facts, "reference_items": len(teaching.labels)}
 
@@ -171,10 +171,9 @@ class _Renewal:
         taken = ~held if by_class else np.full(len(classes), discredited.any() or not held.any())
         known = list(compress(classes, np.where(taken, labelled, was_known)))
         weaker = compress(classes, held & ~taken & ~from_cases)
-        self._context = context
         self.taken: NDArray[np.bool_] = taken
         self.discredited = list(compress(classes, discredited))
-        self.facts = holds.facts(taken, taken)
+        self.facts = holds.facts(taken, taken) | {"dropped_classes": self.discredited}
         self.notes: dict[str, Any] = {
             "known_classes": known,
             "borrowed_classes": list(compress(classes, np.where(taken, labelled, was_borrowed))),
@@ -185,13 +184,6 @@ class _Renewal:
             "withdrawals": holds.marks,
             **teaching.notes(before, taken, labelled),
         }
-
-    def warn(self, file: Path) -> None:
-        """Is called once the model has been renewed."""
-        known = self.notes["known_classes"]
-        relearnt = [name for name in self.discredited if name in known]
-        untaught = [name for name in self.discredited if name not in known]
-        keeper.warn_of_withdrawal(self._context, file, relearnt, untaught)
 
 
 class CommandNotes:
@@ -228,7 +220,7 @@ class CommandNotes:
             file.unlink()
         self._context.record.lesson = {name: fact for name, fact in self._notes.items() if name != "versions"}
         self._context.record.lesson |= self._renewal.facts
-        self._renewal.warn(model.file)
+        keeper.warn_of_withdrawal(self._context, model.file, self._context.record.lesson)
 
 
 def _read_notes(file: Path) -> dict[str, Any] | None:

@@ -9,14 +9,14 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from .._database import SMALL_LOG_BYTES
-from .._errors import ManifestError, RefusedError, UnreachableError
+from .._errors import RefusedError, UnreachableError
 from .._reference import File, Item, Reference, validation_part
 from .._site import Site
 from .archives import DamagedError
 from .context import Context
 from .downloads import Limits, TimeUpError
 from .models import fingerprint
-from .outputs import Outputs, Table, saved_bytes
+from .outputs import Outputs, Table, is_intact, saved_bytes
 from .problems import ProblemError, count
 from .room import NoRoomError, bytes_in
 from .stock import Stock
@@ -170,7 +170,7 @@ class Supply:
     def table(self, outputs: Outputs, subject: str, part: File, items: list[Item]) -> Table:
         """Gives the outputs for the items of a part. Those that the disk has damaged or lost are fetched again."""
         table = outputs.table(items, self._context.on_progress)
-        if self.stock.can_fetch(part) and any(not _is_intact(items[row]) for row in table.unreadable):
+        if self.stock.can_fetch(part) and any(not is_intact(items[row]) for row in table.unreadable):
             self._context.do(f"fetching damaged items of {subject} again")
             try:
                 self._fetch(part, len(items))
@@ -298,11 +298,3 @@ class Supply:
             raise
         finally:
             self._left_s -= time.monotonic() - began
-
-
-def _is_intact(item: Item) -> bool:
-    try:
-        item.verify()
-    except ManifestError:
-        return False
-    return True
