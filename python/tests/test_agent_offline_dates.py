@@ -10,8 +10,7 @@ from test_agent import SHARDS, Clinic, make_clinic
 
 from lab import agents
 from lab.cluster import Cluster, Link
-from lab.known_bug import known_bug
-from logitx._agent import agent, context, settings
+from logitx._agent import agent, context, settings, uptime
 
 PERIOD_S = 3600
 
@@ -31,6 +30,10 @@ def start(clinic: Clinic) -> agent.Agent:
     return agent.Agent(settings.load(clinic.folder / "site.toml"))
 
 
+def restart_the_box(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(uptime, "now", lambda: uptime.Moment("another boot", time.monotonic()))
+
+
 def turn_offline(opened: agent.Agent, link: Link) -> None:
     link.do("down")
     with pytest.MonkeyPatch.context() as patch:
@@ -47,7 +50,8 @@ def test_a_model_that_is_first_seen_offline_is_as_old_as_the_time_since(clinic: 
             turn_offline(opened, link)
         if periods_offline:
             record = agents.record(clinic.credentials)
-            record["seen_offline"] = dict.fromkeys(record["seen_offline"], time.time() - periods_offline * PERIOD_S)
+            [seen] = record["seen_offline"].values()
+            seen[1] -= periods_offline * PERIOD_S
             (clinic.folder / "clinic.json.agent/record.json").write_text(json.dumps(record))
         with start(clinic).opened() as opened:
             assert opened.once() == (not periods_offline)
@@ -74,18 +78,37 @@ def test_a_clock_that_stood_still_while_the_box_was_off_does_not_make_the_model_
     with closing(Link(clinic.credentials)) as link:
         with start(clinic).opened() as opened:
             turn_offline(opened, link)
+        restart_the_box(monkeypatch)
         with start(clinic).opened() as opened:
             assert not opened.once()
     assert clinic.listed()["receipts"] == SHARDS
 
 
-@known_bug("SITE-81: neither clock shows the time that has passed", symptom=f"^assert {2 * SHARDS} == {SHARDS}$")
-def test_a_clock_that_ran_ahead_and_then_stood_still_does_not_make_the_model_new(clinic: Clinic) -> None:
+def test_a_clock_that_ran_ahead_and_then_stood_still_does_not_make_the_model_new(
+    clinic: Clinic, monkeypatch: pytest.MonkeyPatch
+) -> None:
     """The clock was ten periods ahead when the model was seen, and the box was then off for just as long."""
     with closing(Link(clinic.credentials)) as link:
         with start(clinic).opened() as opened:
             turn_offline(opened, link)
         clinic.pass_generations(10)
+        restart_the_box(monkeypatch)
         with start(clinic).opened() as opened:
             opened.once()
+        assert clinic.listed()["receipts"] == SHARDS
+        assert "--new-model" in agents.record(clinic.credentials)["age_problem"]
+        agents.command(clinic.folder, "run", "--once", "--new-model")
+        clinic.pass_generations(10)
+        assert "is stale" in agents.command(clinic.folder, "run", "--once", "--new-model", ok=False)
+
+
+def test_a_period_that_is_lengthened_meanwhile_does_not_make_the_model_new(
+    clinic: Clinic, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with closing(Link(clinic.credentials)) as link, start(clinic).opened() as opened:
+        monkeypatch.setattr(context.Context, "period_s", 0.001)
+        turn_offline(opened, link)
+        clinic.pass_generations(10)
+        monkeypatch.setattr(context.Context, "period_s", PERIOD_S)
+        assert not opened.once()
     assert clinic.listed()["receipts"] == SHARDS

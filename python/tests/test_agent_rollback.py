@@ -195,8 +195,11 @@ STEPS = ["teach"] * 3 + ["round"] * 4 + ["back"] * 2 + ["resume", "away", "withd
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_the_exported_file_follows_a_small_model_of_the_rules(cluster: Cluster, tmp_path: Path, seed: int) -> None:
+def test_the_exported_file_follows_a_small_model_of_the_rules(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
     """One hospital teaches c2 a constant, which is another each time. So the file shows which lesson it has."""
+    monkeypatch.setattr("logitx._agent.earlier._SPANS_S", ())  # or midnight would keep a further model
     box, rng = Box(cluster, tmp_path), np.random.default_rng(seed)
     lessons, published, struck_out, is_held, is_damaged = 0, None, 0, False, False
     in_use: list[tuple[int | None, str]] = []
@@ -241,7 +244,7 @@ def test_the_exported_file_follows_a_small_model_of_the_rules(cluster: Cluster, 
             elif step == "round" and not is_held and (is_done or fault == "cut"):
                 last = in_use[-1][0] if in_use else None
                 assert fault == "cut" or exported()[0] == (published or (last if last and last > struck_out else None))
-                in_use = [*(model for model in in_use if model != exported()), exported()]
+                in_use = [*(model for model in in_use if model != exported()), exported()][-3:]
             assert is_done or fault or (step == "back" and len(in_use) == 1), box.status()
             is_damaged = is_damaged and box.file.read_bytes() == before and not is_done
         assert is_damaged or not in_use or exported() == in_use[-1]

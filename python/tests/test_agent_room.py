@@ -61,7 +61,7 @@ CASES: Any = [Parts(path=Path(f"{number}.png"), stamp=0) for number in range(800
 @pytest.mark.parametrize("width", [14, 200, 480, 512, 768, 1024, 1280, 2048])
 def test_saved_outputs_take_no_more_than_is_reckoned(tmp_path: Path, width: int) -> None:
     taken: list[int] = []
-    with closing(open_outputs(tmp_path, width, "a", Parts(take=lambda size, _: taken.append(size)))) as saved:
+    with closing(open_outputs(tmp_path, width, "a", Parts(take=lambda size, *_: taken.append(size)))) as saved:
         saved.table(CASES)
     empty_bytes = 6 * 4096
     assert 0.8 * sum(taken) < bytes_in(tmp_path) < sum(taken) + empty_bytes
@@ -71,7 +71,7 @@ def test_a_new_model_needs_no_room_for_what_the_last_one_took(tmp_path: Path) ->
     with closing(open_outputs(tmp_path, 512, "a", Parts(take=lambda *_: None))) as saved:
         saved.table(CASES)
     taken: list[int] = []
-    with closing(open_outputs(tmp_path, 512, "b", Parts(take=lambda size, _: taken.append(size)))) as saved:
+    with closing(open_outputs(tmp_path, 512, "b", Parts(take=lambda size, *_: taken.append(size)))) as saved:
         assert (tmp_path / "outputs.sqlite-wal").stat().st_size < 100_000  # nor any to discard them
         with saved._database.read() as db, closing(sqlite3.connect(":memory:")) as usual:
             assert (
@@ -105,11 +105,11 @@ def test_room_is_left_for_the_exported_model(cluster: Cluster, tmp_path: Path, m
     make_learner(cluster, tmp_path, 512)
     (tmp_path / "reference").mkdir()
     backbone_bytes = (tmp_path / "backbone.onnx").stat().st_size
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: (0, 0, 3 * backbone_bytes))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (0, 0, 5 * backbone_bytes))
     room = Room(settings.load(tmp_path / "site.toml"))
-    room.take(backbone_bytes, "items")
+    room.take(backbone_bytes, "items", tmp_path)
     with pytest.raises(NoRoomError):
-        room.take(2 * backbone_bytes, "items")
+        room.take(2 * backbone_bytes, "items", tmp_path)
 
 
 @pytest.mark.parametrize(

@@ -95,7 +95,8 @@ class Network:
             with logitx.Site(file) as site:
                 scored = logits(self.validation) if self.validated else None
                 model = site.new_model(site.generation(), [99, 0, 0] if away else None, scored)
-                site.submit(model, 0, logits=fault(logits(self.reference)))
+                given = fault(logits(self.reference))
+                site.submit(model, 0, logits=given * [1, np.nan, np.nan] if away else given)
                 assert [type(answer) for answer in site.flush()] == [logitx.Receipt]
 
     def command(self, *words: object, ok: bool = True) -> str:

@@ -131,3 +131,21 @@ def test_mistakes_spend_no_code_and_replace_no_other_file(cluster: Cluster, exch
         join(code, other, print)
     join(code, None, print)
     assert (files(), other.read_text()) == (["ann.json", f"{exchange}-ann.json"], before)
+
+
+def test_an_interrupted_join_can_be_repeated_after_another_has_taken_its_name(
+    cluster: Cluster, exchange: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    code, call = invite(cluster, exchange, "ann")["ann"], Link.call
+
+    def crash_after(*args: Any, **request: Any) -> None:
+        call(*args, **request)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Link, "call", crash_after)
+        with pytest.raises(KeyboardInterrupt):
+            join(code, None, print)
+    cluster.enrol(cluster.exchange(), Path("ann.json").absolute())
+    join(code, None, print)
+    assert files() == ["ann.json", f"{exchange}-ann.json"]

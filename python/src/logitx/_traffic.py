@@ -66,9 +66,9 @@ class CountedStream(httpcore.NetworkStream):
     def start_tls(
         self, ssl_context: ssl.SSLContext, server_hostname: str | None = None, timeout: float | None = None
     ) -> httpcore.NetworkStream:
-        secured = self._stream.start_tls(ssl_context, server_hostname, timeout)
-        TRAFFIC.add(_HANDSHAKE_SENT_BYTES, _HANDSHAKE_RECEIVED_BYTES)
-        return CountedStream(secured)
+        TRAFFIC.check()
+        TRAFFIC.add(_HANDSHAKE_SENT_BYTES, _HANDSHAKE_RECEIVED_BYTES)  # one that fails takes about as much
+        return CountedStream(self._stream.start_tls(ssl_context, server_hostname, timeout))
 
     def get_extra_info(self, info: str) -> Any:
         return self._stream.get_extra_info(info)

@@ -56,8 +56,6 @@ class Context:
         self.record = Record.load(settings.state)
         self.described: dict[str, Any] = client._credentials.description
         """The exchange, as the coordinator last described it."""
-        self.seen_offline: dict[str, float] = {}
-        """As in the record, but by a clock that is never set, and only for what this process has seen."""
         self.shards_wanted = settings.shards or self.exchange.shards
         """How many the settings and the coordinator allow. Items that have gone missing do not lower it."""
         self.gives_support = True

@@ -235,7 +235,7 @@ class Downloader:
             )
         try:
             # It needs as much again to be unpacked.
-            self._room.take(block_bytes, f"the {size(total)} of {url}", leaving_bytes=2 * total - end)
+            self._room.take(block_bytes, f"the {size(total)} of {url}", self._folder, leaving_bytes=2 * total - end)
         except NoRoomError as error:
             if limits.is_usual(total):
                 raise

@@ -121,10 +121,15 @@ class EarlierModels:
         return uses
 
     def _note(self, use: _Use) -> None:
-        uses = self._uses()
-        if uses[-1:] != [use] or not self._list.exists():
+        kept = {entry.digest for entry in self.entries()}
+        uses = [earlier for earlier in self._uses() if earlier.digest in kept]
+        self._save(uses if uses[-1:] == [use] else [*uses, use])
+
+    def _save(self, uses: Sequence[_Use]) -> None:
+        content = json.dumps(list(map(asdict, uses))).encode()
+        if not self._list.exists() or self._list.read_bytes() != content:
             disk.delete_unfinished(self._list)
-            disk.replace(self._list, json.dumps([asdict(each) for each in (*uses, use)]).encode())
+            disk.replace(self._list, content)
         self._marker.unlink(missing_ok=True)
 
     def history(self) -> list[Entry]:
@@ -156,7 +161,14 @@ class EarlierModels:
         disk.delete_unfinished(self._export)
         if not hold:  # a rollback must not lose the model that it is after
             self.tidy()
-        disk.replace(self._export, content, prepare)
+        digest, uses = self._digest(), self._uses()
+        try:
+            disk.replace(self._export, content, prepare)
+        except OSError:
+            with suppress(OSError):  # or later damage to the file would hide that the last line is void
+                if self._digest() == digest:
+                    self._save(uses)
+            raise
 
     def keep_present(self, *, is_tried: bool) -> Entry | None:
         """For a file that may not have come by `install`. Gives None if there is none that reads as the agent's."""

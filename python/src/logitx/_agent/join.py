@@ -65,13 +65,17 @@ class _Invitation:
 
 def join(code: str, file: Path | None, say: Callable[[str], None]) -> None:
     invitation = _Invitation.read(code)
+    is_named = file is not None
     file = file or _choose_file(invitation)
     is_new = not file.exists()
     if not is_new and not invitation.is_for(file, of_any_authority=True):
         raise ProblemError(f"{file} is not for {invitation.name} in {invitation.exchange}. Name another file.")
 
     # The token is on the disk before the cluster hears of it, so a lost answer or a power cut cannot spend the code.
-    pending = file.with_name(f"{file.name}.joining-{_hash(invitation.secret)[:8]}")
+    ending = f".joining-{_hash(invitation.secret)[:8]}"
+    pending = file.with_name(file.name + ending)
+    if not is_named:  # an earlier try may have chosen another name
+        pending = next(Path().glob(f"*{ending}"), pending)
     if not pending.exists():
         disk.replace(pending, b"lx_" + base64.b32encode(secrets.token_bytes(20)))
     token = pending.read_text()

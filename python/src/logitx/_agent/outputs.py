@@ -144,7 +144,7 @@ class Outputs:
         with self._database.read() as db:
             reusable = db.execute("PRAGMA freelist_count").fetchone()[0] * _PAGE_BYTES  # what an earlier model took
         try:
-            self._room.take(max(0, needed - reusable), "the model's outputs")
+            self._room.take(max(0, needed - reusable), "the model's outputs", self._path.parent)
         except NoRoomError:
             return False
         with self._database.write() as db:

@@ -5,7 +5,7 @@ import importlib
 from pathlib import Path
 from typing import Any
 
-from .._errors import CredentialsError, LogitxError, SpoolError
+from .._errors import CredentialsError, LogitxError, SpoolError, without_secrets
 
 COORDINATOR_WARNS = "The coordinator warns:"
 WITHDRAWN = "The operator has withdrawn this site, so its uploads are refused. Ask the operator why."
@@ -54,7 +54,8 @@ def explain(error: Exception, credentials: Path) -> str:
         return f"{error}. Check that the file is there, and that this user may use it."
     if isinstance(error, LogitxError):
         return str(error)
-    return f"The agent has met an error that it did not expect ({error!r}). Please send its log to the operator."
+    shown = without_secrets(repr(error))
+    return f"The agent has met an error that it did not expect ({shown}). Please send its log to the operator."
 
 
 def count(number: int, noun: str) -> str:

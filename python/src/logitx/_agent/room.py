@@ -32,10 +32,10 @@ class Room:
         """Between two counts, what is taken is only added up."""
         self._used_bytes = None
 
-    def take(self, size_bytes: int, purpose: str, *, leaving_bytes: int = 0) -> None:
-        """Raises `NoRoomError` unless there is room for this much more, and `leaving_bytes` beside it."""
+    def take(self, size_bytes: int, purpose: str, *folders: Path, leaving_bytes: int = 0) -> None:
+        """Raises `NoRoomError` unless these folders have room for this much more, and `leaving_bytes` beside it."""
         needed = size_bytes + leaving_bytes
-        for folder in filter(Path.exists, self._folders):
+        for folder in map(_existing, folders):
             total, _, free = shutil.disk_usage(folder)
             if free < needed + self._export_bytes() + min(_RESERVE_BYTES, total * _RESERVE_SHARE):
                 raise NoRoomError(
@@ -54,9 +54,9 @@ class Room:
             )
         self._used_bytes += size_bytes
 
-    def check_files(self, files: int, purpose: str) -> None:
+    def check_files(self, files: int, purpose: str, *folders: Path) -> None:
         """Raises `NoRoomError` unless so many more files can be made. A disk can run out of inodes before bytes."""
-        for folder in filter(Path.exists, self._folders) if sys.platform != "win32" else ():
+        for folder in map(_existing, folders) if sys.platform != "win32" else ():
             disk = os.statvfs(folder)
             if disk.f_files and disk.f_favail < files + _RESERVE_FILES:
                 raise NoRoomError(
@@ -65,9 +65,14 @@ class Room:
                 )
 
     def _export_bytes(self) -> int:
-        """What is still needed for the exported file, which contains the backbone and is replaced by renaming."""
+        """What is still needed for the exported file and its copy. The next two are written beside them."""
         learning = [(x.model.file, x.learner.export) for x in self._settings.exchanges if x.learner]
-        return sum(max(0, 2 * _size_of(backbone) - _size_of(export)) for backbone, export in learning)
+        return sum(max(0, 4 * _size_of(backbone) - 2 * _size_of(export)) for backbone, export in learning)
+
+
+def _existing(folder: Path) -> Path:
+    """The folder, or the one in which it will be made."""
+    return next(filter(Path.exists, (folder, *folder.parents)))
 
 
 def _size_of(file: Path) -> int:

@@ -8,6 +8,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
+import httpx
+
 from .._database import SMALL_LOG_BYTES
 from .._errors import RefusedError, UnreachableError
 from .._reference import File, Item, Reference, validation_part
@@ -27,6 +29,8 @@ _LOGS_BYTES = 2 * SMALL_LOG_BYTES
 _FILES_AN_ITEM = 2
 """An ECG has a header and its samples."""
 _INDEX_LINE_BYTES = 100
+_MOST_FAILURES = 3
+"""After so many errors in one turn, the fault is taken to be the whole web server's."""
 _NO_ROOM_S = 86400.0
 """How long the site asks for no more shards after it has found no room for them, unless plenty is freed."""
 
@@ -135,8 +139,10 @@ class Supply:
             self._no_room = None
         self._assign(kind, here)
         lacking = [shard for shard in context.record.assigned if shard not in here]
+        failed = context.record.failed_shards = [shard for shard in context.record.failed_shards if shard in lacking]
+        failures = 0
         is_time_up = self._left_s <= 0
-        for shard in lacking:
+        for shard in [*(shard for shard in lacking if shard not in failed), *failed]:
             if is_time_up or self._no_room:
                 break
             if not self._has_data() and not self.stock.in_folder(reference.part(shard)):
@@ -144,6 +150,7 @@ class Supply:
                 continue
             context.record.held = len(here.intersection(context.record.assigned))
             context.do(f"fetching the items of shard {shard}")
+            begun_bytes = self._begun_bytes()
             try:
                 self._make_room(here)
                 self._fetch(reference.part(shard), context.exchange.items_per_shard)
@@ -158,7 +165,12 @@ class Supply:
             except UnreachableError as error:
                 context.warn(f"The items of some shards are still to be fetched, and the agent will try again: {error}")
                 self.is_waiting = True
-                break
+                if self._begun_bytes() > begun_bytes:
+                    break  # it has got somewhere, so it goes on first
+                failed[:] = [*(other for other in failed if other != shard), shard]
+                failures += 1
+                if failures == _MOST_FAILURES or not isinstance(error.__cause__, httpx.HTTPStatusError):
+                    break
             except ProblemError as error:
                 context.complain(str(error))
         if self._no_room:
@@ -171,13 +183,30 @@ class Supply:
         """Gives the outputs for the items of a part. Those that the disk has damaged or lost are fetched again."""
         table = outputs.table(items, self._context.on_progress)
         if self.stock.can_fetch(part) and any(not is_intact(items[row]) for row in table.unreadable):
-            self._context.do(f"fetching damaged items of {subject} again")
-            try:
-                self._fetch(part, len(items))
-            except (ProblemError, UnreachableError) as error:
-                self._context.warn(f"Damaged items of {subject} could not be fetched again: {error}")
+            self._mend(subject, part, len(items))
             table = outputs.table(items, self._context.on_progress)
         return self._context.accept(subject, table)
+
+    def intact_items(self, shard: int) -> dict[int, Item]:
+        """By their rows, for a program that does not check them itself. Damaged ones are fetched again, or left out."""
+        part, items = self.reference.part(shard), self.reference.items(shard)
+        damaged = [row for row, item in enumerate(items) if not is_intact(item)]
+        if damaged and self.stock.can_fetch(part):
+            self._mend(f"shard {shard}", part, len(items))
+            damaged = [row for row in damaged if not is_intact(items[row])]
+        if damaged:
+            self._context.warn(
+                f"The training lacks {count(len(damaged), 'damaged item')} of shard {shard}, such as "
+                f"{items[damaged[0]].path}. Copy them again."
+            )
+        return {row: item for row, item in enumerate(items) if row not in damaged}
+
+    def _mend(self, subject: str, part: File, items: int) -> None:
+        self._context.do(f"fetching damaged items of {subject} again")
+        try:
+            self._fetch(part, items)
+        except (ProblemError, UnreachableError) as error:
+            self._context.warn(f"Damaged items of {subject} could not be fetched again: {error}")
 
     def _assign(self, kind: str, here: set[int]) -> None:
         context, record = self._context, self._context.record
@@ -250,8 +279,8 @@ class Supply:
         needed = max(0, saved + begun - bytes_in(context.settings.state) - bytes_in(context.settings.spool))
         unpacked = self._items_bytes(new_items)
         needed += unpacked + max(0, unpacked - begun)  # packed too
-        context.room.take(0, "another shard", leaving_bytes=needed)
-        context.room.check_files(_FILES_AN_ITEM * new_items, "another shard")
+        context.room.take(0, "another shard", context.settings.reference, context.settings.state, leaving_bytes=needed)
+        context.room.check_files(_FILES_AN_ITEM * new_items, "another shard", context.settings.reference)
 
     def _new_items(self, shards: int) -> int:
         """Those of so many shards and of one validation set."""

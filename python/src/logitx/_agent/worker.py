@@ -83,7 +83,7 @@ def _answer(predict: Callable[[list[Path]], Any], paths: list[str], classes: lis
             output = output[[name or columns[0] for name in classes]]
         elif not _is_unnamed(columns):
             return {"unusable": f"its columns are {columns}, and classes under [model] is {classes}"}
-        table = np.asarray(output, np.float32)
+        table = np.ma.array(output, np.float32).filled(np.nan)  # a mask hides what is no prediction
     except Exception as error:
         return {"unusable": str(error)}
     return {"shape": table.shape, "values": table.tobytes().hex()}
