@@ -1,6 +1,6 @@
 # L-58. An undone shard's predictions counted for a new one that was pinned to other items
 
-State: fixed.
+State: open.
 
 **Found by** a reading of the code, and then shown by an independent check of restores.
 
@@ -8,8 +8,8 @@ State: fixed.
 
 **Cause.** A model with no manifest fitted any.
 
-**Fix.** Predictions for an appended shard that were made with no pin get `wrong_exchange` if the site next finds the cluster both restored and pinned. That also refuses those whose items were the same, since nothing shows it.
+**Fix, in part.** Predictions for an appended shard that were made with no pin get `wrong_exchange` if the site next finds the cluster both restored and pinned. That also refuses those whose items were the same, since nothing shows it.
 
 Nothing can tell which items an unpinned model saw. If the site connects while the shard is back and there is still no pin, the shard is taken to be the same, as the guide tells the operator to make it.
 
-**Test.** `test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned`.
+**Test.** `test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned`. The one whose name ends in `_later` is expected to fail.

@@ -13,7 +13,9 @@ from steps import drain, outcomes, submit
 
 import logitx
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx import _reader, _sender
+from logitx._made_for import Fit, Verdict
 
 ITEMS = 4
 
@@ -146,6 +148,31 @@ def test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned(scene: Scene) 
     scene.set("--shards", 3)
     scene.pin("abc")
     assert scene.connect() == {0: "receipt", 2: "wrong_exchange"}
+
+
+@known_bug("L-58: without a pin, nothing names a shard's items", symptom="^it counts for the pinned items")
+def test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned_later(scene: Scene) -> None:
+    scene.back_up()
+    scene.set("--shards", 3)
+    scene.upload([2])
+    scene.restore()
+    scene.set("--shards", 3)
+    scene.connect()
+    scene.pin("abc")
+    with logitx.Reader(scene.file) as reader:
+        assert np.isnan(reader.labels([2])).all(), "it counts for the pinned items"
+
+
+@known_bug("L-56: an earlier client does not say what its classes were", symptom="^the fracture counts as a hernia")
+def test_an_earlier_clients_uploads_do_not_go_to_another_class(scene: Scene, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Such a client compares nothing, and names no incarnation."""
+    monkeypatch.setattr(_sender.Sender, "_compare", lambda _s, _m, shards: ([Verdict(Fit.FITS) for _ in shards], None))
+    scene.back_up()
+    scene.set("--add-class", "fracture")
+    scene.upload([0])
+    scene.restore()
+    scene.set("--add-class", "hernia")
+    assert scene.connect() != {0: "receipt"}, "the fracture counts as a hernia"
 
 
 def test_an_extended_manifest_may_become_the_first_pin(scene: Scene) -> None:
