@@ -88,10 +88,11 @@ func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 	noteExpiry(&s, refusals)
 	lost := map[string]bool{} // zones, or without zones, nodes
 	for i, n := range s.Nodes {
-		if refusals[i] != nil {
+		_, isClosed := errors.AsType[*net.OpError](refusals[i])
+		if refusals[i] != nil && (!isClosed || n.State == wire.NodeHealthy) { // any other node is not counted on, and may have closed its port
 			lost[cmp.Or(n.Zone, n.Name)] = true
 			why := "These credentials do not trust the certificate"
-			if _, unreachable := errors.AsType[*net.OpError](refusals[i]); unreachable {
+			if isClosed {
 				why = "Nothing answers at the public address"
 			}
 			s.Summary = append(s.Summary, fmt.Sprintf("%s of %s, so it counts as lost: %v.", why, n.Name, refusals[i]))

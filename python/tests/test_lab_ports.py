@@ -3,18 +3,19 @@
 import json
 import socket
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
 from lab.cluster import Cluster
 
 
-def address_of(cluster, node):
+def address_of(cluster: Cluster, node: str) -> str:
     nodes = json.loads((cluster.directory / f"{node}.json").read_text())["nodes"]
-    return next(n["peer"] for n in nodes if n["name"] == node)
+    return next(str(n["peer"]) for n in nodes if n["name"] == node)
 
 
-def test_the_ports_stay_reserved_after_a_restore_and_a_replacement(tmp_path):
+def test_the_ports_stay_reserved_after_a_restore_and_a_replacement(tmp_path: Path) -> None:
     with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
         cluster.run("backup", tmp_path / "backup")
         cluster.restore(tmp_path / "backup")
