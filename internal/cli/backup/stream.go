@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/cli/client"
@@ -14,8 +15,8 @@ import (
 // checked, so whatever a failure leaves there is not taken for a whole backup.
 func Stream(ctx context.Context, c *client.Client, w io.Writer, timeout time.Duration, allowMissing bool) (Summary, error) {
 	out := &laggingWriter{to: w}
-	s, err := fetch(ctx, c, timeout, allowMissing, func() (io.Writer, error) {
-		if out.begun {
+	s, err := fetch(client.WithLastTry(ctx, out.begun.Load), c, timeout, allowMissing, func() (io.Writer, error) {
+		if out.begun.Load() {
 			return nil, errors.New("the backup broke off, and a stream cannot begin again\nNext: repeat the command")
 		}
 		out.held = out.held[:0]
@@ -24,7 +25,7 @@ func Stream(ctx context.Context, c *client.Client, w io.Writer, timeout time.Dur
 	if err == nil {
 		_, err = w.Write(out.held)
 	}
-	if err != nil && out.begun {
+	if err != nil && out.begun.Load() {
 		err = fmt.Errorf("what was written is not a whole backup: %w", err)
 	}
 	return s, err
@@ -37,7 +38,7 @@ const heldBytes = 1 << 20
 type laggingWriter struct {
 	to    io.Writer
 	held  []byte
-	begun bool
+	begun atomic.Bool
 }
 
 func (w *laggingWriter) Write(b []byte) (int, error) {
@@ -45,7 +46,7 @@ func (w *laggingWriter) Write(b []byte) (int, error) {
 	if len(w.held) < 4*heldBytes {
 		return len(b), nil
 	}
-	w.begun = true
+	w.begun.Store(true)
 	// The node's answer is not read during a write, so one that takes long on a slow pipe would have the node give up.
 	passed := min(len(w.held)-heldBytes, len(b))
 	if _, err := w.to.Write(w.held[:passed]); err != nil {

@@ -14,11 +14,11 @@ func TestAStreamHoldsItsEndBackAndLosesNothing(t *testing.T) {
 	for rest := whole; len(rest) > 0; {
 		n, _ := w.Write(rest[:min(len(rest), 1+rand.IntN(heldBytes))])
 		rest = rest[n:]
-		if w.begun != (out.Len() > 0) || w.begun && len(w.held) < heldBytes {
+		if w.begun.Load() != (out.Len() > 0) || w.begun.Load() && len(w.held) < heldBytes {
 			t.Fatalf("%d bytes have passed, and %d are held", out.Len(), len(w.held))
 		}
 	}
-	if !w.begun || !bytes.Equal(append(out.Bytes(), w.held...), whole) {
+	if !w.begun.Load() || !bytes.Equal(append(out.Bytes(), w.held...), whole) {
 		t.Error("the stream has other bytes than were written")
 	}
 }

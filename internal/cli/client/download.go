@@ -21,6 +21,9 @@ const maxBreaks = 5
 // otherNodeWait is how long Download waits for each of the other nodes, once a slow one has offered to serve.
 const otherNodeWait = 2 * time.Second
 
+// frozenAfter is how long a node may send nothing of a long answer, and how long it then has to show that it is alive.
+const frozenAfter = 3 * time.Second
+
 // Progress is told how a Download is getting on. Its figures begin again if the answer has to.
 type Progress struct {
 	// Prepared is told how far the node is from the first byte, and Received how many have come.
@@ -44,6 +47,13 @@ func progressOf(ctx context.Context) Progress {
 		p.Received = func(int64) {}
 	}
 	return p
+}
+
+type lastTryKey struct{}
+
+// WithLastTry has the downloads under a context wait out a frozen node whenever isLast says that they could not begin again.
+func WithLastTry(ctx context.Context, isLast func() bool) context.Context {
+	return context.WithValue(ctx, lastTryKey{}, isLast)
 }
 
 // Download passes a long answer to read, which starts afresh at a node that serves whenever the answer breaks off.
@@ -108,10 +118,20 @@ func (c *Client) downloadAt(ctx context.Context, node int, path string, idleTime
 	defer cancel(nil)
 	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
 	defer idleTimer.Stop()
+	quiet := time.NewTimer(frozenAfter)
+	go c.leaveIfFrozen(ctx, node, quiet, cancel)
+	listen := func() {
+		idleTimer.Reset(idleTimeout)
+		quiet.Reset(frozenAfter)
+	}
+	pause := func() {
+		idleTimer.Stop()
+		quiet.Stop()
+	}
 	progress := progressOf(ctx)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
 		if percent, err := strconv.Atoi(header.Get(wire.HeaderProgress)); err == nil {
-			idleTimer.Reset(idleTimeout)
+			listen()
 			progress.Prepared(percent)
 		}
 		return nil
@@ -129,21 +149,50 @@ func (c *Client) downloadAt(ctx context.Context, node int, path string, idleTime
 		return context.Cause(ctx) == errSilent, fmt.Errorf("%w: %w", errBrokeOff, err)
 	}
 	defer resp.Body.Close()
-	return true, read(&watchedBody{Reader: resp.Body, idleTimer: idleTimer, idleTimeout: idleTimeout, progress: progress})
+	return true, read(&watchedBody{Reader: resp.Body, listen: listen, pause: pause, progress: progress})
+}
+
+// leaveIfFrozen ends a download that is quiet, if its node answers nothing else either while another does.
+// The caller's timeout cannot do that job: it must be long enough for a node that only works slowly.
+func (c *Client) leaveIfFrozen(ctx context.Context, node int, quiet *time.Timer, cancel context.CancelCauseFunc) {
+	isLast, _ := ctx.Value(lastTryKey{}).(func() bool)
+	answers := func(node int) bool {
+		asking, stop := context.WithTimeout(ctx, frozenAfter)
+		defer stop()
+		err := c.CallAt(asking, node, http.MethodGet, "/healthz", nil, nil)
+		return err == nil || wire.AsRefusal(err) != nil
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-quiet.C:
+		}
+		if isLast != nil && isLast() {
+			return
+		}
+		for i := 1; i < c.Nodes() && !answers(node); i++ {
+			if answers((node + i) % c.Nodes()) {
+				cancel(errSilent)
+				return
+			}
+		}
+		quiet.Reset(frozenAfter)
+	}
 }
 
 // watchedBody marks its errors, to tell them from those of whoever reads it.
 type watchedBody struct {
 	io.Reader
-	idleTimer   *time.Timer
-	idleTimeout time.Duration
-	progress    Progress
-	received    int64
+	// The time between pause and listen is the reader's own, and no silence.
+	listen, pause func()
+	progress      Progress
+	received      int64
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
-	b.idleTimer.Reset(b.idleTimeout)
-	defer b.idleTimer.Stop()
+	b.listen()
+	defer b.pause()
 	n, err := b.Reader.Read(p)
 	b.received += int64(n)
 	b.progress.Received(b.received)

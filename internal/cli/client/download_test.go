@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/pem"
 	"io"
 	"net/http"
@@ -29,6 +30,32 @@ func TestADownloadGoesOnAtAnotherNodeIfItsAnswerNeverBegins(t *testing.T) {
 		return err
 	})
 	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADownloadLeavesAFrozenNodeLongBeforeItsTimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a frozen node")
+	}
+	t.Parallel()
+	const path = "/v1/backup"
+	var frozen atomic.Int32
+	frozen.Store(-1)
+	cluster := &fakeCluster{onRequest: func(node int, r *http.Request) *wire.Refusal {
+		if r.URL.Path == path {
+			frozen.CompareAndSwap(-1, int32(node))
+		}
+		if frozen.Load() == int32(node) {
+			<-r.Context().Done()
+		}
+		return nil
+	}}
+	c := cluster.start(t)
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if err := c.Download(ctx, path, time.Hour, func(io.Reader) error { return nil }); err != nil {
 		t.Error(err)
 	}
 }
