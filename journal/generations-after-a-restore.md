@@ -42,7 +42,7 @@ What remains:
 - An agent with no proof sees the backup's generation, and dates its model by it. The present agent keeps the true date, and returns to it with the exchange. That of 14aac4f5 cannot, so the jump can make its model stale.
   To refuse `GET X` to sites with no proof, until the jump or for one period, would mend that while the refusal lasts. It was not built: nothing tells a node that a jump will come,
   so after every restore it could shut each new site, old library and raw client out for a whole period.
-- Whoever has a backup and a token can forge proofs, which count in a cluster that has been restored or overridden.
+- Whoever has a backup and a token can forge proofs, which count in a cluster that has been restored or overridden. Release 0.3 [bounds them by the lost time](bugs/ADM-4-forged-proof.md).
 
 ## Claims
 

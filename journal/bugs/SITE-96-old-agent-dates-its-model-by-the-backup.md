@@ -7,7 +7,9 @@ Once the exchange was back at generation 9, the agent took its model for one of 
 
 **Cause.** When that agent reads a generation that is below a model's date, it overwrites the date in its record. The present agent keeps the true date.
 
-**Why the cluster does not mend it.** The date is lost on the site's disk, at the answer to `GET X`, and that request shows nothing of what the site has seen. None of these was built:
+**What is mended.** A list of revocations from level 2 has the generation, and the restored exchange begins there. The fault remains after a restore with no such list.
+
+**Why the cluster does not mend the rest.** The date is lost on the site's disk, at the answer to `GET X`, and that request shows nothing of what the site has seen. None of these was built:
 
 | option | why not |
 | --- | --- |
@@ -17,4 +19,4 @@ Once the exchange was back at generation 9, the agent took its model for one of 
 
 The fault makes a model older and never newer, and the agent says that it is stale. So it costs one site's progress and no right answer, and to wait would cost that of many sites.
 
-**Test.** `test_an_agent_of_level_0_keeps_its_models_date_after_a_restore` runs the real agent of 14aac4f5. It passes if a site with a proof connects first, and is expected to fail if the agent does.
+**Test.** `test_an_agent_of_level_0_keeps_its_models_date_after_a_restore` runs the real agent of 14aac4f5. It passes with a list, or if a site with a proof connects first. It is expected to fail otherwise.

@@ -1,0 +1,15 @@
+# LEAD-13. After a restore, a model that had inherited its score counted uncalibrated
+
+State: fixed at level 2.
+
+**Found by.** An independent check that followed up earlier leads.
+
+**How it showed.** The scored model was stale by the time of the restore. A later model's upload got a new receipt, and its shard's mean label went from 0.19 to 0.43.
+
+**Cause.** The client did not offer the predictions of a stale model, and the cluster would have refused them.
+
+**Fix.** The client offers them after a restore, if the model was within the bound of the one that inherits. The cluster takes them as one of the scores that it [gives back](REST-11-resent-uploads-take-another-calibration.md).
+
+**Cost and limits.** The score then ages from the restore. Clients of earlier releases do not offer it.
+
+**Test.** `test_an_inherited_score_returns_after_a_restore_though_its_model_is_stale`.

@@ -1,0 +1,15 @@
+# REST-4. Sites that connected before the validation set was back lost their scores
+
+State: fixed at level 2.
+
+**Found by.** An independent check of restores.
+
+**How it showed.** The set had been replaced after the backup. The sites connected, and then the operator repeated that. A label of 0.042 became 0.881.
+
+**Cause.** A set that the restore had undone got the same final refusal as an older one, and the client let the uploads go unscored.
+
+**Fix.** The list names the set, and its scores get `unavailable` until it is back or another has replaced it. `status` says so. With no list the refusal says that the set may have been undone, and the present client waits if it has ever seen that set.
+
+**Cost and limits.** Such a site sends nothing until the operator acts. With no list, clients of earlier releases still drop the score.
+
+**Test.** `TestScoresWaitForAValidationSetThatWasUndone` and `test_a_model_waits_for_the_validation_set_that_a_restore_has_undone`.
