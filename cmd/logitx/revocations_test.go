@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/cli/client"
@@ -124,6 +125,45 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 	}
 }
 
+func TestAnOverrideKeepsTheRevocationsOfAListInForce(t *testing.T) {
+	t.Parallel()
+	d := anotherDesk(t)
+	nodes := d.foundThree()
+	d.run(smallExchange)
+	for _, name := range []string{"kept", "liar"} {
+		d.run(fmt.Sprintf("site add %s --exchange x --out %[1]s.json", name))
+		d.upload(d.client(name+".json"), 2, 0, 1)
+	}
+	await(t, "node3 to have the uploads", func() bool { return d.passesBarrier("admin.json", 3) })
+	end(nodes[2], syscall.SIGKILL)
+	d.run("site withdraw liar --exchange x --erase --timeout 2m")
+	d.run("site revoke liar --exchange x --timeout 2m")
+	d.write("leaked.json", d.read("admin.json"))
+	d.run("admin rotate --timeout 2m")
+	d.run("revocations --out list.json --timeout 2m")
+	end(nodes[0], syscall.SIGKILL)
+	end(nodes[1], syscall.SIGKILL)
+
+	d.serve(3)
+	await(t, "the override", func() bool {
+		_, _, err := d.try("node override node3 --confirm --revocations list.json --credentials leaked.json")
+		return err == nil
+	})
+	read := func(file string) (*wire.Version, error) {
+		return insist(d, func() (*wire.Version, error) {
+			return d.client(file).Version(t.Context(), "x", client.Query{List: true})
+		})
+	}
+	for _, ended := range []string{"liar.json", "leaked.json"} {
+		if _, err := read(ended); !refused(err, wire.BadToken) {
+			t.Errorf("the token in %s got %v", ended, err)
+		}
+	}
+	if list := must(read("kept.json")).List; len(list) != 1 || list[0].Site != "kept" {
+		t.Errorf("the newest version lists %+v", list)
+	}
+}
+
 func TestBackupsAtOnceLeaveOne(t *testing.T) {
 	d := newDesk(t)
 	d.dev("--nodes 1")
@@ -136,6 +176,20 @@ func TestBackupsAtOnceLeaveOne(t *testing.T) {
 		if left := must(filepath.Glob(d.file("series/*"))); len(left) != 1 {
 			t.Fatalf("the folder has %q", left)
 		}
+	}
+}
+
+func TestAFileOfAnEarlierExchangeOfTheNameIsNotConfirmed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "site.json")
+	keepFor := func(identity wire.Mark) error {
+		x := &wire.Exchange{Settings: wire.Settings{Name: "x"}, Identity: identity}
+		_, _, err := keep(path, wire.Credentials{Format: wire.Format, Role: wire.RoleSite, Name: "a", Exchange: x, Addresses: []string{"https://localhost"}, Token: wire.NewToken()})
+		return err
+	}
+	ensure(keepFor(1))
+	ensure(keepFor(1))
+	if err := keepFor(2); err == nil || !strings.Contains(err.Error(), "an earlier exchange") {
+		t.Errorf("got %v", err)
 	}
 }
 

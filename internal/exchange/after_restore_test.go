@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestWithdrawnUploadsStayEndedAndTheirModelsLaterShardsCount(t *testing.T) {
@@ -260,6 +261,16 @@ func TestAListBringsBackTheGeneration(t *testing.T) {
 	c := lost.restore(backup, lost.list())
 	c.send("site-0", 0, 1, 6, wire.Stale)
 	c.send("site-0", 0, 2, 9, "")
+}
+
+func TestAStaleUploadWithNoProofIsRefusedAfterARestoreWithNoList(t *testing.T) {
+	if knownbug.Expect(t, "L-8", `gets "" and not "stale"`) {
+		return
+	}
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	lost.pass(8)
+	lost.restore(backup, nil).send("site-0", 0, 1, 1, wire.Stale)
 }
 
 func TestStaleStaysStaleIfTheBoundChangesBeforeTheRecall(t *testing.T) {

@@ -39,6 +39,8 @@ type Resumed struct {
 	AtS uint32
 	// The rest is empty below level 2. Bound is the staleness bound at that point, which the undone generations are taken to have had.
 	Bound *uint32 `json:",omitempty"`
+	// ValidationSerial is that of the set at that point.
+	ValidationSerial uint32 `json:",omitempty"`
 	// EarlierPeriod is the shortest generation period that has been replaced since, or 0.
 	EarlierPeriod wire.Duration `json:",omitzero"`
 }
@@ -79,12 +81,16 @@ func (s *State) noteResumption(g *Genesis) {
 		atS, _ = wire.IncarnationAt(g.BackupTime, 0)
 	}
 	for _, e := range s.Exchanges {
-		e.Resumed = Resumed{Generation: max(e.Generation, e.mostReached()), AtS: atS}
-		if s.Level >= wire.Level2 {
-			e.Resumed.Bound = e.StalenessBound
-		}
-		e.saveProgress()
+		e.resume(max(e.Generation, e.mostReached()), atS)
 	}
+}
+
+func (e *Exchange) resume(generation, atS uint32) {
+	e.Resumed = Resumed{Generation: generation, AtS: atS}
+	if e.state.Level >= wire.Level2 {
+		e.Resumed.Bound, e.Resumed.ValidationSerial = e.StalenessBound, e.Validation.Serial
+	}
+	e.saveProgress()
 }
 
 // MayHaveReached says whether a generation is in the future, and yet may have begun in the incarnation that was lost.

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/lanternway/logitx/internal/wire"
 )
 
 // From level 2, a list of revocations has a record of each exchange and site, and a tombstone keeps the same.
@@ -117,24 +115,4 @@ func encodeRecord(record any) []byte {
 		panic(fmt.Errorf("encoding a %T: %w", record, err))
 	}
 	return encoded
-}
-
-// AwaitedSet names a validation set whose labels a restore has undone. Its scores wait until the operator has given it again.
-type AwaitedSet struct {
-	Name     string
-	Manifest wire.Digest `json:",omitzero"`
-	// Earlier has the names of the sets that it had replaced. To give one of those again does not end the wait.
-	Earlier []string `json:",omitempty"`
-}
-
-// endWaitFor follows the arrival of a validation set. The caller must save the progress.
-func (e *Exchange) endWaitFor(name string) {
-	switch {
-	case e.Awaited == nil:
-	case e.Awaited.Name == name:
-		e.ValidationManifest = e.Awaited.Manifest
-		e.Awaited = nil
-	case !slices.Contains(e.Awaited.Earlier, name):
-		e.Awaited = nil
-	}
 }

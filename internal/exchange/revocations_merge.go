@@ -174,12 +174,11 @@ func (m *merge) progress(e *Exchange, r *exchangeRecord) {
 		e.endWaitFor(e.Validation.Name)
 	}
 	atS, _ := wire.IncarnationAt(m.list.Time, 0)
-	e.Resumed = Resumed{Generation: max(own.Generation, r.Progress.Generation, r.MostReached), AtS: atS, Bound: e.StalenessBound}
+	e.resume(max(own.Generation, r.Progress.Generation, r.MostReached), atS)
 	if r.Progress.Generation > own.Generation {
 		e.returnTo(r.Progress.Generation)
 		m.note(e.Name, fmt.Sprintf("returned to generation %d", e.Generation), nil)
 	}
-	e.saveProgress()
 }
 
 // higherOfEach has the length of a.

@@ -27,6 +27,9 @@ func (e *Exchange) SiteStatusOf(id uint32, revision uint64) wire.SiteStatus {
 		st.HighestRevision, st.ModelGeneration = given.Revision, given.Generation
 	}
 	st.Warnings = append(e.warningsForSite(id), e.muteWarnings(e.Sites[id])...)
+	if e.Awaited != nil {
+		st.Warnings = append(st.Warnings, fmt.Sprintf("A restore has undone the validation set %s. Its models wait until the operator has given it again.", e.Awaited.Name))
+	}
 	score := e.scoreOf(e.Sites[id], revision)
 	if score != nil {
 		st.ScoredRevision = score.Revision

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -26,4 +28,17 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 	log, err := n.Machine.AuditEntries()
 	list.Ancestors = exchange.AncestorsIn(log[:min(uint64(len(log)), list.AuditEntries)])
 	return list, n.refusal(err)
+}
+
+// awaitedSetNotes are lines for the summary, about each exchange whose sites wait for the operator after a restore.
+func (n *Node) awaitedSetNotes() (lines []string) {
+	n.Machine.View(func(s *exchange.State) {
+		for _, e := range s.Existing() {
+			if e.Awaited != nil {
+				lines = append(lines, fmt.Sprintf(`A restore has undone the validation set %s of exchange %s, and its models' uploads wait. `+
+					`Give it again with "logitx exchange replace-validation %[2]s --set %[1]s".`, e.Awaited.Name, e.Name))
+			}
+		}
+	})
+	return lines
 }

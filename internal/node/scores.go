@@ -47,6 +47,9 @@ func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet
 		if refusal == nil {
 			set, shape, earlier = e.TestedValidation(), e.ValidationShape(), e.ClassCounts
 			refusal = e.CheckValidationSet(name)
+			if refusal != nil && e.MayHaveLostSet(name) {
+				refusal.With("may_be_undone", 1)
+			}
 		}
 		return asError(refusal)
 	}

@@ -134,16 +134,16 @@ class Cluster:
         self.restart(node)
         self.healthy_leader()
 
-    def restore(self, backup: Path) -> None:
+    def restore(self, backup: Path, *flags: object) -> None:
         """Ends every node, and starts a cluster from the backup at the same addresses."""
         self._end_nodes()
         hosts = self._hosts()
         old, self.directory = self.directory, self.directory.with_name(self.directory.name + "-restored")
         places = "--authority", old / "authority.json", "--dir", self.directory, "--data-dir", "{name}"
-        self.run("restore", "--backup", backup, *places, *hosts)
+        self.run("restore", "--backup", backup, *flags, *places, *hosts)
         self.admin = self.directory / "admin.json"
         for node in self._pids:
-            self.run("create", "--config", self.directory / f"{node}.json", "--backup", backup)
+            self.run("create", "--config", self.directory / f"{node}.json", "--backup", backup, *flags)
         for node in self._pids:
             self.restart(node)
         self.healthy_leader()

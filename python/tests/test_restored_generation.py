@@ -215,9 +215,11 @@ DATED_BY_THE_BACKUP = known_bug(
 
 
 @pytest.mark.usefixtures("_agents_of_level_0")
-@pytest.mark.parametrize("is_first", [False, pytest.param(True, marks=DATED_BY_THE_BACKUP)])
+@pytest.mark.parametrize(
+    ("is_first", "has_list"), [(False, False), (True, True), pytest.param(True, False, marks=DATED_BY_THE_BACKUP)]
+)
 def test_an_agent_of_level_0_keeps_its_models_date_after_a_restore(
-    own: Cluster, tmp_path: Path, is_first: bool
+    own: Cluster, tmp_path: Path, is_first: bool, has_list: bool
 ) -> None:
     clinic = make_clinic(own, tmp_path, *QUICK, "--staleness-bound", 6)
     mover = own.enrol(clinic.exchange, tmp_path / "mover.json", "site", "--kind", "hospital")
@@ -233,7 +235,8 @@ def test_an_agent_of_level_0_keeps_its_models_date_after_a_restore(
 
     before = date_after_a_turn()
     assert before >= 9
-    own.restore(tmp_path / "backup")
+    own.run("revocations", "--out", tmp_path / "list")
+    own.restore(tmp_path / "backup", *(("--revocations", tmp_path / "list") if has_list else ()))
     if is_first:
         date_after_a_turn()
     with logitx.Site(mover) as site:

@@ -316,7 +316,7 @@ class Sender:
     def _score_for(self, model: sqlite3.Row) -> bool:
         """Offers the predictions whose score this model is to have. False if there is no need."""
         source = self._backlog.to_score_for(model["id"])
-        if source is None or self._is_hopeless(source):
+        if source is None or (self._is_hopeless(source) and not self._may_have_inherited(model, source)):
             return False
         generation = self._status["generation"]
         self._inherited_in = {earlier: when for earlier, when in self._inherited_in.items() if when >= generation}
@@ -326,6 +326,11 @@ class Sender:
         if verdict.fit is Fit.FITS:
             self._send_validation(source, checked_in)
         return verdict.fit is Fit.FITS
+
+    def _may_have_inherited(self, model: sqlite3.Row, source: sqlite3.Row) -> bool:
+        """Before a restore, a model that is still fresh may have had the score of one that is stale by now."""
+        bound = self._status["generation"] - self._status["oldest_accepted"]
+        return (self._spool.note("histories") or 0) > 1 and 0 < model["generation"] - source["generation"] <= bound
 
     def _send_uploads(self, model: sqlite3.Row, *, is_last: bool) -> bool:
         held_back = self._blocked.held_back(self._longest_pause_s())
@@ -360,6 +365,9 @@ class Sender:
             if error.reason in SET_ASIDE or waits_for_appending(error.args[0], self._spool.note("histories") or 0):
                 self._barred.add(model["id"])
                 return
+            if error.numbers.get("may_be_undone") and model["validation_set"] in (self._spool.note("sets") or ()):
+                waiting = f"a restore has undone the validation set {model['validation_set']}"
+                raise UnreachableError(f"{waiting}, and the operator has yet to give it again") from error
             log.warning("revision %d was not scored on the validation set: %s", revision, error)
             self._backlog.scored(model["id"])
             return

@@ -1,0 +1,35 @@
+package exchange
+
+import (
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// AwaitedSet names a validation set whose labels a restore has undone. Its scores wait until the operator has given it again.
+type AwaitedSet struct {
+	Name     string
+	Manifest wire.Digest `json:",omitzero"`
+	// Earlier has the names of the sets that it had replaced. To give one of those again does not end the wait.
+	Earlier []string `json:",omitempty"`
+}
+
+// endWaitFor follows the arrival of a validation set. The caller must save the progress.
+func (e *Exchange) endWaitFor(name string) {
+	switch {
+	case e.Awaited == nil:
+	case e.Awaited.Name == name:
+		e.ValidationManifest = e.Awaited.Manifest
+		e.Awaited = nil
+	case !slices.Contains(e.Awaited.Earlier, name):
+		e.Awaited = nil
+	}
+}
+
+// MayHaveLostSet is for a restore with no list. It is true of a name that the exchange does not know, until it is given any set.
+// Only a site can tell whether there was such a set.
+func (e *Exchange) MayHaveLostSet(name string) bool {
+	isResumedAtLevel2 := e.Resumed.Bound != nil
+	return isResumedAtLevel2 && e.Awaited == nil && e.Validation.Serial == e.Resumed.ValidationSerial &&
+		!slices.ContainsFunc(e.TestedValidation().Earlier, func(set NamedLabels) bool { return set.Name == name })
+}
