@@ -44,6 +44,11 @@ _QUOTA_WARNING_S = 600.0
 """How often a site that stays at its quota is told so."""
 _BUSY_STANDING_S, _IDLE_STANDING_S = 30.0, 600.0
 _ATTENDED_BACKOFF_S, _UNATTENDED_BACKOFF_S = 3.0, 60.0
+_WITHDRAWN = {
+    "reason": "superseded",
+    "detail": "a restore has undone this upload's receipt, and the site has been withdrawn since it was issued",
+    "next": "submit the shard with a new model",
+}
 _NOT_IN_SPOOL = {
     "reason": "not_received",
     "detail": "the cluster does not have this upload, and the spool's copy was damaged or had been replaced",
@@ -280,6 +285,8 @@ class Sender:
                 answers.append((upload, answer))
             elif answer["reason"] != "not_received":
                 raise UnreachableError(f"a lookup was put off: {answer['reason']}", answer["retry_after_ms"] / 1000)
+            elif self._was_withdrawn(upload):
+                answers.append((upload, dict(_WITHDRAWN)))
             elif not upload.bodiless:
                 not_received.append(upload)
             elif (successor := self._backlog.successor(upload)) is None:
@@ -293,6 +300,11 @@ class Sender:
         self._save(answers, not_received)
         self._saved.set()
         return not_received
+
+    def _was_withdrawn(self, upload: Upload) -> bool:
+        """Only the site knows that an upload had a receipt which a restore has undone."""
+        below: int = self._status.get("withdrawn_below_version", 0)
+        return upload.earlier_receipt is not None and int(upload.earlier_receipt.split(":")[2]) < below
 
     def _judge(self, uploads: list[Upload]) -> list[Verdict]:
         """They are of one model. None is held back or given up by a description that may be out of date."""
