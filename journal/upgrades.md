@@ -55,3 +55,19 @@ the clinics, so where few voices are skilled the same list gave other labels, an
 So the state remembers the number below which versions are not trimmed. That is a saved field, so such a cluster starts at level 1. The same switch verifies that release's exports.
 The first fixture had four good hospitals, was never trimmed, and would have passed with no switch at all. It now has an exchange of four clinics in two regions,
 and a test shows that the two rules differ on it.
+
+## Pinning level 1
+
+Release 0.2 had no fixtures, so nothing held its rules. Three fixes to restores changed them unnoticed, and would have split a cluster during its upgrade.
+
+Commit 16fe8aef has now written the same kinds of fixture, and also a list of revocations and an agent's folder. Its 16 random logs have 16,000 commands of every kind, and run 73% of the statements of `internal/exchange`. Most of the rest only reads.
+They pin each command's outcome as well as the hashes. Half of them begin with a restored state whose list is still to be applied, so the old way of applying lists is held too.
+Three changes to level 1 were planted, one of them only in the words of a refusal, and all were caught. `make planted-bugs` keeps them.
+
+Three guesses were wrong:
+
+- The saved rows are not a function of the log alone. The head notes how large the archive was at the first save, so the replay saves where the old release did.
+- Release 0.2 saves its rows when it stops, so its disk has no log beyond them. The test deletes the rows, and replays the whole log.
+- That release knows when its files are copies, so the tests vouch for a move, as an operator would.
+
+The agent's folder has two models, but no hold. There is none from release 0.1.
