@@ -19,7 +19,7 @@ The first fix changed the checksums of kept datasets with no migration, which lo
 
 **What it leaves out.**
 
-- The validation set. A score names its set, and only the cluster can tell one that was replaced from one that a restore has undone.
+- The validation set. A score names its set, and only the cluster can tell one that was replaced from one that a restore has undone. Each model already has that name in the spool, and labels do not depend on it.
 - Whatever an earlier release saved has no record, and is taken to be for the description that the folder last had.
 - A node of 0.2 ignores the header. A client that has not noticed a restore, for at most 30 s, is not stopped there.
 - Clients of 0.1 and 0.2 name neither their classes nor their extension, so nothing can tell what theirs were.

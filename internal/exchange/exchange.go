@@ -89,6 +89,8 @@ type Progress struct {
 	ExtendedManifest wire.Digest `json:",omitzero"`
 	// EarlierManifests is as in wire.Exchange. It is replaced, never modified.
 	EarlierManifests *[]wire.EarlierManifest `json:",omitempty"`
+	// LengthenedIn is as in wire.Exchange.
+	LengthenedIn uint32 `json:",omitempty"`
 	// ValidationManifest lists the items of the present validation set. Replacing the set clears it.
 	ValidationManifest wire.Digest    `json:",omitzero"`
 	SmallCopy          wire.SmallCopy `json:",omitzero"`
@@ -134,8 +136,8 @@ func (e *Exchange) Describe() wire.Exchange {
 	settings.SiteQuotaBytes = e.siteQuotaBytes()
 	return wire.Exchange{
 		Settings: settings, Generation: e.Clock(), Earlier: e.Earlier, Manifest: e.Manifest, ExtendedManifest: e.ExtendedManifest,
-		EarlierManifests: e.earlierManifests(),
-		ValidationItems:  uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
+		EarlierManifests: e.earlierManifests(), LengthenedIn: e.LengthenedIn,
+		ValidationItems: uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
 		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,
 		WithdrawalMarks: e.withdrawalMarks(), Identity: e.Identity, SmallCopy: e.SmallCopy,
 	}

@@ -77,7 +77,11 @@ func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
 	}
 	next.Appended += uint32(len(next.Classes)-len(e.Classes)) + next.Shards - e.Shards
 	done = e.adopt(next)
-	if next.Shards > e.Shards && c.Manifest != nil {
+	if next.Shards > e.Shards && c.Manifest == nil && e.state.Level >= wire.Level2 {
+		e = e.state.Exchanges[e.ID]
+		e.LengthenedIn = e.state.Incarnation
+		e.saveProgress()
+	} else if next.Shards > e.Shards && c.Manifest != nil {
 		replaced := wire.EarlierManifest{Digest: c.Manifest.Extends, Shards: e.Shards}
 		e = e.state.Exchanges[e.ID]
 		if e.state.Level >= wire.Level2 {

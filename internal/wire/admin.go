@@ -84,6 +84,8 @@ type Exchange struct {
 	ExtendedManifest Digest `json:"extended_manifest,omitzero"`
 	// EarlierManifests are those that an extension has replaced since level 2, oldest first.
 	EarlierManifests []EarlierManifest `json:"earlier_manifests,omitempty"`
+	// LengthenedIn is the incarnation in which shards were last appended without a manifest, since level 2.
+	LengthenedIn uint32 `json:"lengthened_in,omitempty"`
 	// ValidationManifest is the digest of the list of the validation set's items, if the operator has pinned one.
 	ValidationManifest Digest    `json:"validation_manifest,omitzero"`
 	SmallCopy          SmallCopy `json:"small_copy,omitzero"`

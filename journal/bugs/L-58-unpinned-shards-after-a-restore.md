@@ -8,7 +8,7 @@ State: open.
 
 **Cause.** A model with no manifest fitted any.
 
-**Fix, in part.** Predictions for an appended shard that were made with no pin get `wrong_exchange` if the site next finds the cluster both restored and pinned. That also refuses those whose items were the same, since nothing shows it.
+**Fix, in part.** Predictions for an appended shard that were made with no pin get `wrong_exchange` if the site next finds the exchange pinned, and shards appended since a restore. That also refuses those whose items were the same, since nothing shows it.
 
 Nothing can tell which items an unpinned model saw. If the site connects while the shard is back and there is still no pin, the shard is taken to be the same, as the guide tells the operator to make it.
 

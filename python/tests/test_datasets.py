@@ -144,3 +144,18 @@ def test_a_digest_covers_a_first_class_that_has_no_labels(file: Path) -> None:
         dataset = reader.dataset()
     covered = dataset.rows.tobytes() + np.nan_to_num(dataset.labels, nan=-1).tobytes()
     assert dataset.digest == hashlib.sha256(covered).hexdigest()
+
+
+def test_a_dataset_that_was_rounded_offline_is_made_again_after_an_exact_one(
+    cluster: Cluster, exchange: str, file: Path, link: Link, tmp_path: Path
+) -> None:
+    upload(file, 1, [0])
+    upload(cluster.enrol(exchange, tmp_path / "other.json"), 2, [0])
+    with logitx.Reader(file) as reader:
+        reader.labels()
+        link.do("down")
+        first = reader.dataset()
+        link.do("up")
+        upload(file, 3, [1])
+        for dataset in (first, reader.dataset()):
+            assert reader.dataset(versions=dataset.versions).digest == dataset.digest

@@ -1,14 +1,19 @@
 """Signals and forks at any moment. Each runs in a process of its own, since a failure is a hang."""
 
+import fcntl
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
 import pytest
 from steps import drain, submit
 
 import logitx
 from lab.cluster import Link
+from lab.known_bug import known_bug
+from logitx import _locks
 
 INTERRUPT_EVERYWHERE = """
 import itertools, sys
@@ -190,3 +195,41 @@ def test_ctrl_c_at_every_step_of_submit_lets_the_site_close(file: Path) -> None:
 
 def test_a_forked_child_opens_its_own_site_and_is_refused_its_parents(file: Path) -> None:
     subprocess.run([sys.executable, "-c", FORK_OFTEN, file], check=True, timeout=150)
+
+
+def test_ctrl_c_just_as_a_lock_is_taken_leaves_it_free(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    flock = fcntl.flock
+
+    def interrupted(*arguments: Any) -> None:
+        flock(*arguments)
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(_locks, "fcntl", SimpleNamespace(**{**vars(fcntl), "flock": interrupted}))
+    with pytest.raises(KeyboardInterrupt) as kept:
+        _locks.lock(tmp_path / "spool")
+    assert _locks.lock(tmp_path / "spool"), kept
+
+
+FLUSH_AFTER_CTRL_C = """
+import sys
+import logitx
+
+def trace(frame, event, _):
+    if frame.f_code.co_name == "__exit__":
+        raise KeyboardInterrupt
+
+logitx._sender._STOP_S = 0.05
+with logitx.Site(sys.argv[1]) as site:
+    try:
+        sys.settrace(trace)
+        site.pending
+    except KeyboardInterrupt:
+        site.flush(1)
+"""
+
+
+@known_bug("LIB-24: Ctrl-C can skip the end of a use of the spool", symptom="has interrupted another")
+def test_flush_works_while_ctrl_c_is_being_handled(file: Path) -> None:
+    done = subprocess.run([sys.executable, "-c", FLUSH_AFTER_CTRL_C, file], capture_output=True, text=True, timeout=150)
+    assert not done.returncode, done.stderr

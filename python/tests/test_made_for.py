@@ -1,7 +1,11 @@
 """Nothing that was saved is used for other classes, items or exchanges than it was made for."""
 
+import json
 import random
 import shutil
+import signal
+import subprocess
+import sys
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
@@ -10,6 +14,7 @@ from typing import Any
 import numpy as np
 import pytest
 from steps import drain, outcomes, submit
+from test_migration import as_release_0_2
 
 import logitx
 from lab.cluster import Cluster
@@ -175,6 +180,74 @@ def test_an_earlier_clients_uploads_do_not_go_to_another_class(scene: Scene, mon
     assert scene.connect() != {0: "receipt"}, "the fracture counts as a hernia"
 
 
+def test_a_site_that_opens_no_copy_learns_the_pin_all_the_same(scene: Scene) -> None:
+    scene.back_up()
+    scene.pin("ab")
+    scene.upload([0])
+    scene.restore()
+    scene.pin("xy")
+    assert scene.connect() == {0: "wrong_exchange"}
+
+
+def test_an_open_copy_is_out_of_date_though_it_has_more_shards_than_the_exchange(scene: Scene) -> None:
+    scene.pin("ab")
+    scene.back_up()
+    scene.pin("abcd")
+    with logitx.Site(scene.file) as site:
+        site.reference(scene.items("abcd"))
+        scene.restore()
+        scene.pin("abx")
+        site.generation()
+        with pytest.raises(logitx.ManifestError, match="out of date"):
+            submit(site, 1, [2])
+
+
+def test_a_restore_that_undoes_no_shard_costs_nothing_from_before_the_pin(scene: Scene) -> None:
+    scene.set("--shards", 3)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(logitx.Site, "_may_send", lambda _: False)
+        with logitx.Site(scene.file) as site:
+            submit(site, 1, [2])
+    scene.pin("abc")
+    scene.back_up()
+    scene.restore()
+    assert scene.connect() == {2: "receipt"}
+
+
+@known_bug("LIB-19: the cluster takes only the widths that it has had", symptom="^the upload is still set aside")
+def test_classes_that_were_appended_in_turn_may_come_back_together(scene: Scene) -> None:
+    scene.back_up()
+    scene.set("--add-class", "tb")
+    scene.upload([0])
+    with logitx.Reader(scene.file) as reader:
+        dataset = reader.dataset()
+        scene.restore()
+        scene.set("--add-class", "tb,covid")
+        reader.generation()
+        assert reader.dataset(versions=dataset.versions).digest == dataset.digest
+    answers = {}
+    with suppress(logitx.SetAsideError):
+        answers = scene.connect()
+    assert answers == {0: "receipt"}, "the upload is still set aside"
+
+
+@pytest.mark.parametrize(("appended", "answer"), [("fracture", "receipt"), ("hernia", "wrong_exchange")])
+def test_what_release_0_2_has_set_aside_counts_only_for_its_own_class(scene: Scene, appended: str, answer: str) -> None:
+    scene.back_up()
+    scene.set("--add-class", "fracture")
+    with logitx.Site(scene.file) as site:
+        submit(site, 1, [0], site.new_model(1, classes=["c0", "c1", "c2", "fracture"]))
+        drain(site)
+    scene.restore()
+    with pytest.raises(logitx.SetAsideError):
+        scene.connect()
+    as_release_0_2(scene.file)
+    with pytest.raises(logitx.SetAsideError):
+        scene.connect()
+    scene.set("--add-class", appended)
+    assert scene.connect() == {0: answer}
+
+
 def test_an_extended_manifest_may_become_the_first_pin(scene: Scene) -> None:
     scene.back_up()
     scene.pin("ab")
@@ -249,7 +322,24 @@ def test_labels_keep_their_shape_if_another_thread_learns_of_a_class(
         assert reader.labels().shape == (160, 7)
 
 
-def test_no_value_appears_under_another_name_whatever_is_appended_and_restored(
+COPY_FORK_SUBMIT_AND_DIE = """
+import json, os, pathlib, signal, sys
+import logitx
+
+site = logitx.Site(sys.argv[1])
+model = site.new_model(site.generation())
+for path in pathlib.Path(sys.argv[1] + ".spool").glob("*.sqlite"):
+    path.read_bytes()
+if os.fork() == 0:
+    os._exit(0)
+os.wait()
+for shard, logits in json.loads(sys.argv[2]):
+    site.submit(model, shard, logits=logits)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def test_no_value_appears_under_another_name_and_no_upload_goes_unanswered(
     scene: Scene, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Each logit says which class and which items it is for."""
@@ -258,14 +348,32 @@ def test_no_value_appears_under_another_name_whatever_is_appended_and_restored(
     def logits(classes: tuple[str, ...], letter: str) -> Any:
         return np.tile([all_classes.index(name) - 3 + all_items.index(letter) / 8 for name in classes], (ITEMS, 1))
 
-    def visit(is_online: bool) -> None:
+    def visit(how: str) -> None:
+        reader.generation()
+        shards = {rng.randrange(len(items)), len(items) - 1}
+        uploads = [(shard, logits(reader.exchange.classes, items[shard]).tolist()) for shard in shards]
+        submitted.extend(shards)
+        if how == "killed":
+            program = sys.executable, "-c", COPY_FORK_SUBMIT_AND_DIE, scene.file, json.dumps(uploads)
+            assert subprocess.run(program, timeout=150).returncode == -signal.SIGKILL
+            return
         with monkeypatch.context() as patch:
-            patch.setattr(logitx.Site, "_may_send", lambda _: is_online)
-            with logitx.Site(scene.file) as site, suppress(logitx.SetAsideError):
+            patch.setattr(logitx.Site, "_may_send", lambda _: how == "online")
+            with logitx.Site(scene.file) as site:
                 model = site.new_model(site.generation())
-                for shard in {rng.randrange(len(items)), len(items) - 1}:
-                    site.submit(model, shard, logits=logits(site.exchange.classes, items[shard]))
-                site.flush(120 * is_online)
+                for shard, values in uploads:
+                    site.submit(model, shard, logits=values)
+                answers.extend(site.flush(120) if how == "online" else ())
+
+    def make_anew() -> logitx.Reader:
+        reader.close()
+        scene.cluster.run("exchange", "delete", scene.exchange, "--confirm")
+        scene.cluster.exchange(name=scene.exchange, shards=2, items=ITEMS)
+        scene.pin(items)
+        for file, role in ((scene.file, "site"), (student, "reader")):
+            file.unlink()
+            scene.cluster.enrol(scene.exchange, file, role)
+        return logitx.Reader(student)
 
     def check(*, refresh: bool) -> int:
         labels = reader.labels(refresh=refresh).reshape(len(items), ITEMS, -1)
@@ -275,23 +383,35 @@ def test_no_value_appears_under_another_name_whatever_is_appended_and_restored(
         return int(known.sum())
 
     rng, items, checked = random.Random(1), "ab", 0
+    submitted, answers = list[int](), list[logitx.Answer]()
     scene.pin(items)
-    with logitx.Reader(scene.file, spool=scene.folder / "reader") as reader:
-        for _ in range(5):
-            if items == "ab" or rng.random() < 0.3:
-                scene.back_up()
-                saved = items
+    student = scene.cluster.enrol(scene.exchange, scene.folder / "student.json", "reader")
+    reader = logitx.Reader(student)
+    for event in ["backup", *rng.sample(["restore", "restore", "restore", "delete"], 4), "delete"]:
+        if event == "delete":
+            items = "".join(rng.sample(all_items, 2))
+            reader = make_anew()
+        if event != "restore":
+            scene.back_up()
+            saved = items, scene.file.read_bytes()
+        else:
+            scene.restore()
+            items = saved[0]
+            scene.file.write_bytes(saved[1])  # the backup knows only that token
+        for step in rng.sample(["class", "shard", "rotate", "online", "online", "offline", "killed"], 7):
+            if step == "class":
+                scene.set("--add-class", rng.choice(all_classes[3:]))
+            elif step == "shard":
+                items += rng.choice(all_items[2:])
+                scene.pin(items)
+            elif step == "rotate":
+                scene.cluster.run("site", "rotate", "clinic", "--exchange", scene.exchange, "--out", scene.file)
             else:
-                scene.restore()
-                items = saved
-            for step in rng.sample(["class", "shard", "shard", "online", "online", "offline"], 6):
-                if step == "class":
-                    scene.set("--add-class", rng.choice(all_classes[3:]))
-                elif step == "shard":
-                    items += rng.choice(all_items[2:])
-                    scene.pin(items)
-                else:
-                    visit(step == "online")
-                    reader.generation()
-                    checked += check(refresh=False) + check(refresh=True)
+                visit(step)
+                checked += check(refresh=False) + check(refresh=True)
+    visit("online")
+    reader.close()
     assert checked > 500
+    # An answer that replaces a receipt which was returned is that upload's second.
+    returned = {answer.id for answer in answers if isinstance(answer, logitx.Receipt)}
+    assert sorted(answer.shard for answer in answers if answer.replaces not in returned) == sorted(submitted)

@@ -30,7 +30,7 @@ def as_release_0_2(file: Path) -> None:
     folder = Path(f"{file}.spool")
     with logitx.Reader(file) as reader, closing(reader._cache()) as cache, cache._database.write() as db:
         notes.put(db, "description", reader._credentials.description)
-        db.execute("DROP TABLE made_for")
+        db.execute("DELETE FROM notes WHERE name LIKE 'made for %'")
     (folder / "description.json").unlink(missing_ok=True)
     with closing(sqlite3.connect(folder / "spool.sqlite")) as db:
         db.execute("ALTER TABLE models DROP COLUMN made_for")
@@ -147,7 +147,7 @@ def test_the_datasets_of_release_0_2_are_kept_for_their_own_exchange(
         support = site.support(versions=dataset.versions).tolist()
     as_release_0_2(file)
     owner = f"{Credentials.load(file).cluster} {exchange} 0 1".encode()
-    with closing(sqlite3.connect(f"{file}.spool/versions.sqlite")) as db:
+    with closing(sqlite3.connect(Path(f"{file}.spool/datasets.sqlite").rename(f"{file}.spool/versions.sqlite"))) as db:
         db.create_function("crc", 1, lambda data: zlib.crc32(owner + data))
         db.executescript("""
             CREATE TABLE versions AS SELECT shard, number, dataset, crc(data) AS checksum, data FROM labels;
@@ -165,3 +165,8 @@ def test_the_datasets_of_release_0_2_are_kept_for_their_own_exchange(
         link.do("down")
         assert reader.dataset(versions=dataset.versions).digest == dataset.digest
         assert reader.support(versions=dataset.versions, timeout_s=0.1).tolist() == support
+    # A reader of 0.2 that is still running deletes a file whose tables are not its own.
+    assert not Path(f"{file}.spool/versions.sqlite").exists()
+    with closing(sqlite3.connect(f"{file}.spool/labels.sqlite")) as db:
+        tables = {name for (name,) in db.execute("SELECT name FROM sqlite_master")}
+    assert tables == {"notes", "labels", "strides", "checksums"}

@@ -23,12 +23,11 @@ CREATE TABLE IF NOT EXISTS labels (shard INTEGER PRIMARY KEY, number INTEGER NOT
 -- The step in which a shard's labels were fetched, in eighths of a logit: 0 if exact, and 1 with no row.
 CREATE TABLE IF NOT EXISTS strides (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, stride INTEGER);
 CREATE TABLE IF NOT EXISTS checksums (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, checksum INTEGER);
-CREATE TABLE IF NOT EXISTS made_for (shard INTEGER PRIMARY KEY REFERENCES labels ON DELETE CASCADE, record BLOB);
 """
 _ROW = """
 SELECT shard, CAST(number AS INTEGER) AS number, CAST(data AS BLOB) AS data, CAST(checksum AS INTEGER) AS checksum,
-       CAST(coalesce(stride, 1) AS INTEGER) AS stride, CAST(record AS BLOB) AS made_for
-FROM labels LEFT JOIN checksums USING (shard) LEFT JOIN strides USING (shard) LEFT JOIN made_for USING (shard)
+       CAST(coalesce(stride, 1) AS INTEGER) AS stride
+FROM labels LEFT JOIN checksums USING (shard) LEFT JOIN strides USING (shard)
 WHERE shard = ?
 """
 
@@ -80,10 +79,12 @@ class Cache:
     def _unproven(self, shards: Sequence[int]) -> set[int]:
         with self._database.read() as db:
             rows = ((shard, db.execute(_ROW, (shard,)).fetchone()) for shard in shards)
-            return {s for s, row in rows if row and not (_is_whole(row) and self._fits(row))}
+            return {s for s, row in rows if row and not (_is_whole(row) and self._fits(db, row))}
 
-    def _fits(self, row: sqlite3.Row) -> bool:
-        return fits(row["made_for"], self._now, classes=classes_in(row["data"]), shard=row["shard"])
+    def _fits(self, db: sqlite3.Connection, row: sqlite3.Row) -> bool:
+        """The records are notes, since a reader of release 0.2 would delete a file that had another table."""
+        made_for = notes.get(db, f"made for {row['shard']}/{row['number']}", "").encode()
+        return fits(made_for, self._now, classes=classes_in(row["data"]), shard=row["shard"])
 
     def numbers(self) -> dict[int, int]:
         with self._database.read() as db:
@@ -110,8 +111,10 @@ class Cache:
             db.executemany(
                 "INSERT OR REPLACE INTO checksums VALUES (?, ?)", [(r[0], labels_checksum(*r)) for r in rows]
             )
-            made_for = MadeFor.of(known).encode()
-            db.executemany("INSERT OR REPLACE INTO made_for VALUES (?, ?)", [(shard, made_for) for shard, *_ in rows])
+            made_for = MadeFor.of(known).encode().decode()
+            for shard, number, _ in rows:
+                db.execute("DELETE FROM notes WHERE name > :of AND name < :of || 'x'", {"of": f"made for {shard}/"})
+                notes.put(db, f"made for {shard}/{number}", made_for)
         return shards
 
     def drop(self, shard: int, number: int) -> None:
@@ -127,7 +130,7 @@ class Cache:
                 row = db.execute(_ROW, (shard,)).fetchone()
                 if row and not _is_whole(row):
                     log.warning("the cached labels of shard %d are damaged, so it has none until a refresh", shard)
-                elif row and self._fits(row):
+                elif row and self._fits(db, row):
                     found[shard] = Encoded(row["data"], row["stride"])
             self._check_owner(db)
         return found

@@ -8,9 +8,9 @@ from pathlib import Path
 from . import _support
 from ._database import Disposable
 from ._exchange import Credentials
-from ._frames import labels_checksum
+from ._frames import checksum, labels_checksum
 from ._made_for import MadeFor, fits
-from ._migration.databases import upgrade_kept
+from ._migration.databases import move_kept
 from ._version import Encoded, classes_in
 
 DATASETS_KEPT = 5
@@ -19,8 +19,8 @@ _SCHEMA = """
 CREATE TABLE IF NOT EXISTS labels (
     shard INTEGER,
     number INTEGER,
-    asked INTEGER,            -- the stride that the dataset asked for
-    stride INTEGER,           -- the one that it got, which may be another offline
+    asked INTEGER,            -- the stride that the dataset asked for or, if it got another, the dataset's own key
+    stride INTEGER,           -- the one that it got
     checksum INTEGER,
     made_for BLOB,
     dataset INTEGER NOT NULL, -- the serial number of the latest dataset that had the version
@@ -39,9 +39,9 @@ class Kept:
 
     def __init__(self, directory: Path, credentials: Credentials) -> None:
         self._now = MadeFor.of(credentials)
-        path = directory / "versions.sqlite"
-        self._database = Disposable(path, _SCHEMA, lambda db: upgrade_kept(db, directory, credentials))
+        self._database = Disposable(directory / "datasets.sqlite", _SCHEMA)
         self._database.keep_log_small()
+        move_kept(self._database.write, directory, credentials)
 
     def close(self) -> None:
         self._database.close()
@@ -50,25 +50,31 @@ class Kept:
         query = f"SELECT {_CHECKED}, stride FROM labels WHERE shard = ? AND number = ? AND asked = {asked}"
         return self._find(query, numbers, classes_in)
 
+    def dataset(self, numbers: Mapping[int, int], asked: int) -> dict[int, Encoded]:
+        """Is `versions`, but as the dataset of just these had them. Offline it may have had them rounded."""
+        return self.versions(numbers, asked) | self.versions(numbers, _own_key(numbers, asked))
+
     def support(self, numbers: Mapping[int, int]) -> dict[int, bytes]:
         query = f"SELECT {_CHECKED}, 0 FROM counts WHERE shard = ? AND number = ?"
         return {shard: found.data for shard, found in self._find(query, numbers, _support.classes_in).items()}
 
     def put_dataset(self, numbers: Mapping[int, int], asked: int, versions: Mapping[int, Encoded]) -> None:
         """A dataset that brings no new version pushes no other out, however often it is made."""
-        known, made_for = self.versions(numbers, asked), self._now.encode()
+        known, made_for, own_key = self.dataset(numbers, asked), self._now.encode(), _own_key(numbers, asked)
+        keys = {shard: asked if version.stride == asked else own_key for shard, version in versions.items()}
         new = [
-            (int(shard), numbers[shard], asked, stride, labels_checksum(shard, numbers[shard], data), made_for, data)
-            for shard, (data, stride) in versions.items()
-            if known.get(shard) != (data, stride)
+            (int(s), numbers[s], keys[s], stride, labels_checksum(s, numbers[s], data), made_for, data)
+            for s, (data, stride) in versions.items()
+            if known.get(s) != (data, stride)
         ]
         with self._database.write() as db:
             (latest,) = db.execute("SELECT coalesce(max(dataset), 0) FROM labels").fetchone()
             serial = latest + bool(new)
+            db.executemany("DELETE FROM labels WHERE shard = ? AND asked = ?", [(row[0], own_key) for row in new])
             db.executemany("INSERT OR REPLACE INTO labels VALUES (?, ?, ?, ?, ?, ?, 0, ?)", new)
             db.executemany(
                 "UPDATE labels SET dataset = ? WHERE shard = ? AND number = ? AND asked = ? AND dataset != ?",
-                [(serial, shard, number, asked, serial) for shard, number in numbers.items()],
+                [(serial, shard, number, keys[shard], serial) for shard, number in numbers.items()],
             )
             db.execute("DELETE FROM labels WHERE dataset <= ?", (serial - DATASETS_KEPT,))
 
@@ -85,8 +91,13 @@ class Kept:
         found = {}
         with self._database.read() as db:
             for shard, number in numbers.items():
-                for checksum, made_for, data, stride in db.execute(query, (int(shard), number)).fetchall():
-                    is_whole = data and checksum == labels_checksum(shard, number, data)
+                for noted, made_for, data, stride in db.execute(query, (int(shard), number)).fetchall():
+                    is_whole = data and noted == labels_checksum(shard, number, data)
                     if is_whole and fits(made_for, self._now, classes=width(data), shard=shard):
                         found[shard] = Encoded(data, stride)
         return found
+
+
+def _own_key(numbers: Mapping[int, int], asked: int) -> int:
+    """It is negative, unlike any stride."""
+    return -1 - checksum(asked, sorted((int(shard), number) for shard, number in numbers.items()))

@@ -25,13 +25,22 @@ def lock(path: Path, wait_s: float = 0.0) -> BinaryIO | None:
         if not beside.exists():
             raise
         file = beside.open("rb", buffering=0)
-    while sys.platform != "win32":
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            break
-        except BlockingIOError:
+    try:
+        while not _try_to_lock(file):
             if time.monotonic() >= deadline:
                 file.close()
                 return None
             time.sleep(_POLL_S)
-    return file
+        return file
+    except BaseException:
+        file.close()  # the traceback of a Ctrl-C would keep it locked
+        raise
+
+
+def _try_to_lock(file: BinaryIO) -> bool:
+    if sys.platform != "win32":
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return False
+    return True

@@ -50,6 +50,8 @@ class MadeFor:
     """How many the exchange was created with."""
     manifests: tuple[tuple[int, int], ...]
     """The mark of each manifest that is known to list the items, with how many shards it lists at least."""
+    lengthened_in: int = 0
+    """The incarnation in which shards were last appended without a manifest."""
 
     @classmethod
     def of(cls, credentials: Credentials) -> MadeFor:
@@ -60,7 +62,8 @@ class MadeFor:
         listed += [(earlier["digest"], earlier["shards"]) for earlier in described.get("earlier_manifests", ())]
         listed += [(described.get("extended_manifest") or described.get("manifest"), x.shards)]
         manifests = tuple({mark_of(digest): shards for digest, shards in listed if digest}.items())
-        return cls(credentials.origin, x.name, described["history"], x.classes, x.shards, first_shards, manifests)
+        items = x.shards, first_shards, manifests, described.get("lengthened_in", 0)
+        return cls(credentials.origin, x.name, described["history"], x.classes, *items)
 
     def part(self, *, classes: int | None = None, shard: int | None = None) -> MadeFor:
         """For a thing that has only the first so many classes, or only one shard."""
@@ -96,7 +99,8 @@ class MadeFor:
             if self.shards > now.shards:
                 return lacks_shards
             # Nothing names the items. But a pin that came with an undone shard's return is no pin of the earlier items.
-            return _OTHER_ITEMS if is_restored and now.manifests and self.shards > self.first_shards else _FITS
+            may_have_returned = now.lengthened_in > self.incarnation and self.shards > self.first_shards
+            return _OTHER_ITEMS if may_have_returned and now.manifests else _FITS
         if not now.manifests:
             return Verdict(Fit.NOT_YET, "unpinned", "the exchange is not pinned to the manifest that it was made for")
         if not self.shares_a_manifest(now):
@@ -126,8 +130,8 @@ def decode(saved: bytes | None) -> MadeFor | None:
     noted, _, text = (saved or b"").decode(errors="replace").partition(" ")
     if noted != str(checksum(text)):
         return None
-    origin, name, incarnation, classes, shards, first_shards, manifests = json.loads(text)
-    return MadeFor(origin, name, incarnation, tuple(classes), shards, first_shards, tuple(map(tuple, manifests)))
+    origin, name, incarnation, classes, shards, first_shards, manifests, *rest = json.loads(text)
+    return MadeFor(origin, name, incarnation, tuple(classes), shards, first_shards, tuple(map(tuple, manifests)), *rest)
 
 
 def fits(saved: bytes | None, now: MadeFor, *, classes: int, shard: int) -> bool:

@@ -172,7 +172,7 @@ def _parse(data: bytes, exchange: Exchange, held: HeldList) -> tuple[Version, He
     if has_list not in (_NO_LIST, _LIST_FOLLOWS, _CHANGES_FOLLOW):
         raise ValueError(f"a list of format {has_list} is unknown to this release")
     known = len(exchange.classes)
-    if items != exchange.items_per_shard or classes not in (known, *exchange.earlier_class_counts):
+    if items != exchange.items_per_shard or not exchange.first_class_count <= classes <= known:
         raise ValueError(f"it has {items} items and {classes} classes, unlike the exchange as it is known here")
     at = _HEADER.size + classes
     present, labels = np.frombuffer(data[_HEADER.size : at], np.uint8), data[at : at + size]

@@ -5,7 +5,8 @@ from __future__ import annotations
 import json
 import sqlite3
 import zlib
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, closing, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -54,34 +55,56 @@ def upgrade_spool(db: sqlite3.Connection, schema: str, directory: Path, credenti
 
 def guess_made_for(model: sqlite3.Row, known: MadeFor) -> MadeFor:
     """An earlier release noted only a model's exchange and first pin. The rest is taken to be as it was last known."""
-    classes = (*known.classes, *[UNKNOWN] * model["width"])[: model["width"]]
+    lacking = model["width"] - len(known.classes)
+    named = []
+    with suppress(ValueError, TypeError):  # it may have named none
+        named = [name for name in json.loads(model["names"]) if lacking == 1 and name not in known.classes]
+    # After a restore, a class whose name is lost must not pass for whichever is appended next.
+    nameless = "whose name was not kept" if known.incarnation else UNKNOWN
+    classes = (*known.classes, *named, *[nameless] * lacking)[: model["width"]]
     return replace(known, origin=origin_of(model["identity"]), classes=classes).for_items(model["reference"])
 
 
 def upgrade_cache(db: sqlite3.Connection, credentials: Credentials) -> None:
     if checksum_notes(db):
         _upgrade_cache_of_format_1(db, credentials)
-    if not db.execute("SELECT 1 FROM made_for LIMIT 1").fetchall():
-        db.execute("INSERT INTO made_for SELECT shard, ? FROM labels", (MadeFor.of(credentials).encode(),))
+    unnoted = "SELECT 'made for ' || shard || '/' || number AS n FROM labels WHERE n NOT IN (SELECT name FROM notes)"
+    made_for = MadeFor.of(credentials).encode().decode()
+    for (name,) in db.execute(unnoted).fetchall():
+        notes.put(db, name, made_for)
 
 
-def upgrade_kept(db: sqlite3.Connection, directory: Path, credentials: Credentials) -> None:
-    """Release 0.2 kept only exact labels. Its checksums tell the cluster, and its cache which exchange of the name."""
-    if not db.execute("PRAGMA table_info(versions)").fetchall():
+def move_kept(
+    write: Callable[[], AbstractContextManager[sqlite3.Connection]], directory: Path, credentials: Credentials
+) -> None:
+    """Release 0.2 kept only exact labels. Its checksums tell the cluster, and its cache which exchange of the name.
+
+    They move to a file of another name, since a reader of 0.2 that is still running would delete one that had changed.
+    """
+    path = directory / "versions.sqlite"
+    if not path.exists():
         return
     owner, made_for = [credentials.origin, credentials.exchange.name], MadeFor.of(credentials).encode()
     is_own = _cached_notes(directory).get("owner", owner) == owner
 
-    def new_checksum(shard: int, number: int, data: bytes | None, old: int) -> int | None:
-        covered = f"{credentials.cluster} {credentials.exchange.name} {shard} {number}".encode()
-        return labels_checksum(shard, number, data) if is_own and data and old == zlib.crc32(covered + data) else None
+    def rows(table: str, dataset: str) -> Iterator[tuple[int, int, int, bytes, bytes, int]]:
+        query = f"SELECT shard, number, checksum, CAST(data AS BLOB), {dataset} FROM {table}"
+        with suppress(sqlite3.DatabaseError), closing(_open_if_there(path)) as old:  # it may be damaged
+            for shard, number, noted, data, serial in old.execute(query):
+                covered = f"{credentials.cluster} {credentials.exchange.name} {shard} {number}".encode()
+                if is_own and data and noted == zlib.crc32(covered + data):
+                    yield shard, number, labels_checksum(shard, number, data), made_for, data, serial
 
-    db.create_function("new_checksum", 4, new_checksum)
-    checked = "new_checksum(shard, number, CAST(data AS BLOB), checksum), ?"
-    db.execute(f"REPLACE INTO labels SELECT shard, number, 0, 0, {checked}, dataset, data FROM versions", (made_for,))
-    db.execute(f"REPLACE INTO counts SELECT shard, number, {checked}, data FROM support", (made_for,))
-    db.execute("DROP TABLE versions")
-    db.execute("DROP TABLE support")
+    with write() as db:
+        (latest,) = db.execute("SELECT coalesce(max(dataset), 0) FROM labels").fetchone()
+        db.executemany(
+            """REPLACE INTO labels (shard, number, checksum, made_for, data, dataset, asked, stride)
+               VALUES (?, ?, ?, ?, ?, ?, 0, 0)""",
+            rows("versions", f"dataset + {latest}"),
+        )
+        db.executemany("REPLACE INTO counts VALUES (?, ?, ?, ?, ?)", (row[:-1] for row in rows("support", "0")))
+    for ending in ("", "-wal", "-shm"):
+        Path(f"{path}{ending}").unlink(missing_ok=True)
 
 
 def earlier_descriptions(directory: Path, credentials: Credentials) -> list[dict[str, Any]]:
@@ -154,12 +177,12 @@ def _cached_pin(directory: Path, owner: list[Any]) -> str | None:
 
 def _cached_notes(directory: Path) -> dict[str, Any]:
     """Opening the file as a `Cache` could empty it, and would wait for any writer."""
-    path = directory / "labels.sqlite"
-    with (
-        suppress(sqlite3.Error, ValueError, TypeError),
-        closing(sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True)) as db,
-    ):
-        rows = db.execute("SELECT * FROM notes").fetchall()
+    with suppress(sqlite3.Error, ValueError, TypeError), closing(_open_if_there(directory / "labels.sqlite")) as db:
+        rows = db.execute("SELECT * FROM notes WHERE name IN ('owner', 'manifest', 'description')").fetchall()
         noted = {name: notes.get(db, name) if checked else json.loads(value) for name, value, *checked in rows}
         return {name: value for name, value in noted.items() if value is not None}
     return {}
+
+
+def _open_if_there(path: Path) -> sqlite3.Connection:
+    return sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True)

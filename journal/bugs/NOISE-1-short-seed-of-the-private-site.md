@@ -1,4 +1,4 @@
-# LIB-17. The noise of the private example had only 32 secret bits
+# NOISE-1. The noise of the private example had only 32 secret bits
 
 State: fixed.
 
