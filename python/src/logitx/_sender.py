@@ -217,7 +217,8 @@ class Sender:
         else:
             standing = self._link.ask("GET", "/site").json()
         self._spool.observe(standing)
-        if is_outdated(self._known(), standing) or (not idle and self._must_watch_for_pin()):
+        # No other answer tells of a first pin, which a new model has to note before a restore can undo it.
+        if is_outdated(self._known(), standing) or (unfixed and not self._known().description.get("manifest")):
             self._describe()
         self._status, self._status_at, self.fault = standing, time.monotonic(), None
         self._must_ask_about_losses = False
@@ -226,11 +227,6 @@ class Sender:
         # A model that is still on its way has no score yet, so advice about its weights would be wrong.
         if idle and not unfixed and told.receipts:
             self._adviser.log_weights(told, [weight.positives for weight in told.weights])
-
-    def _must_watch_for_pin(self) -> bool:
-        """No other answer tells of a first pin. Without it, a later restore would leave appended shards in doubt."""
-        now = MadeFor.of(self._known())
-        return not now.manifests and now.shards > now.first_shards
 
     def _compare(self, model: int, shards: Iterable[int]) -> tuple[list[Verdict], int | None]:
         """Whether the model fits in each of these shards, and the incarnation on which that depends, if any."""
