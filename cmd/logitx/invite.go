@@ -60,7 +60,7 @@ The site's old token works until it joins, so a site that is offline is not cut 
 	exchange, lasts := exchangeFlag(cmd), lifetime(14*dayLength)
 	cmd.Flags().Var(&lasts, "expires", "how long the code lasts")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		code, invitation, err := newInvitation(c, *exchange, args[0], lasts)
+		code, invitation, err := newInvitation(c, *exchange, args[0], wire.NewToken(), lasts)
 		if err == nil {
 			err = c.AmendSite(ctx, *exchange, args[0], wire.Amendment{Invite: invitation})
 		}
@@ -71,19 +71,48 @@ The site's old token works until it joins, so a site that is offline is not cut 
 	})
 }
 
-func newInvitation(c *client.Client, exchange, site string, lasts lifetime) (string, *wire.Invitation, error) {
+func newInvitation(c *client.Client, exchange, site, secret string, lasts lifetime) (string, *wire.Invitation, error) {
 	own := c.Credentials()
-	code := wire.Code{Exchange: exchange, Name: site, Addresses: own.Addresses, CA: own.CA, Secret: wire.NewToken()}
+	code := wire.Code{Exchange: exchange, Name: site, Addresses: own.Addresses, CA: own.CA, Secret: secret}
 	text, err := code.Text()
 	return text, &wire.Invitation{SecretHash: wire.HashToken(code.Secret), Lifetime: wire.Duration(lasts)}, err
 }
 
-// saveInvitation never takes up a code that an earlier run left, since that may have been used before a restore.
-func (s siteImport) saveInvitation(site string) (*wire.Invitation, error) {
+// seedFile is in the folder of codes until an import has succeeded. All runs until then derive the same codes from it,
+// so it does not matter whose request reaches the cluster first, or whose files are written last.
+const seedFile = ".unfinished-import"
+
+// codeSeed gives what the secrets of this import follow from. It differs after a restore, since a code may have been used before that.
+func (s siteImport) codeSeed(ctx context.Context) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	x, err := s.c.Exchange(ctx, s.exchange)
+	if err == nil {
+		err = os.MkdirAll(s.dir, 0o700)
+	}
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(s.dir, seedFile)
+	if err := config.CreateJSON(path, wire.NewToken()); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	seed, err := os.ReadFile(path)
+	if err != nil {
+		return "", fmt.Errorf("%w\nNext: repeat the command, since another import may just have finished", err)
+	}
+	if len(seed) < len(wire.NewToken()) {
+		return "", fmt.Errorf("%s is damaged\nNext: remove that file", path)
+	}
+	return fmt.Sprintln(string(seed), x.Name, x.Identity, x.Incarnation), nil
+}
+
+func (s siteImport) saveInvitation(seed, site string, lastEnded time.Time) (*wire.Invitation, error) {
 	if old, err := os.ReadFile(s.path(site)); !errors.Is(err, fs.ErrNotExist) && !strings.HasPrefix(string(old), wire.CodePrefix) {
 		return nil, fmt.Errorf("%s exists, and is not an invitation\nNext: choose another folder, or remove that file", s.path(site))
 	}
-	code, invitation, err := newInvitation(s.c, s.exchange, site, s.invite)
+	secret := wire.HashToken(fmt.Sprintln(site, lastEnded.Unix(), seed)).String()
+	code, invitation, err := newInvitation(s.c, s.exchange, site, secret, s.invite)
 	if err == nil {
 		err = os.MkdirAll(filepath.Dir(s.path(site)), 0o700)
 	}
@@ -95,13 +124,26 @@ func (s siteImport) saveInvitation(site string) (*wire.Invitation, error) {
 
 // inviteAll enrols the table's new sites by invitation, and invites again those whose codes ended before they had joined.
 func (s siteImport) inviteAll(ctx context.Context, plan sitelist.Plan) error {
+	seed, err := s.codeSeed(ctx)
+	if err != nil {
+		return err
+	}
+	// Another run may have finished, and taken its seed away, since the plan was made.
+	sites, err := s.enrolled(ctx)
+	if err != nil {
+		return err
+	}
+	enrolled := map[string]*wire.Site{}
+	for i := range sites {
+		enrolled[sites[i].Name] = &sites[i]
+	}
 	var list []wire.Enrolment
 	var written, again, kept, revoked []string
 	show := console.Progress(s.progress)
 	for _, site := range plan.Sites {
-		switch e := site.Enrolled; {
+		switch e := enrolled[site.Name]; {
 		case e == nil:
-			invitation, err := s.saveInvitation(site.Name)
+			invitation, err := s.saveInvitation(seed, site.Name, time.Time{})
 			if err = errors.Join(err, ctx.Err()); err != nil {
 				return err
 			}
@@ -120,13 +162,16 @@ func (s siteImport) inviteAll(ctx context.Context, plan sitelist.Plan) error {
 		return err
 	}
 	for _, name := range again {
-		invitation, err := s.saveInvitation(name)
+		invitation, err := s.saveInvitation(seed, name, enrolled[name].InvitedUntil)
 		if err == nil {
 			err = s.amend(ctx, name, wire.Amendment{Invite: invitation})
 		}
 		if err != nil {
 			return fmt.Errorf("inviting %s again: %w", name, err)
 		}
+	}
+	if err := os.RemoveAll(filepath.Join(s.dir, seedFile)); err != nil {
+		return err
 	}
 	fmt.Fprintf(s.out, "%d sites are invited to %s for %s; their codes are in %s\n", len(list)+len(again), s.exchange, &s.invite, s.dir)
 	if len(kept) > 0 {

@@ -141,8 +141,26 @@ func (s siteImport) send(ctx context.Context, list []wire.Enrolment, written []s
 	_, err := s.c.EnrolSites(enrolling, s.exchange, list)
 	cancel()
 	showing.Wait()
-	discardIfRefused(err, written...)
+	if s.invite == 0 || !wire.IsRefusal(err, wire.Exists) { // else an earlier run may have enrolled some of them with these codes
+		discardIfRefused(err, written...)
+	}
 	return err
+}
+
+// outOfDate names those of some enrolled sites whose files no longer have their tokens. To enrol a site again with its own token changes nothing.
+func (s siteImport) outOfDate(ctx context.Context, list []wire.Enrolment) ([]string, error) {
+	if err := s.enrol(ctx, list); !wire.IsRefusal(err, wire.Exists) {
+		return nil, err
+	}
+	if len(list) == 1 {
+		return []string{list[0].Name}, nil
+	}
+	first, err := s.outOfDate(ctx, list[:len(list)/2])
+	if err != nil {
+		return nil, err
+	}
+	second, err := s.outOfDate(ctx, list[len(list)/2:])
+	return append(first, second...), err
 }
 
 func (s siteImport) carryOut(ctx context.Context, plan sitelist.Plan) error {
@@ -156,7 +174,7 @@ func (s siteImport) carryOut(ctx context.Context, plan sitelist.Plan) error {
 	if s.invite > 0 {
 		return s.inviteAll(ctx, plan)
 	}
-	var list []wire.Enrolment
+	var list, earlier []wire.Enrolment
 	var elsewhere, revoked []string
 	for _, site := range plan.Sites {
 		_, missing := os.Stat(s.path(site.Name))
@@ -165,14 +183,23 @@ func (s siteImport) carryOut(ctx context.Context, plan sitelist.Plan) error {
 			revoked = append(revoked, site.Name)
 		case site.Enrolled != nil && missing != nil:
 			elsewhere = append(elsewhere, site.Name)
-		default: // the cluster confirms that a file which an earlier run left has the site's token
+		case site.Enrolled != nil:
+			earlier = append(earlier, site.Enrolment)
+		default:
 			list = append(list, site.Enrolment)
 		}
+	}
+	replaced, err := s.outOfDate(ctx, earlier)
+	if err != nil {
+		return err
 	}
 	if err := s.enrol(ctx, list); err != nil {
 		return err
 	}
-	fmt.Fprintf(s.out, "%d sites are enrolled in %s; their credentials are in %s\n", len(list), s.exchange, s.dir)
+	fmt.Fprintf(s.out, "%d sites are enrolled in %s; their credentials are in %s\n", len(list)+len(earlier)-len(replaced), s.exchange, s.dir)
+	for _, name := range replaced {
+		fmt.Fprintf(s.out, "%s is out of date: %s has another token by now, and keeps that.\n", s.path(name), name)
+	}
 	if len(elsewhere) > 0 {
 		fmt.Fprintf(s.out, "%d more were enrolled earlier and keep their credentials, so they have no file there: %s\n", len(elsewhere), someOf(elsewhere))
 	}
