@@ -182,3 +182,9 @@ func TestAQuotaThatComesWithAnAppendHoldsEvenIfItIsThePresentOne(t *testing.T) {
 		t.Errorf("the quota is %d bytes, want %d", got, quota)
 	}
 }
+
+func TestASmallAppendKeepsPredictionsThatNoDivisorSuits(t *testing.T) {
+	if kept := thinnedAgain(make([]byte, 10*409), 10, 10_000, 372); len(kept) != 10*409 {
+		t.Errorf("%d of 409 items are kept", len(kept)/10)
+	}
+}
