@@ -57,19 +57,6 @@ func (e *Exchange) recordAuditVerdict(v AuditVerdict) {
 	}
 }
 
-// AuditMutedSites counts, for each class, the sites that have live uploads and that the audit has muted there.
-func (e *Exchange) AuditMutedSites() []int {
-	counts := make([]int, len(e.Classes))
-	for _, site := range e.Sites {
-		for _, m := range site.Mutes {
-			if m.Until > e.Generation && site.Live > 0 {
-				counts[m.Class]++
-			}
-		}
-	}
-	return counts
-}
-
 // auditDoubt says what keeps a class from being protected, however many labels it has.
 func (e *Exchange) auditDoubt(class int) wire.AuditDoubt {
 	switch v := e.AuditVerdict(); {
@@ -86,7 +73,7 @@ func (e *Exchange) auditDoubt(class int) wire.AuditDoubt {
 }
 
 // suspendsAudit is true while the audit can mute nobody, since no upload is calibrated.
-func (e *Exchange) suspendsAudit() bool { return e.state.Level >= wire.Level2 && e.DistrustsLabels() }
+func (e *Exchange) suspendsAudit() bool { return e.state.Level >= wire.Level2 && e.LabelsFitNobody() }
 
 func (e *Exchange) warnOfAuditLabels(q *wire.Quality) {
 	var names []string

@@ -40,7 +40,7 @@ func (n *Node) ChangeAudit(ctx context.Context, c Caller, change *wire.AuditChan
 	for awaited := true; awaited && pace.Sleep(ctx, watchEvery); {
 		n.Machine.View(func(s *exchange.State) {
 			e, refusal := c.enter(s)
-			awaited = refusal == nil && e.AuditVerdict().Awaited && !e.DistrustsLabels()
+			awaited = refusal == nil && e.AuditVerdict().Awaited && !e.LabelsFitNobody()
 		})
 	}
 	return nil

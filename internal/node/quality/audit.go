@@ -134,7 +134,7 @@ func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, 
 
 	hasSeenAll := a.hasGoneRound && !slices.ContainsFunc(readings, func(r *reading) bool { return r.failed })
 	view(source, e, func(e *exchange.Exchange) {
-		if e.DistrustsLabels() { // no upload is calibrated then
+		if e.LabelsFitNobody() { // no upload is calibrated then
 			return
 		}
 		misfits, recorded := a.misfits(e), e.AuditVerdict()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // A balance is about the logarithm of how much likelier the labels are if they belong to the uploads' items than if they do not.
@@ -22,22 +23,49 @@ const (
 type testimony struct {
 	balances, supporting, failing int
 	best                          int64
+	// rest adds up the balances that do not fail.
+	rest int64
+	// failingSites counts the sites that fail, of which lastFailing is the last.
+	failingSites, lastFailing int
 }
 
-func (t *testimony) add(balance int64) {
+// add takes the balances in order of site. Unearned is the part of one that takes no knowledge of any item.
+func (t *testimony) add(site int, balance, unearned int64) {
 	t.balances++
+	if balance <= scoring.FailingBalance {
+		if t.failing == 0 || site != t.lastFailing {
+			t.failingSites++
+		}
+		t.failing++
+		t.lastFailing = site
+		return
+	}
+	balance -= unearned
 	t.best = max(t.best, balance)
+	t.rest += balance
 	if balance >= supportingBalance {
 		t.supporting++
-	} else if balance <= scoring.FailingBalance {
-		t.failing++
 	}
 }
 
 // isAgainst is false once one balance is beyond the luck of them all, so that no number of liars can discredit labels which a sound site bears out.
-func (t *testimony) isAgainst(fewestFailing int) bool {
+func (t *testimony) isAgainst() bool {
 	beyondLuck := supportingBalance + int64(nat*math.Log(float64(max(t.balances, 1))))
-	return t.best < beyondLuck && t.failing >= fewestFailing && t.failing > failuresPerSupport*t.supporting
+	return t.best < beyondLuck && t.failing > failuresPerSupport*t.supporting
+}
+
+// gainOfAConstant is what a model gains for each audit item by knowing only the share of cases among the audit's labels.
+func (a *audit) gainOfAConstant(s exchange.AuditScale) float64 {
+	if s.Labelled < 2 {
+		return 0
+	}
+	constant := scoring.Guess(s.Cases, s.Labelled)
+	gain := func(positive bool) float64 {
+		entry := scoring.Entry{Guess: s.Guess, Scale: wire.IdentityScale}
+		entry.Add(constant, positive)
+		return float64(entry.Total())
+	}
+	return max(gain(true)*float64(s.Cases)+gain(false)*float64(s.Labelled-s.Cases), 0) / float64(len(a.set.Items))
 }
 
 // mostLostToOrder is what a model that is right and certain of everything loses for each item, if the labels are those of other items.
@@ -54,24 +82,31 @@ func mostLostToOrder(s exchange.AuditScale) float64 {
 func (a *audit) misfits(e *exchange.Exchange) (classes []uint16) {
 	var all testimony
 	byClass := make([]testimony, a.shape.Classes)
-	for _, site := range a.sites {
+	constants := make([]float64, a.shape.Classes)
+	for class, scale := range a.scales {
+		constants[class] = a.gainOfAConstant(scale)
+	}
+	for id, site := range a.sites {
+		blind := e.BlindClasses(uint32(id), wire.MaxRevision)
 		for class, balance := range site.balances {
-			// A site that abstains or is muted has 0, and one that loses more than any labels explain says nothing of these.
-			if balance != 0 && float64(-balance) <= mostLostToOrder(a.scales[class])*float64(site.items) {
-				all.add(balance)
-				byClass[class].add(balance)
+			// A site that abstains or is muted has 0. A loss says nothing of the labels if the model is blind, or if no labels explain it.
+			tooLow := float64(-balance) > mostLostToOrder(a.scales[class])*float64(site.items)
+			if balance == 0 || tooLow || balance < 0 && slices.Contains(blind, uint16(class)) {
+				continue
 			}
+			unearned := int64(constants[class] * float64(site.items))
+			all.add(id, balance, unearned)
+			byClass[class].add(id, balance, unearned)
 		}
 	}
 	canBeBorneOut := slices.ContainsFunc(a.scales, func(s exchange.AuditScale) bool { return s.Cases >= scoring.FewestCases })
-	rowsAreWrong, before := canBeBorneOut && all.isAgainst(1), e.AuditVerdict().Misfits
-	for class, muted := range e.AuditMutedSites() {
-		if byClass[class].failing > 0 { // mutes alone may all have been for crude lies
-			byClass[class].failing += muted
-		}
+	// One site is believed only if there is no other balance, or if it fails in several classes while the others lose too.
+	isBelieved := all.failingSites > 1 || all.balances == 1 || all.failing > 1 && all.rest <= 0
+	rowsAreWrong, before := canBeBorneOut && all.isAgainst() && isBelieved, e.AuditVerdict().Misfits
+	for class, t := range byClass {
 		// It is no acquittal that some, or all, of the uploads which spoke against the labels have gone.
-		stands := slices.Contains(before, uint16(class)) && (all.supporting == 0 || byClass[class].isAgainst(1))
-		if a.scales[class].Labelled > 0 && (rowsAreWrong || stands || byClass[class].isAgainst(2)) {
+		stands := slices.Contains(before, uint16(class)) && (all.supporting == 0 || t.isAgainst())
+		if a.scales[class].Labelled > 0 && (rowsAreWrong || stands || t.isAgainst() && t.failingSites > 1) {
 			classes = append(classes, uint16(class))
 		}
 	}

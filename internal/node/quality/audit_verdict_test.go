@@ -73,12 +73,10 @@ func TestAuditLabelsOfOtherItemsMuteNobodyAtLevel1Either(t *testing.T) {
 	n.wantProtected(false, false, false)
 }
 
-func TestTheSecondSiteToFailShowsThatAuditColumnsAreSwapped(t *testing.T) {
+func TestTwoSitesThatFailShowThatAuditColumnsAreSwapped(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
+	n.publishHonest(2, 0)
 	n.administer(exchange.AdminOp{Audit: firstColumnsSwapped(n.Audit(80))})
-	n.publish("h0", n.Honest(0, 0.5))
-	n.wantMuted("h0/class0", "h0/class1")
-	n.publish("h1", n.Honest(1, 0.5))
 	n.wantMuted()
 	n.wantProtected(false, false, true)
 }
@@ -102,8 +100,8 @@ func TestValidationLabelsOfOtherItemsFlattenNobodyAndEndNoTrimming(t *testing.T)
 		for i := range uint64(4) {
 			n.publish(fmt.Sprint("h", i), n.Honest(i, 0.5))
 			n.wantMuted()
-			n.wantProtected(false, false, false)
 		}
+		n.wantProtected(false, false, false)
 		for r := range n.exchange().LiveRows(0) {
 			if r.Calibration != wire.Identity {
 				t.Errorf("with seed %d, site %d is calibrated by %v", seed, r.Site, n.exchange().Calibration(r.Calibration))
@@ -121,4 +119,40 @@ func TestALieThatNoOrderOfTheLabelsExplainsIsMutedWithNobodyToBearThemOut(t *tes
 	n.publish("h1", n.crude(n.Honest(1, 0.5)))
 	n.wantMuted("h0/class0", "h1/class0")
 	n.wantProtected(true)
+}
+
+func TestOneWorthlessScoreDoesNotSuspendTheAudit(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	n.inherit("h0", n.Honest(0, 0.5))
+	n.administer(exchange.AdminOp{Audit: n.Audit(80)})
+	n.publish("liar", qualitytest.OnShards(n.Shuffled(n.Honest(1, 0.5)), n.crude(n.Honest(1, 0.5))))
+	n.wantMuted("liar/class0")
+	n.wantProtected(true, true, true)
+}
+
+func TestOneQuietLiarCannotDiscreditLabelsThatASoundSiteIsTooWeakToBearOut(t *testing.T) {
+	task := auditedTask(0)
+	task.Classes, task.Spread = 1, 2
+	n := newNetwork(t, task)
+	n.score("h0", n.Honest(0, 1))
+	n.upload("h0", n.Honest(0, 1), 0, 1)
+	n.administer(exchange.AdminOp{Audit: n.Audit(80)})
+	n.publish("broken", n.crude(n.Honest(1, 0.5)))
+	n.wantMuted("broken/class0")
+	n.publish("liar", qualitytest.OnShards(n.Honest(2, 0.5), n.Shuffled(n.Honest(2, 0.5))))
+	n.wantMuted("broken/class0", "liar/class0")
+	n.wantProtected(true)
+}
+
+func TestASiteThatKnowsOnlyThePrevalenceBearsNoLabelsOut(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	n.publishHonest(2, 0)
+	n.inherit("constant", qualitytest.Mapped(n.Honest(9, 0.5), func(float64) float64 { return -2.2 }))
+	labels := aRowOff(n.Audit(80))
+	for i := 0; i < len(labels.Labels); i += 2 {
+		labels.Labels[i] = 0 // half as many cases as the validation set has
+	}
+	n.administer(exchange.AdminOp{Audit: labels})
+	n.wantMuted()
+	n.wantProtected(false, false, false)
 }
