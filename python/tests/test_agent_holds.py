@@ -1,17 +1,19 @@
 """What discredited teachers taught is never held, and a fault of the link ends no hold."""
 
 import shutil
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 from sklearn.metrics import roc_auc_score
-from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, without_cases
+from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, with_command, without_cases
 
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx._agent import agent, head, learner, settings
 from logitx._agent.strength import Evidence, Strength, Withdrawn, judge
 
@@ -162,3 +164,45 @@ def test_a_tested_class_loses_what_its_withdrawn_teacher_taught(cluster: Cluster
     cluster.run("site", "withdraw", HOSPITALS[0], "--exchange", network.exchange)
     network.once()
     assert network.notes()["taught"] == {}
+
+
+@known_bug("L-15: the hold counts teachers, and cannot tell poor ones from mended ones", symptom="poor labels taken")
+def test_poor_hospitals_do_not_replace_as_many_good_ones() -> None:
+    good, poor = (replace(labels_of(4), spread=spread) for spread in (0.8, 0.1))
+    assert judge(good, Evidence(poor)).hold, "poor labels taken"
+
+
+@known_bug("L-48: the support does not say which clinics are skilled", symptom="poor labels taken")
+def test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    without_cases(network, "own.json")
+    network.teach(CLINICS[:4])
+    network.once()
+    network.teach(CLINICS[1:4], confusion=1000)
+    assert "holds back" in network.once(), "poor labels taken"
+
+
+@known_bug("L-16: only the built-in learner's models are kept", symptom="does not use the built-in learner")
+def test_a_commands_model_can_be_rolled_back(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    with_command(network)
+    for confusion in (0, 1):
+        network.teach(HOSPITALS[:1], confusion=confusion)
+        turn_with_a_cut(tmp_path)
+    network.command("rollback")
+
+
+@known_bug("L-49: ten held-out cases choose how far to trust the consensus", symptom="worse than with no cases")
+def test_forty_cases_give_no_worse_model_than_none() -> None:
+    exchange, losses = logitx.Exchange("x", ("a",), 1, 1), []
+    for seed in range(20):
+        rng = np.random.default_rng(seed)
+        labels, truth = (rng.random((n, 1)) < 0.45 for n in (40, 1500))
+        own, items = ((rng.normal(size=(len(y), 64)) + 2.2 * y @ np.eye(1, 64)).astype("f") for y in (labels, truth))
+        consensus = head.Consensus(np.ones((1, 1), bool), 64, single_label=False)
+        consensus.add(0, items, 1 / (1 + np.exp(2.6 - 2.2 * items[:, :1])))
+        lesson, _ = learner.learn(own, labels.astype(float), np.arange(40) % 4 == 3, consensus, exchange)
+        heads = learner.from_consensus_alone(items, consensus, exchange), lesson.triage
+        with_none, with_cases = (roc_auc_score(truth, model.logits(items)) for model in heads)
+        losses.append(with_none - with_cases)
+    assert max(losses) < 0.03, "worse than with no cases"

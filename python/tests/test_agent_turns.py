@@ -1,6 +1,7 @@
 """One fault stops no more of a turn than it must, and exit statuses and limits are true."""
 
 import json
+import os
 import shutil
 import ssl
 import sys
@@ -15,10 +16,10 @@ from test_agent import ITEMS, SHARDS, make_clinic
 from test_agent_models import TWO_FUNCTIONS
 
 from lab import agents
-from lab.cluster import Cluster
+from lab.cluster import Cluster, Link
 from lab.webserver import WebServer
 from logitx import _traffic
-from logitx._agent import agent, member, settings, supply
+from logitx._agent import agent, archives, context, member, settings, supply
 
 
 def test_a_training_command_is_given_only_intact_items(cluster: Cluster, tmp_path: Path) -> None:
@@ -131,3 +132,70 @@ def test_what_a_function_masks_is_not_uploaded(cluster: Cluster, tmp_path: Path)
     )
     assert "041.png" in clinic.once()
     assert clinic.version(1).probabilities[1, 0] < 0.5
+
+
+def test_an_offline_turn_ends_though_the_saved_description_is_older_than_the_cache(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clinic, turns, once = make_clinic(cluster, tmp_path), list[object](), agent.Agent.once
+
+    def counted(self: agent.Agent) -> bool:
+        turns.append(self)
+        assert len(turns) < 3
+        return once(self)
+
+    cluster.run("exchange", "set", clinic.exchange, "--add-class", "new")
+    with closing(Link(clinic.credentials)) as link:
+        clinic.once()
+        for description in (tmp_path / "clinic.json.spool").glob("*.json"):
+            description.unlink()
+        link.do("down")
+        monkeypatch.setattr(context, "OFFLINE_S", 0.2)
+        monkeypatch.setattr(agent, "_ONCE_OFFLINE_S", 0.2)
+        monkeypatch.setattr(agent.Agent, "once", counted)
+        agent.run_once(settings.load(tmp_path / "site.toml"))
+    assert len(turns) == 1
+
+
+def test_check_fetches_nothing_beside_an_agent_or_beyond_the_months_data(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    with closing(WebServer(clinic.pack())) as server:
+        clinic.set(f'archives = "{server.url}"')
+        with closing(agent.lock_of(settings.load(tmp_path / "site.toml").exchanges[0])) as lock:
+            assert lock.take()
+            assert "The running agent fetches them" in agents.command(tmp_path, "check")
+        clinic.set('data = "1kB/month"')
+        agents.command(tmp_path, "check")
+        assert not server.requests
+    assert json.loads(agents.command(tmp_path, "status", "--json", ok=False))["data"]["received_bytes"] > 0
+
+
+def test_an_archive_that_cannot_be_read_stops_no_other(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clinic, read = make_clinic(cluster, tmp_path), archives._Archive.read
+    clinic.set(f'archives = "{clinic.pack()}"')
+    bad = next(file for file in (tmp_path / "archives").glob("*.zip") if file.stem != "index")
+    len_of_header = 30
+
+    def fail_at_a_member(self: archives._Archive, size: int = -1) -> bytes:
+        if Path(str(self.name)) == bad and size == len_of_header:
+            with bad.open("ab") as unreadable:
+                os.dup2(unreadable.fileno(), self.fileno())
+        return read(self, size)
+
+    monkeypatch.setattr(archives._Archive, "read", fail_at_a_member)
+    assert not agent.run_once(settings.load(tmp_path / "site.toml"))
+    assert f"{bad} is damaged" in str(agents.record(clinic.credentials)["problems"])
+    assert clinic.listed()["receipts"] == SHARDS - 1
+
+
+def test_the_first_exchange_leaves_the_second_its_share_of_the_disk(cluster: Cluster, tmp_path: Path) -> None:
+    clinics = [make_clinic(cluster, tmp_path / name, side=side) for name, side in (("a", 200), ("b", 220))]
+    text = TWO_FUNCTIONS
+    for clinic in clinics:
+        line = f'reference = "{clinic.folder.name}/'
+        text = text.replace(line, f'archives = "{clinic.pack()}"\n{line}')
+    (tmp_path / "site.toml").write_text(f'disk = "8MB"\n{text}')
+    assert agent.run_once(settings.load(tmp_path / "site.toml"))
+    assert 0 < agents.record(clinics[0].credentials)["held"] < SHARDS

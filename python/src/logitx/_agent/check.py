@@ -13,7 +13,7 @@ from .._answers import parse_standing
 from .._errors import LogitxError, ManifestError, UnreachableError
 from .._reader import OFFLINE_S, Reader
 from . import cases as case_table
-from . import environment, export, items, models, records, trainers
+from . import environment, export, items, models, records, status, trainers
 from .context import Context
 from .downloads import Limits
 from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain
@@ -136,6 +136,8 @@ class _Trial:
                 raise ProblemError(sentence)
             context.warn(sentence)
         with closing(Supply(context, lambda: None)) as supply:
+            if is_running := any(map(status.has_agent, context.top.exchanges)):
+                supply.stock.stop_fetching()  # both would write the same files
             try:
                 supply.open()
                 shards = range(context.exchange.shards)
@@ -145,6 +147,13 @@ class _Trial:
                     supply.stock.fetch(supply.reference.part(shard), Limits())
             except UnreachableError as error:
                 context.warn(f"The reference items cannot be fetched now, and the agent would wait: {error}")
+                return None
+            except ProblemError:
+                if not is_running:
+                    raise
+                context.warn(
+                    "No reference items are here yet. The running agent fetches them: see `logitx-site status`."
+                )
                 return None
             listed = supply.reference.items(shard)
             for item in items.sample(listed):

@@ -63,6 +63,11 @@ class Stock:
         if self._downloader:
             self._downloader.close()
 
+    def stop_fetching(self) -> None:
+        self.close()
+        self._downloader = None
+        self._folder = None
+
     @property
     def can_download(self) -> bool:
         return self._downloader is not None

@@ -20,6 +20,7 @@ from .downloads import Limits, TimeUpError
 from .models import fingerprint
 from .outputs import Outputs, Table, is_intact, saved_bytes
 from .problems import ProblemError, count
+from .record import Record
 from .room import NoRoomError, bytes_in
 from .stock import Stock
 
@@ -279,6 +280,9 @@ class Supply:
         needed = max(0, saved + begun - bytes_in(context.settings.state) - bytes_in(context.settings.spool))
         unpacked = self._items_bytes(new_items)
         needed += unpacked + max(0, unpacked - begun)  # packed too
+        if here and (top := context.top).disk_bytes:  # items are never deleted, so the others could never begin
+            empty = sum(x != context.settings and not Record.load(x.state).held for x in top.exchanges)
+            needed += empty * top.disk_bytes // len(top.exchanges)
         context.room.take(0, "another shard", context.settings.reference, context.settings.state, leaving_bytes=needed)
         context.room.check_files(_FILES_AN_ITEM * new_items, "another shard", context.settings.reference)
 
