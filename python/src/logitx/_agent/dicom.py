@@ -18,6 +18,9 @@ from .problems import need
 from .settings import Preprocess
 
 _WORD = 2**16
+_MOST_CLIPPED = 0.95
+_FEW_GREYS = 256
+"""A plain background may be clipped, however large it is."""
 _SYNTAXES = {
     (True, True): "1.2.840.10008.1.2",
     (False, True): "1.2.840.10008.1.2.1",
@@ -55,8 +58,20 @@ def read(path: Path, preprocess: Preprocess) -> Doubles:
         if bits < dataset.BitsStored:
             grey = _without_window(dataset, stored.astype(np.float64), bits)
     # A MONOCHROME1 image usually says INVERSE as well, and that is the same inversion (C.8.11.3.1.2).
+    clipped = stored[(grey == 0) | (grey == 1)]
+    if clipped.size > _MOST_CLIPPED * stored.size and len(np.unique(clipped)) > _FEW_GREYS:
+        raise ValueError("its window leaves nearly all of it white or black: correct the window, or remove it")
+    if dataset.get("PresentationLUTSequence"):
+        entries, white = _of_presentation(dataset, grey)
+        grey = entries / white
     is_inverse = dataset.PhotometricInterpretation == "MONOCHROME1" or dataset.get("PresentationLUTShape") == "INVERSE"
     return 1 - grey if is_inverse else grey
+
+
+def _of_presentation(dataset: Any, grey: Doubles) -> tuple[Doubles, int]:
+    """The window's output spans the entries of this table (C.11.6)."""
+    table = dataset.PresentationLUTSequence[0]
+    return _looked_up(dataset, table, grey * ((table.LUTDescriptor[0] % _WORD or _WORD) - 1), 0)
 
 
 def _without_window(dataset: Any, stored: Doubles, bits: int) -> Doubles:

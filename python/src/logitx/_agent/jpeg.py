@@ -10,6 +10,8 @@ from .problems import need
 _LOSSLESS = ("1.2.840.10008.1.2.4.57", "1.2.840.10008.1.2.4.70")
 _LS = ("1.2.840.10008.1.2.4.80", "1.2.840.10008.1.2.4.81")
 _EXTENDED = "1.2.840.10008.1.2.4.51"
+_SCAN_MARKER = b"\xff\xda"
+_END_MARKER = b"\xff\xd9"
 
 DECODER_DEPENDENCIES = dict.fromkeys((*_LOSSLESS, *_LS, _EXTENDED), ("imagecodecs",))
 """pydicom asks for this, and for `is_available`."""
@@ -29,6 +31,8 @@ def register(pydicom: Any) -> None:
 def decode_frame(frame: bytes, runner: Any) -> bytes:
     if runner.samples_per_pixel != 1:  # its colour space would have to be guessed
         raise ValueError("only grey images are read in this form")
+    if _END_MARKER not in frame[frame.rfind(_SCAN_MARKER) :]:  # the decoder would make up the rest
+        raise ValueError("its JPEG data is cut short")
     codecs = need("imagecodecs", "dicom", "Reading this kind of JPEG")
     pixels = (codecs.jpegls_decode if runner.transfer_syntax in _LS else codecs.jpeg8_decode)(frame)
     if pixels.shape != (runner.rows, runner.columns) or 8 * pixels.itemsize > runner.bits_allocated:

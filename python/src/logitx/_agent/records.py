@@ -33,6 +33,7 @@ _NO_VOLTAGE = re.compile(
 _NO_UNIT = re.compile(r"nu|a\.?u\.?|adu|none|n/?a|\?")
 """So are these, except in a lead of an ECG, whose size matters."""
 _ECG_LEAD = re.compile(r"(?:ECG|EKG|LEAD)?(?:D|ML)?(I{1,3}|AV[RLF]|V[1-9]R?)")
+_GAIN = re.compile(r"([-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)(?:\(-?\d*\)[^/]*)?(?:/.*)?")
 _NO_FILE = "~"
 _LARGEST_STEP = 1000
 """Of the ratio by which a record is resampled."""
@@ -47,17 +48,23 @@ def is_record(path: Path) -> bool:
 
 def read(path: Path, preprocess: Preprocess) -> Floats:
     """Gives leads x samples, with voltages in millivolts."""
-    record = need("wfdb", "wfdb", f"Reading {path}").rdrecord(str(path.with_suffix("")))
+    per_frame = _samples_per_frame(_headers(path).values())
+    # By default wfdb gives the mean of each frame's samples.
+    record = need("wfdb", "wfdb", f"Reading {path}").rdrecord(str(path.with_suffix("")), smooth_frames=per_frame == 1)
     names = [name or "" for name in record.sig_name]
     chosen = [_place_of(lead, names) for lead in preprocess.leads] if preprocess.leads else range(len(names))
-    units = _units(path, record)
-    signal = np.array([record.p_signal[:, i] * _millivolts(units[i], names[i]) for i in chosen])
-    for i, lead in zip(chosen, signal, strict=True):
+    _check_gains(path, [] if preprocess.standardise else [names[i] for i in chosen])
+    units, rate_hz, leads = _units(path, record), preprocess.rate_hz or record.fs * per_frame, []
+    for i, wanted in zip(chosen, preprocess.leads or names, strict=True):
+        lead = record.p_signal[:, i] if per_frame == 1 else record.e_p_signal[i]
+        lead = lead * _millivolts(units[i], names[i]) * _sign(names[i]) * _sign(wanted)
         if np.isnan(lead).all():
             raise ValueError(f"its lead {names[i] or i + 1} has no valid sample")
-    signal = np.nan_to_num(signal)  # a lead that came off for a moment is NaN
-    if preprocess.rate_hz and preprocess.rate_hz != record.fs:
-        signal = _resampled(signal, preprocess.rate_hz / record.fs)
+        lead = np.nan_to_num(lead)[None]  # a lead that came off for a moment is NaN
+        own_hz = record.fs * (1 if per_frame == 1 else record.samps_per_frame[i])
+        leads.append(lead if own_hz == rate_hz else _resampled(lead, rate_hz / own_hz))
+    length = min(lead.shape[1] for lead in leads)
+    signal = np.vstack([lead[:, :length] for lead in leads])
     if preprocess.size:
         samples = preprocess.size[-1]
         signal = np.pad(signal[:, :samples], ((0, 0), (0, max(0, samples - signal.shape[1]))))
@@ -81,8 +88,33 @@ def _place_of(lead: str, names: Sequence[str]) -> int:
 
 def _plain(lead: str) -> str:
     """Machines spell the leads of an ECG in many ways, such as II, DII, MLII and ECG II."""
-    standard = _ECG_LEAD.fullmatch(re.sub(r"[-_ ]", "", lead.upper()))
+    standard = _ECG_LEAD.fullmatch(re.sub(r"[-_ \u2212\u2013]", "", lead.upper()))
     return standard[1] if standard else lead.upper()
+
+
+def _sign(lead: str) -> int:
+    """The Cabrera layout has -aVR. The hyphen of ECG-II is no minus."""
+    return -1 if re.search(r"^\s*[-\u2212\u2013]|[ _][-\u2212\u2013]\w", lead) else 1
+
+
+def _samples_per_frame(headers: Iterable[Any]) -> int:
+    """Those of the fastest lead."""
+    return max((n or 1 for header in headers for n in getattr(header, "samps_per_frame", None) or ()), default=1)
+
+
+def _check_gains(path: Path, calibrated: Sequence[str]) -> None:
+    """wfdb takes a gain of 0 for 200. Before Python 3.11 it takes the unit for millivolts if a gain is malformed."""
+    for file, header in _headers(path).items():
+        lines = [line.split() for line in file.read_text("utf-8-sig", "replace").splitlines()]
+        signals = [fields for fields in lines if fields and not fields[0].startswith("#")][1:]
+        leads = header.sig_name if getattr(header, "file_name", None) else ()  # a list of segments has none
+        for fields, lead in zip(signals, leads, strict=False):
+            if len(fields) < 3 or fields[0] == _NO_FILE:
+                continue
+            if not (gain := _GAIN.fullmatch(fields[2])):
+                raise ValueError(f"its gain {fields[2]!r:.40} is not written as in 200.5(0)/mV")
+            if not float(gain[1]) and lead in calibrated and _ECG_LEAD.fullmatch(_plain(lead)):
+                raise ValueError(f"its lead {lead} has a gain of 0, which means that it is not calibrated")
 
 
 def _units(path: Path, record: Any) -> list[str]:
@@ -148,7 +180,7 @@ def _form_of(path: Path) -> Form | None:
     try:
         headers = list(_headers(path).values())
         leads = next(header.sig_name for header in headers if header.sig_name)
-        return tuple((name or "").upper() for name in leads), float(headers[0].fs)
+        return tuple((name or "").upper() for name in leads), float(headers[0].fs) * _samples_per_frame(headers)
     except ProblemError:
         raise
     except Exception:
@@ -165,7 +197,7 @@ def check_reference(
     parts: Mapping[File, Callable[[], list[Item]]], settings: ExchangeSettings, on_progress: Callable[[], None]
 ) -> None:
     """Is `check_alike` for every item of these parts of the manifest. Each part's headers are read only once."""
-    preprocess, file = settings.preprocess, settings.state / "record-forms.json"
+    preprocess, file = settings.preprocess, settings.state / "record-forms-2.json"
     if preprocess.leads and preprocess.rate_hz:
         return
     try:
@@ -228,7 +260,7 @@ def _compare(records: Iterable[tuple[Form | None, Path]], preprocess: Preprocess
 def leads_differ(leads: Sequence[str], others: Sequence[str]) -> bool:
     """Two names may be spellings of one lead, unless both are standard or one has another place in the other record."""
     ours, theirs = [*map(_plain, leads)], [*map(_plain, others)]
-    return len(ours) != len(theirs) or any(
+    return [*map(_sign, leads)] != [*map(_sign, others)] or any(
         our != their and (our in theirs or their in ours or all(map(_ECG_LEAD.fullmatch, (our, their))))
         for our, their in zip(ours, theirs, strict=True)
     )
