@@ -6,6 +6,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestOnlyARecentCommandThatEndsATokenMayInsist(t *testing.T) {
@@ -41,5 +42,21 @@ func TestARotationDoesNotEndARecoveryThatIsUnderWay(t *testing.T) {
 	require(t, n.Administer(authority, exchange.AdminOp{AdminTokenHash: &wire.Digest{2}}))
 	if _, known := n.Known(wire.Digest{1}); known {
 		t.Error("the rotated token still works")
+	}
+}
+
+func TestALateRevocationThatInsistsEndsNoLaterToken(t *testing.T) {
+	if knownbug.Expect(t, "ADM-17", "the late copy has ended the later token") {
+		return
+	}
+	n := startCluster(t, 1)[0]
+	n.administer("", exchange.AdminOp{AddUser: &wire.NewUser{Name: "deputy", Role: wire.RoleAdmin, TokenHash: wire.Digest{1}}})
+	before, err := n.Point()
+	require(t, err)
+	n.administer("", exchange.AdminOp{ChangeUser: &exchange.ChangeUser{Name: "deputy", UserChange: wire.UserChange{TokenHash: wire.Digest{2}}}})
+	late := node.Caller{Principal: n.principal(adminToken), After: &before, InsistsSinceMs: new(n.Machine.Clock().Ms)}
+	_ = n.Administer(late, exchange.AdminOp{ChangeUser: &exchange.ChangeUser{Name: "deputy", UserChange: wire.UserChange{Revoke: true}}}) // its sender has gone
+	if _, known := n.Known(wire.Digest{2}); !known {
+		t.Error("the late copy has ended the later token")
 	}
 }

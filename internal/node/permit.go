@@ -69,3 +69,25 @@ func (n *reader) withPermit(work func()) error {
 	work()
 	return nil
 }
+
+// searchesPerPermit take about as long as one blend.
+const searchesPerPermit = 64
+
+// A searcher shares the processors with reads, for a request that may search the archive thousands of times.
+type searcher struct {
+	reader
+	searches int
+}
+
+func (n *Node) newSearcher(c Caller) *searcher {
+	return &searcher{reader: reader{permit: n.patientPermit(c.Account())}}
+}
+
+// next waits until the next search may begin.
+func (s *searcher) next() error {
+	s.searches++
+	if s.searches%searchesPerPermit == 0 {
+		s.releasePermit()
+	}
+	return s.takePermit()
+}

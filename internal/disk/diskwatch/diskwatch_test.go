@@ -207,8 +207,15 @@ func TestAReadThatHangsOnOneFileIsTrouble(t *testing.T) {
 		f, err := w.Open(path)
 		must(t, err)
 		go func() { _, _ = f.ReadAt(make([]byte, 4), 0) }()
-		time.Sleep(time.Minute)
+		time.Sleep(time.Second)
+		if delay := w.Health().Delay(); delay != 0 {
+			t.Errorf("a read that may only be queueing makes the node %v slow", delay)
+		}
+		time.Sleep(time.Minute - time.Second)
 		synctest.Wait()
+		if delay := w.Health().Delay(); delay != time.Minute {
+			t.Errorf("a read has hung for a minute, and the node is %v slow", delay)
+		}
 		if health := w.Health(); health.Trouble == "" {
 			t.Errorf("a read has hung for a minute, and the disk is said to be well: %+v", health)
 		}

@@ -18,6 +18,15 @@ type Health struct {
 	Trouble string
 }
 
+// Delay is what the node compares with its peers, to tell whether it is slow. Reads often queue on a healthy disk, as in an
+// export, so one counts only from SlowAfter. By then it is holding up a retry, a peer's read or the audit.
+func (h Health) Delay() time.Duration {
+	if h.Unfinished >= SlowAfter {
+		return h.Unfinished
+	}
+	return h.Waiting
+}
+
 // Health never waits for the disk.
 func (w *Watcher) Health() Health {
 	oldest, slow := w.timer.worst()
@@ -27,7 +36,7 @@ func (w *Watcher) Health() Health {
 		health.Trouble = fmt.Sprintf("%v; check the owner and the mode of that directory", *forbidden)
 		return health
 	}
-	// A slow read holds up no receipt, so it is not a wait. But the node cannot be counted on for what it cannot read.
+	// The node cannot be counted on for what it cannot read.
 	if read, _ := w.reads.worst(); read.took > oldest.took {
 		oldest = read
 	}

@@ -36,8 +36,14 @@ func (d *database) ingest(fill func(rowWriter) error) (err error) {
 	if err := d.flush(); err != nil { // or a crash could keep this save, and lose those before it
 		return err
 	}
-	return d.Ingest(context.Background(), t.paths)
+	if err := d.Ingest(context.Background(), t.paths); err != nil {
+		return fmt.Errorf("%w: %w", errNotAdopted, err)
+	}
+	return nil
 }
+
+// errNotAdopted leaves the database as it was. Pebble reads a part of each file first, and the disk may have returned other bytes.
+var errNotAdopted = errors.New("the files that were just written cannot be adopted")
 
 // tables is a rowWriter.
 type tables struct {

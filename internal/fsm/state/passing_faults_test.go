@@ -76,3 +76,21 @@ func TestASaveWaitsUntilTheManifestHasRoom(t *testing.T) {
 		t.Errorf("the store is at %d, with %d refusals to come: %v", at.Index, refusals.Load(), err)
 	}
 }
+
+func TestASaveWhoseFilesReadBackWrongIsMadeFromMemory(t *testing.T) {
+	disk := newFS()
+	var flipped atomic.Bool
+	s := open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, incomingDir+"/0") && !flipped.Swap(true) {
+			table := must(disk.UnsafeGetFileDataBuffer(op.Path))
+			table[len(table)-1] ^= 1
+		}
+		return nil
+	})))
+	st := newBusyState()
+	st.play(6)
+	check(saveAsFiles(s, st.TakeChanges(), 1))
+	if _, at, err := s.Load(); err != nil || at.Index != 1 || !flipped.Load() {
+		t.Errorf("the store is at %d, and flipped is %v: %v", at.Index, flipped.Load(), err)
+	}
+}

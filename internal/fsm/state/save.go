@@ -68,7 +68,7 @@ func (s *Store) Save(c *exchange.Changes, at Position) error {
 func (s *Store) write(bytes int, fill func(rowWriter) error) error {
 	for tries := 0; bytes > mostBatchBytes; tries++ {
 		err := s.db.ingest(fill)
-		if _, ofTheDisk := errors.AsType[syscall.Errno](err); !ofTheDisk {
+		if _, ofTheDisk := errors.AsType[syscall.Errno](err); !ofTheDisk && !errors.Is(err, errNotAdopted) {
 			return err
 		}
 		// A disk that is full or failing must not end the node. Pebble keeps a batch in memory, and tries again by itself.

@@ -53,7 +53,7 @@ type Config struct {
 	Leader func() string
 	// InSync says whether this node's copies of payloads may be counted.
 	InSync func() bool
-	// DiskWait is for how long the oldest unfinished write or sync has been outstanding. It must not wait for the disk.
+	// DiskWait is for how long the oldest unfinished write, sync or stuck read has been outstanding. It must not wait for the disk.
 	DiskWait func() time.Duration
 	// Advise is told whenever this node turns slow, or well again. It is called at once, since a node that is short of
 	// processor time would wait long for any other goroutine to look.

@@ -1,0 +1,22 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/lanternway/logitx/test/knownbug"
+)
+
+func TestTheRoomCountsWhatASmallUploadCostsBesidesItsContent(t *testing.T) {
+	if knownbug.Expect(t, "REC-12", "small uploads are in flight") {
+		return
+	}
+	const roomBytes, contentBytes = 4 << 20, 55
+	room, site := newInFlightLimit(Limits{MinBytes: roomBytes, MaxBytes: roomBytes}), new(user)
+	admitted := 0
+	for ; room.usedBytes < room.sizeBytes; admitted++ {
+		room.take(site, contentBytes)
+	}
+	if most := roomBytes/(contentBytes+recordBytes) + 1; admitted > most {
+		t.Errorf("%d small uploads are in flight, and there is room for %d", admitted, most)
+	}
+}
