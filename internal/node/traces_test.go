@@ -2,11 +2,15 @@ package node_test
 
 import (
 	"bytes"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/server/api"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/knownbug"
 )
@@ -80,5 +84,21 @@ func TestListsDoNotShowWhichSiteWasWithdrawn(t *testing.T) {
 	_, after := c.published()
 	if left := slices.DeleteFunc(before[0], func(name string) bool { return slices.Contains(after[0], name) }); len(left) == 1 {
 		t.Errorf("%s alone has left the list, within the bound", left[0])
+	}
+}
+
+func TestANodeThatHasMissedARotationShowsTheOldTokenNoStatus(t *testing.T) {
+	if knownbug.Expect(t, "L-26", "the old token gets the status") {
+		return
+	}
+	nodes := startNodes(t, 3, node.ListThresholds{})
+	nodes[1].principal(adminToken)
+	nodes[1].applying.shut()
+	nodes[0].administer("", exchange.AdminOp{AdminTokenHash: new(wire.HashToken("next"))})
+	request, response := httptest.NewRequest(http.MethodGet, "/v1/status", nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+adminToken)
+	api.New(nodes[1].Node, slog.New(slog.DiscardHandler)).ServeHTTP(response, request)
+	if response.Code == http.StatusOK {
+		t.Error("the old token gets the status")
 	}
 }
