@@ -140,9 +140,20 @@ def test_a_viewer_is_in_until_it_is_revoked(page: Page, cluster: Cluster, exchan
     page.get_by_role("button", name="Log in").click()
     expect(page.locator("#verdict")).to_have_text("Healthy")
     expect(page.locator(".needs-majority").first).to_be_visible()
-    look_up(page, "0", "role viewer may not")
+    look_up(page, "0", "role viewer may not see receipts")
     cluster.run("user", "revoke", "lead")
     expect(page.locator("#login-error")).to_contain_text("revoked")
+
+
+def test_the_address_names_the_exchange_that_is_shown(page: Page, cluster: Cluster, exchange: str) -> None:
+    other = cluster.exchange()
+    open_exchange(page, cluster, exchange)
+    page.evaluate("location.hash = 'sites'")
+    page.select_option("#exchange", other)
+    page.go_back()
+    expect(page.locator("#exchange")).to_have_value(exchange)
+    page.goto(f"{cluster.credentials['addresses'][0]}/dashboard/?exchange=gone")
+    expect(page.locator("#about")).to_contain_text("There is no exchange gone")
 
 
 def test_receipts_and_versions_are_found(page: Page, cluster: Cluster, exchange: str, file: Path) -> None:
@@ -202,12 +213,16 @@ def test_the_whole_network_with_hostile_names(page: Page, cluster: Cluster, tmp_
     page.fill("#filter", "")
     page.get_by_role("button", name="Show more").click()
     seen: set[str] = set()
+    places_of_next: set[int] = set()
     for first in range(1, 634, 100):
         if first > 1:
             page.get_by_role("button", name="Next").click()
         expect(page.locator("#site-count")).to_contain_text(f"Showing {first} to {min(first + 99, 634)} of 634 sites")
+        places_of_next.add(page.get_by_role("button", name="Next").evaluate("button => button.offsetLeft"))
         seen.update(page.locator("#site-table td:first-child").all_inner_texts())
     assert len(seen) == 634
+    assert len(places_of_next) == 1
+    expect(page.get_by_role("button", name="Next")).to_be_focused()
     page.fill("#filter", "site-632")
     expect(page.locator("#site-table tbody tr")).to_contain_text(["Revoked"])
     expect(page.locator("#trouble")).to_be_hidden()

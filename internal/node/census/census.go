@@ -99,19 +99,23 @@ func (c *Census) Continue(e *exchange.Exchange) (done bool) {
 func (c *Census) count(e *exchange.Exchange, shard uint32) {
 	classes := len(e.Classes)
 	c.rows = c.rows[:0]
+	listedHospitals := 0
 	for r, weights := range e.LiveRows(shard) {
 		c.rows = append(c.rows, liveRow{r, weights[:classes], weights[classes:]})
 		c.coverage.Newest[shard] = max(c.coverage.Newest[shard], r.Generation)
 		if r.Pool == wire.HospitalPool {
-			c.coverage.Hospitals[shard]++
+			listedHospitals++
+			if slices.Max(weights[:classes]) > 0 { // else it is muted, or abstains, in every class
+				c.coverage.Hospitals[shard]++
+			}
 		}
 	}
 	c.coverage.Sites[shard] = uint32(len(c.rows))
 	if len(c.rows) == 0 { // the rest takes time for each class
 		return
 	}
-	c.headcount.Begin(classes, int(c.coverage.Hospitals[shard]))
-	c.sighted.Begin(classes, int(c.coverage.Hospitals[shard]))
+	c.headcount.Begin(classes, listedHospitals)
+	c.sighted.Begin(classes, listedHospitals)
 	for _, r := range c.rows {
 		c.sites[r.Site].add(r.Generation, r.positives, r.quality)
 		c.headcount.Add(r.Pool, r.Group, r.Calibration != wire.Identity, r.positives, r.quality)

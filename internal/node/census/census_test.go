@@ -176,3 +176,12 @@ func TestEmptyShardsCostNothingForEachClass(t *testing.T) {
 		}
 	}
 }
+
+func TestAHospitalThatAnswersNoClassIsNotCounted(t *testing.T) {
+	n := newNetwork(t, 1, 2, 5, 0, 1)
+	n.upload(0, 0, 4)
+	n.upload(0, 4, 5, 0, 1)
+	if got := n.count(); got.Hospitals[0] != 4 || got.Shortage.FewHospitals != 1 {
+		t.Errorf("%d hospitals are counted, and %d shards are short", got.Hospitals[0], got.Shortage.FewHospitals)
+	}
+}

@@ -93,7 +93,7 @@ func regionsOf(sites []*site) map[string]*wire.Region {
 		r.AgoS = least(r.AgoS, s.AgoS)
 	}
 	for _, r := range regions {
-		switch share := float64(r.InTouch) / float64(r.Sites); {
+		switch share := float64(r.InTouch) / float64(max(r.Started, 1)); {
 		case r.Started == 0:
 			r.State = "not_started"
 		case share <= darkShare:

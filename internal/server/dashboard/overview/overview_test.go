@@ -182,3 +182,24 @@ func TestEveryRefusalOfAnUploadThatLastsIsAProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionIsNotDarkForItsSitesThatHaveNotStarted(t *testing.T) {
+	from := newSources(12)
+	for i := 1; i < 12; i++ {
+		from.Sites[i] = wire.Site{Name: fmt.Sprint("new-", i), Region: "region 0", QuotaBytes: 1}
+	}
+	if got := ask(t, from, "").Regions[0].State; got != "in_touch" {
+		t.Errorf("the region is %s", got)
+	}
+}
+
+func TestAFilterFindsTheMutesOfOneClassAndASiteWithItsRegionsName(t *testing.T) {
+	from := newSources(3)
+	from.Sites[0].Mutes, from.Sites[1].Mutes = []wire.Mute{{Class: "mass"}}, []wire.Mute{{Class: "mass effect"}}
+	from.Sites[1].Region, from.Sites[2].Region = "clinic-2", "clinic-2"
+	for filter, want := range map[string]string{"muted in mass": "0", "site: clinic-2": "2"} {
+		if got := names(ask(t, from, "filter="+url.QueryEscape(filter))); got != want {
+			t.Errorf("%q finds %q", filter, got)
+		}
+	}
+}

@@ -92,7 +92,7 @@ func (q Query) filtered(sites []*site) []*site {
 	}
 	var whole, partly []*site
 	for _, s := range sites {
-		if words := s.words(); slices.Contains(words, q.filter) {
+		if words := s.words(); slices.Contains(words, q.filter) || s.isLinkedBy(q.filter) {
 			whole = append(whole, s)
 		} else if slices.ContainsFunc(words, func(word string) bool { return strings.Contains(word, q.filter) }) {
 			partly = append(partly, s)
@@ -102,6 +102,15 @@ func (q Query) filtered(sites []*site) []*site {
 		return whole
 	}
 	return partly
+}
+
+// isLinkedBy is for the filters of the page's own links, which must find nothing else.
+func (s *site) isLinkedBy(filter string) bool {
+	if class, found := strings.CutPrefix(filter, plain("muted in")); found {
+		return slices.ContainsFunc(s.Mutes, func(m wire.Mute) bool { return plain(m.Class) == plain(class) })
+	}
+	name, found := strings.CutPrefix(filter, "site:")
+	return found && plain(name) == plain(s.Name)
 }
 
 // words are those that a site is found by, with some that people use and the page does not.

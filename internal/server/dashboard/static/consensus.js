@@ -34,7 +34,7 @@ const isYielded = hasWarning("class_yielded");
 const classTable = new Table("classes", [
   { heading: "Class", value: (c) => c.class,
     cell: (c) => [link("class", c.index, c.class, "name"), isYielded(c) && [" ", state("warn", "Yielded")],
-      c.muted_sites > 0 && [" ", link("filter", "muted", `${number(c.muted_sites)} muted`)]] },
+      c.muted_sites > 0 && [" ", link("filter", `muted in ${c.class}`, `${number(c.muted_sites)} muted`)]] },
   { heading: "Consensus", figure: true, value: (c) => c.validation_auroc, cell: (c) => element("b", {}, auroc(c.validation_auroc)) },
   { heading: "Best site", figure: true, hint: "The single site that does best in this class", value: (c) => c.best_site_auroc,
     cell: (c) => element("span", { title: c.best_site }, auroc(c.best_site_auroc)) },

@@ -29,8 +29,8 @@ const keyOf = (exchange) => exchange && `${exchange.name} ${exchange.identity}`;
 
 function chooseExchange(exchanges) {
   const select = byId("exchange");
-  const wanted = select.value || new URLSearchParams(location.search).get("exchange");
-  const exchange = exchanges.find((x) => x.name === wanted) ?? exchanges[0];
+  const wanted = new URLSearchParams(location.search).get("exchange");
+  const exchange = exchanges.find((x) => x.name === (wanted ?? select.value)) ?? exchanges[0];
   show(select, exchanges.map((x) => element("option", {}, x.name)));
   if (exchange && select.value !== exchange.name) select.value = exchange.name;
   select.hidden = !exchange;
@@ -46,7 +46,7 @@ function chooseExchange(exchanges) {
     section.hidden = !exchange || lacksFigures;
   }
   if (exchange && !shownAt && byId("trouble").hidden) showNoAnswers("Loading", "");
-  show(byId("about"), exchange &&
+  show(byId("about"), exchange && Boolean(wanted) && exchange.name !== wanted && `There is no exchange ${wanted}, so this is ${exchange.name}. `, exchange &&
     `Generation ${exchange.generation} · ${counted(exchange.classes.length, "class", "classes")} · ${counted(exchange.shards, "shard")} of ${counted(exchange.items_per_shard, "item")}`);
   return exchange;
 }
@@ -160,6 +160,7 @@ onOtherPage(() => {
   clearTimeout(timer);
   timer = setTimeout(refresh, TYPING_MS);
 });
+window.onpopstate = refresh;
 byId("span").onchange = refresh;
 document.onvisibilitychange = refresh;
 refresh();

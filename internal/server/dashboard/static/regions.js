@@ -18,7 +18,7 @@ export function showRegions(overview) {
   table.show(regions, { rowClass: (r) => r.tone });
   show(byId("regions-note"), regions.length === 0 ? "Regions appear as their sites are enrolled."
     : `A site is in touch if it was heard from in the last ${duration(overview.silent_after_s)}, and otherwise away. ` +
-      "A region is dark if at most a tenth of its sites are in touch.");
+      "A region is dark if at most a tenth of its sites that have started are in touch.");
   showAnswer("regions-answer", answer(regions, overview.silent_after_s));
 }
 
@@ -31,7 +31,7 @@ function bar({ share, tone }) {
 function answer(regions, silentAfterS) {
   const { bad: dark = [], warn: dim = [], good = [] } = Object.groupBy(regions, (r) => r.tone);
   const silentIn = (list) => `In ${some(list.map((r) => r.name))}, ${
-    counted(list.reduce((total, r) => total + r.sites - r.in_touch, 0), "site has", "sites have")} been silent for over ${duration(silentAfterS)}.`;
+    counted(list.reduce((total, r) => total + r.started - r.in_touch, 0), "site has", "sites have")} been silent for over ${duration(silentAfterS)}.`;
   if (dark.length) {
     const rest = dim.length ? ` ${counted(dim.length, "more region is", "more regions are")} mostly dark.` : "";
     return { tone: "bad", headline: `${number(dark.length)} of ${counted(regions.length, "region")}`, detail: silentIn(dark) + rest };

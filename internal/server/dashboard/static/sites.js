@@ -21,7 +21,7 @@ let limit = FEW_ROWS;
 let fetchPage;
 
 const orDash = (value, format) => (value === undefined ? "–" : format(value));
-const siteLink = (site) => link("filter", site.name, site.name, "name");
+const siteLink = (site) => link("filter", `site: ${site.name}`, site.name, "name");
 const sum = (values) => values.reduce((a, b) => a + b, 0);
 const figure = (heading, key, cell, hint) => ({ heading, key, cell, hint, figure: true, greatestFirst: true });
 
@@ -54,7 +54,7 @@ onClick("filter", (text) => {
   byId("sites").scrollIntoView();
   byId("site-table").focus({ preventScroll: true });
 });
-onClick("turn", (pages) => turnTo(Math.max(0, offset + limit * pages)));
+onClick("turn", (pages, button) => button.ariaDisabled !== "true" && turnTo(Math.max(0, offset + limit * pages)));
 onClick("rows", () => {
   limit = limit === FEW_ROWS ? MANY_ROWS : FEW_ROWS;
   turnTo(0);
@@ -132,10 +132,17 @@ function showTable({ sites, matching, totals, silent_after_s: silentAfterS }) {
   if (matching === 0) return show(byId("site-count"), totals.enrolled ? "No site matches." : "There is no site yet.");
   if (matching === 1) return show(byId("site-count"), details(sites[0], silentAfterS));
   const end = offset + sites.length;
-  show(byId("site-count"), element("div", { class: "chips pages" }, `Showing ${number(offset + 1)} to ${number(end)} of ${counted(matching, "site")}.`,
-    offset > 0 && link("turn", -1, "Previous"),
-    end < matching && link("turn", 1, "Next"),
+  show(byId("site-count"), element("div", { class: "chips pages" },
+    matching > limit && [turnButton(-1, "Previous", offset > 0), turnButton(1, "Next", end < matching)],
+    `Showing ${number(offset + 1)} to ${number(end)} of ${counted(matching, "site")}.`,
     matching > FEW_ROWS && link("rows", "", limit === FEW_ROWS ? "Show more" : "Show fewer")));
+}
+
+// It keeps its place, and the focus, even where there is no page to turn to.
+function turnButton(pages, text, possible) {
+  const button = link("turn", pages, text);
+  button.setAttribute("aria-disabled", String(!possible));
+  return button;
 }
 
 // All that there is to say of one site.

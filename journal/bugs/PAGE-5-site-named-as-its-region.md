@@ -1,0 +1,13 @@
+# PAGE-5. A site with the name of its region never showed its details
+
+State: fixed.
+
+**Found by** an independent check of the dashboard.
+
+**How it showed.** Choosing it listed the region's sites.
+
+**Cause.** Both links used the bare name as their filter.
+
+**Fix.** That of a site begins with "site:".
+
+**Test.** `TestAFilterFindsTheMutesOfOneClassAndASiteWithItsRegionsName`.
