@@ -15,7 +15,7 @@ A balance is about the log-likelihood ratio of "these labels belong to these ite
 | **Chosen: four failures outweigh one success, unless a success is beyond the luck of all** | |
 
 All classes together show rows that are out of order, even with one site. One class by itself needs two sites that fail: one that fails in one class cannot be told from a liar.
-So with two columns swapped, a lone specialist is muted, and so are sites that come one at a time after the labels. Counting earlier mutes as failures mended that, and [let one liar discredit right labels](bugs/CORE-9-a-liar-discredits-right-labels.md). Two quiet liars in a class that nobody else knows discredit its labels; the trimming then returns, and the operator is warned.
+So with two columns swapped, a lone specialist is muted, and so is the first site to come after the labels, until a second fails. Always counting earlier mutes [let one liar discredit right labels](bugs/CORE-9-a-liar-discredits-right-labels.md), and never counting them [muted every site in turn](bugs/CORE-13-muted-in-turn.md). They count while no site passes. Two quiet liars in a class that nobody else knows discredit its labels; the trimming then returns, and the operator is warned.
 
 A first form took every failure as evidence, so a crude liar went free wherever nobody bore the labels out. A balance is now left out if it is lower than a perfect, certain model's would be on shuffled labels.
 

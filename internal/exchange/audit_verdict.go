@@ -57,6 +57,11 @@ func (e *Exchange) recordAuditVerdict(v AuditVerdict) {
 	}
 }
 
+// HasAuditMutes says whether the audit has muted a site that has live uploads in a class.
+func (e *Exchange) HasAuditMutes(class uint16) bool {
+	return slices.ContainsFunc(e.Sites, func(s *Site) bool { return s.Live > 0 && s.muteOf(class).Until > e.Generation })
+}
+
 // auditDoubt says what keeps a class from being protected, however many labels it has.
 func (e *Exchange) auditDoubt(class int) wire.AuditDoubt {
 	switch v := e.AuditVerdict(); {

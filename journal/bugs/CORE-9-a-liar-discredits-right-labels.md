@@ -8,8 +8,6 @@ State: fixed.
 
 **Cause.** The fix of L-13 counted mutes as failures, and took one failure for wrong rows even if only one class had labels.
 
-**Fix.** Mutes no longer count, nor do the losses of blind models. One site carries a verdict only if it is alone, or fails in several classes while the others lose too.
-
-**Cost.** Sites that meet a wrong column one at a time are each muted, as they were before that fix.
+**Fix.** Mutes count only [while no site passes](CORE-13-muted-in-turn.md), and the losses of blind models never do. One site carries a verdict only if it is alone, or fails in several classes while the others lose too.
 
 **Test.** `TestOneQuietLiarCannotDiscreditLabelsThatASoundSiteIsTooWeakToBearOut`.

@@ -82,6 +82,8 @@ func mostLostToOrder(s exchange.AuditScale) float64 {
 func (a *audit) misfits(e *exchange.Exchange) (classes []uint16) {
 	var all testimony
 	byClass := make([]testimony, a.shape.Classes)
+	// For each class, these are the most audit items of a site that is not blind there, and that fails or passes.
+	failedOn, passedOn := make([]uint64, a.shape.Classes), make([]uint64, a.shape.Classes)
 	constants := make([]float64, a.shape.Classes)
 	for class, scale := range a.scales {
 		constants[class] = a.gainOfAConstant(scale)
@@ -91,8 +93,14 @@ func (a *audit) misfits(e *exchange.Exchange) (classes []uint16) {
 		for class, balance := range site.balances {
 			// A site that abstains or is muted has 0. A loss says nothing of the labels if the model is blind, or if no labels explain it.
 			tooLow := float64(-balance) > mostLostToOrder(a.scales[class])*float64(site.items)
-			if balance == 0 || tooLow || balance < 0 && slices.Contains(blind, uint16(class)) {
+			isBlind := slices.Contains(blind, uint16(class))
+			if balance == 0 || tooLow || balance < 0 && isBlind {
 				continue
+			}
+			if balance <= scoring.FailingBalance {
+				failedOn[class] = max(failedOn[class], site.items)
+			} else if !isBlind {
+				passedOn[class] = max(passedOn[class], site.items)
 			}
 			unearned := int64(constants[class] * float64(site.items))
 			all.add(id, balance, unearned)
@@ -104,9 +112,12 @@ func (a *audit) misfits(e *exchange.Exchange) (classes []uint16) {
 	isBelieved := all.failingSites > 1 || all.balances == 1 || all.failing > 1 && all.rest <= 0
 	rowsAreWrong, before := canBeBorneOut && all.isAgainst() && isBelieved, e.AuditVerdict().Misfits
 	for class, t := range byClass {
-		// It is no acquittal that some, or all, of the uploads which spoke against the labels have gone.
-		stands := slices.Contains(before, uint16(class)) && (all.supporting == 0 || t.isAgainst())
-		if a.scales[class].Labelled > 0 && (rowsAreWrong || stands || t.isAgainst() && t.failingSites > 1) {
+		// A mute takes a site's balance away. So one failure is enough after another, unless a site has passed a like test.
+		stood := slices.Contains(before, uint16(class))
+		nobodyPasses := 2*passedOn[class] < failedOn[class] && t.best < nat
+		columnIsWrong := t.isAgainst() && (t.failingSites > 1 || nobodyPasses && (stood || e.HasAuditMutes(uint16(class))))
+		// It is no acquittal that the uploads which spoke against the labels have gone.
+		if a.scales[class].Labelled > 0 && (rowsAreWrong || columnIsWrong || stood && all.supporting == 0) {
 			classes = append(classes, uint16(class))
 		}
 	}

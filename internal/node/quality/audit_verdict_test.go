@@ -156,3 +156,32 @@ func TestASiteThatKnowsOnlyThePrevalenceBearsNoLabelsOut(t *testing.T) {
 	n.wantMuted()
 	n.wantProtected(false, false, false)
 }
+
+func TestSitesThatFailOneAfterAnotherShowThatAuditColumnsAreSwapped(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	n.administer(exchange.AdminOp{Audit: firstColumnsSwapped(n.Audit(80))})
+	for i := range uint64(4) {
+		name, model := fmt.Sprint("h", i), n.Honest(i, 0.5)
+		n.score(name, model)
+		for shard := range n.Shards {
+			n.upload(name, model, shard, shard+1)
+			n.wait(RoundEvery)
+		}
+	}
+	n.wantMuted()
+	n.wantProtected(false, false, true)
+}
+
+func TestALiarThatUploadsFirstIsMutedOnceASoundSitePasses(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	labels := n.Audit(80)
+	for i := 40; i < len(labels.Items); i++ {
+		labels.Labels[i] = wire.NotLabelled // too few are left for a weak site to bear out
+	}
+	n.administer(exchange.AdminOp{Audit: labels})
+	sound := n.Honest(1, 0.5)
+	n.publish("liar", qualitytest.OnShards(sound, n.Shuffled(sound)))
+	n.wantMuted()
+	n.publish("h0", n.InFirstClass(n.Honest(0, 1.5), n.Honest(0, 0.5)))
+	n.wantMuted("liar/class0", "liar/class1", "liar/class2")
+}
