@@ -13,3 +13,5 @@ State: fixed at level 2.
 **Cost.** Each load brings the trimming back until the leader has gone round the shards once. Labels that come before any upload are trusted until uploads speak against them, and a shard keeps the rule of its last upload.
 
 **Test.** `TestAuditLabelsOfOtherItemsMuteNobodyAndProtectNothing`, and the others in its file.
+
+**What remains.** A wrong column among right ones mutes a lone site, which looks just like a liar. `TestSwappedAuditColumnsDoNotMuteALoneSite` is expected to fail.

@@ -10,6 +10,8 @@ State: fixed at level 2.
 
 **Fix.** While no class has three judges and none shows skill, a score that shows none lends the identity. Using the median of one or two judges would miss those that score under 1000 by luck. Once three judges speak against the validation labels, no class is protected.
 
-**Cost.** If the first two models really know nothing, their first uploads are not calibrated either. One wrong column among right ones still looks like a class that nobody knows.
+**Cost.** If the first two models really know nothing, their first uploads are not calibrated either.
 
 **Test.** `TestValidationLabelsOfOtherItemsFlattenNobodyAndEndNoTrimming`.
+
+**What remains.** A wrong column among right ones looks like a class that nobody knows, and is flattened. `TestSwappedValidationColumnsFlattenNobody` is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func auditedTask(seed uint64) *qualitytest.Task {
@@ -184,4 +185,29 @@ func TestALiarThatUploadsFirstIsMutedOnceASoundSitePasses(t *testing.T) {
 	n.wantMuted()
 	n.publish("h0", n.InFirstClass(n.Honest(0, 1.5), n.Honest(0, 0.5)))
 	n.wantMuted("liar/class0", "liar/class1", "liar/class2")
+}
+
+func TestSwappedAuditColumnsDoNotMuteALoneSite(t *testing.T) {
+	if knownbug.Expect(t, "L-13", "[h0/class0 h0/class1] are muted") {
+		return
+	}
+	n := newNetwork(t, auditedTask(0))
+	n.publishHonest(1, 0)
+	n.administer(exchange.AdminOp{Audit: firstColumnsSwapped(n.Audit(80))})
+	n.wantMuted()
+}
+
+func TestSwappedValidationColumnsFlattenNobody(t *testing.T) {
+	if knownbug.Expect(t, "L-47", "the first class is flattened") {
+		return
+	}
+	n := newNetwork(t, auditedTask(0))
+	labels, items := n.Labels(), n.ValidationItems
+	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "swapped", Labels: slices.Concat(labels[items:2*items], labels[:items], labels[2*items:])}})
+	n.publishHonest(4, 0)
+	for r := range n.exchange().LiveRows(0) {
+		if scale, _ := n.exchange().Calibration(r.Calibration).Class(0); scale < wire.IdentityScale/2 {
+			t.Errorf("the first class is flattened by the scale %d", scale)
+		}
+	}
 }
