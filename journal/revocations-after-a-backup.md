@@ -42,7 +42,7 @@ A bound on its size was considered and dropped, since a coarser set would refuse
 **Newer exchanges are created again,** with their identity, so that their sites' files and spools fit. To keep their members pending until the operator repeats `exchange create` would have given them another identity.
 The key of the proofs stays out of the list, which is not encrypted. Such an exchange takes claims instead.
 
-**The list has no labels and no scores.** It names the validation set, whose scores then wait. Eight scores a site would have made the list many times larger, and would still miss older live models.
+**The list has no labels, and only the scores on replaced sets.** It names the validation set, whose scores then wait. Eight scores a site would have made the list many times larger, and would still miss older live models.
 
 **An override** has the list in its own command, so no request comes between the two. That command needs level 2. To refuse a list below that level would leave a cluster with no majority,
 which cannot finalize, with no way to keep its revocations. So the override raises the level, as a restore does, and its dry run says so.
@@ -52,5 +52,4 @@ Neither command demands a list, because the programs of earlier guides must stil
 **What the tests found.** `TestRestoresWithAListAndTheSitesUploadsGiveBackTheLostCluster` found two faults of the new code at once: a reader was changed between its checksum's test and its saving,
 and a tombstone that was created from a list was summed with its shards.
 
-**What is not carried.** An upload that is sent again gets its site's last cap, kind and region, and the quality weights of that moment. A model that was scored on a validation set which has
-since been replaced loses its score, unless its site connects before the operator repeats that replacement.
+**What is not carried.** An upload that is sent again gets its site's last cap, kind and region, and the quality weights of that moment.

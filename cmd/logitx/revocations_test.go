@@ -164,6 +164,33 @@ func TestAnOverrideKeepsTheRevocationsOfAListInForce(t *testing.T) {
 	}
 }
 
+func TestAnOverrideWithAListOfLevel1EndsATokenThatNobodyHasShown(t *testing.T) {
+	t.Parallel()
+	d := anotherDesk(t)
+	nodes := d.foundThree()
+	d.run("user add deputy --role admin --out deputy.json --timeout 2m")
+	await(t, "node3 to have the user", func() bool { return d.passesBarrier("deputy.json", 3) })
+	end(nodes[2], syscall.SIGTERM)
+	d.write("leaked.json", d.read("admin.json"))
+	d.run("admin rotate --timeout 2m")
+	d.run("revocations --out list.json --timeout 2m")
+	list := must(config.LoadRevocations(d.file("list.json")))
+	list.Level, list.EndedTokens = 0, nil
+	ensure(config.WriteJSON(d.file("list.json"), list))
+	end(nodes[0], syscall.SIGKILL)
+	end(nodes[1], syscall.SIGKILL)
+
+	d.serve(3)
+	await(t, "the override", func() bool {
+		_, _, err := d.try("node override node3 --confirm --revocations list.json --credentials deputy.json")
+		return err == nil
+	})
+	await(t, "the user to be served", func() bool { return d.passesBarrier("deputy.json", 3) })
+	if d.passesBarrier("leaked.json", 3) {
+		t.Error("the token that was replaced works again")
+	}
+}
+
 func TestBackupsAtOnceLeaveOne(t *testing.T) {
 	d := newDesk(t)
 	d.dev("--nodes 1")

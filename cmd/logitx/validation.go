@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -60,6 +61,22 @@ func (v *validationFlags) read(cmd *cobra.Command, set string, x wire.Settings) 
 		return nil, fmt.Errorf("%s: %w", v.file, err)
 	}
 	return labels, nil
+}
+
+// readFor also takes the labels of a set that a restore has undone, which may be from before classes were appended.
+func (v *validationFlags) readFor(cmd *cobra.Command, set string, x wire.Exchange) ([]byte, error) {
+	labels, err := v.read(cmd, set, x.Settings)
+	if err == nil || x.AwaitedValidationSet == "" {
+		return labels, err
+	}
+	for _, count := range slices.Backward(x.ClassCounts) {
+		earlier := x.Settings
+		earlier.Classes = x.Classes[:count]
+		if labels, err := v.read(cmd, set, earlier); err == nil {
+			return wire.Padded(labels, len(labels)/int(count)*len(x.Classes), wire.NotLabelled), nil
+		}
+	}
+	return nil, err
 }
 
 func (v *validationFlags) readTable(cmd *cobra.Command, set string, x wire.Settings) ([]byte, error) {
@@ -131,7 +148,7 @@ new set, or for at most the staleness bound. Predictions of the old set are refu
 		if err != nil {
 			return err
 		}
-		labels, err := validation.read(cmd, *name, x.Settings)
+		labels, err := validation.readFor(cmd, *name, x)
 		if err != nil {
 			return err
 		}

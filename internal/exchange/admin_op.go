@@ -76,6 +76,9 @@ func (s *State) Found(g Genesis) {
 	defer s.updateMetaChecksum()
 	s.tokens.delete(s.Admin.TokenHash)
 	s.raiseLevel(g.Level, g.Time)
+	if s.Level >= wire.Level2 && !g.Provisional && s.HasEnded(wire.MarkOf(g.AdminTokenHash)) {
+		g.AdminTokenHash = s.Admin.TokenHash // the end of the survivor's log has replaced it
+	}
 	if s.Admin.TokenHash != g.AdminTokenHash {
 		s.rememberEnded(s.Admin.TokenHash)
 	}
@@ -222,7 +225,11 @@ func (s *State) create(n wire.NewExchange, nonce uint64) (string, *wire.Refusal)
 		if reflect.DeepEqual(e.Settings, n.Settings) && e.wasCreatedWith(n.ValidationLabels) {
 			return "", nil
 		}
-		return "", wire.Refuse(wire.Exists, "exchange %s exists, with other settings", n.Name)
+		refusal := wire.Refuse(wire.Exists, "exchange %s exists, with other settings", n.Name)
+		if e.Awaited != nil {
+			refusal.Next = fmt.Sprintf(`a restore has kept all but its labels: give them with "logitx exchange replace-validation %s --set %s"`, e.Name, e.Awaited.Name)
+		}
+		return "", refusal
 	}
 	lastVersion, lastCalibration := s.numbersUsedBy(n.Name)
 	e := s.addExchange(Config{ID: uint32(len(s.Exchanges)), Settings: n.Settings, VersionFloor: lastVersion})

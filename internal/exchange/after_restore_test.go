@@ -215,8 +215,9 @@ func TestAnOverrideWhoseLogIsPastTheListKeepsTheLaterActs(t *testing.T) {
 	genesis := &exchange.Genesis{AdminTokenHash: c.state.Admin.TokenHash, Incarnation: 9}
 	genesis.Apply(c.list())
 	c.amend("site-0", withdrawal, wire.Amendment{TokenHash: wire.HashToken("new")})
+	c.must("", exchange.AdminOp{AdminTokenHash: new(wire.HashToken("rotated"))})
 	c.apply(exchange.Command{Genesis: genesis})
-	if !c.x().Sites[0].Withdrawn || !c.works("new") {
+	if !c.x().Sites[0].Withdrawn || !c.works("new") || c.works("admin") {
 		t.Errorf("the site is %+v", c.x().DescribeSite(0))
 	}
 }
@@ -312,18 +313,63 @@ func TestAProofGoesNoFurtherThanTheLostTimeAllows(t *testing.T) {
 	backup, quickening := lost.backup(), changing(wire.ExchangeChange{GenerationPeriod: wire.Duration(time.Second)})
 	lost.must("x", quickening)
 	lost.pass(30)
-	c := lost.restore(backup, nil)
-	site, _ := c.state.Principal(wire.HashToken("site-0"))
-	c.apply(exchange.Command{RecallGeneration: &exchange.RecallGeneration{By: site, Seen: lost.proof()}})
-	acts := c.state.AuditEntries
-	c.show("site-0", lost.proof())
-	if c.x().Generation != 2 || c.state.AuditEntries != acts+1 {
-		t.Errorf("half a minute of hourly generations has led to generation %d, with %d lines in the audit log", c.x().Generation, c.state.AuditEntries-acts)
+	proof, acts := lost.proof(), lost.restore(backup, nil).state.AuditEntries
+	for _, confirm := range []func(*cluster){
+		func(c *cluster) { c.show("site-1", proof) },
+		func(c *cluster) { c.must("x", quickening) },
+	} {
+		c := lost.restore(backup, nil)
+		site, _ := c.state.Principal(wire.HashToken("site-0"))
+		c.show("site-0", proof)
+		if c.x().Generation != 1 || c.state.CheckBacked(site, proof) == nil {
+			t.Errorf("half a minute of hourly generations has led to generation %d, or the site is told an earlier one than it has seen", c.x().Generation)
+		}
+		confirm(c)
+		c.show("site-0", proof)
+		if c.x().Generation != 31 || c.state.CheckBacked(site, proof) != nil || c.state.AuditEntries == acts {
+			t.Errorf("once it is confirmed, the proof leads to generation %d, or not to a line in the audit log", c.x().Generation)
+		}
 	}
-	c.must("x", quickening)
-	c.show("site-0", lost.proof())
-	if c.x().Generation != 31 {
-		t.Errorf("with the period repeated, the proof leads to generation %d", c.x().Generation)
+
+	lost.pass(30)
+	lost.now = backup.time // so no period explains the proof
+	c := lost.restore(backup, nil)
+	for _, site := range c.x().Sites {
+		p, _ := c.state.Principal(site.TokenHash)
+		c.apply(exchange.Command{RecallGeneration: &exchange.RecallGeneration{By: p, Seen: lost.proof()}})
+		c.show(site.Name, lost.proof())
+	}
+	if c.x().Generation != 2 {
+		t.Errorf("two seconds have led to generation %d", c.x().Generation)
+	}
+}
+
+func TestScoresOnAReplacedSetOutlastARestore(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	site, _ := lost.state.Principal(wire.HashToken("site-0"))
+	request := exchange.ScoreRequest{By: site, ValidationSerial: 1, Revision: 1, Generation: 1}
+	lost.apply(exchange.Command{RecordScore: &exchange.RecordScore{ScoreRequest: request, Scale: []uint8{9, 9}, Offset: []int8{1, -7}, Losses: []uint32{500, 500}}})
+	replacing := exchange.AdminOp{Validation: &wire.ValidationSet{Name: "spring", Labels: []byte{0, 1, 1, 0}}}
+	lost.must("x", replacing)
+	c := lost.restore(backup, lost.list())
+	c.must("x", replacing)
+	got, want := c.x().Weigh(0, 1), lost.x().Weigh(0, 1)
+	if calibration := c.x().Calibration(got.Calibration); calibration == nil || calibration.Offset[1] != -7 || !slices.Equal(got.Quality, want.Quality) {
+		t.Errorf("the model is weighed as %+v, and was as %+v", got, want)
+	}
+}
+
+func TestAWithdrawalFromBeforeTheUpgradeIsRepeatedThoughItsSlotsAreReplaced(t *testing.T) {
+	lost := newCluster(t, wire.Level1)
+	lost.send("site-0", 0, 1, 1, "")
+	before := lost.backup()
+	lost.amend("site-0", withdrawal, admission)
+	lost.send("site-0", 0, 2, 1, "")
+	after := lost.backup()
+	lost.raise(wire.Level2)
+	if bad, good := lost.restore(before, lost.list()).x().Sites[0].Live, lost.restore(after, lost.list()).x().Sites[0].Live; bad != 0 || good != 1 {
+		t.Errorf("%d withdrawn uploads are live, and %d later ones", bad, good)
 	}
 }
 

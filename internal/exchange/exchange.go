@@ -137,7 +137,8 @@ func (e *Exchange) Describe() wire.Exchange {
 	return wire.Exchange{
 		Settings: settings, Generation: e.Clock(), Earlier: e.Earlier, Manifest: e.Manifest, ExtendedManifest: e.ExtendedManifest,
 		EarlierManifests: e.earlierManifests(), LengthenedIn: e.LengthenedIn,
-		ValidationItems: uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
+		AwaitedValidationSet: cmp.Or(e.Awaited, new(AwaitedSet)).Name,
+		ValidationItems:      uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
 		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,
 		WithdrawalMarks: e.withdrawalMarks(), Identity: e.Identity, SmallCopy: e.SmallCopy,
 	}

@@ -166,7 +166,7 @@ func describeAll(c *cluster) map[string]any {
 	for _, e := range c.state.Existing() {
 		x := e.Describe()
 		// The labels are secret, and so is the key of the proofs.
-		x.Incarnation, x.Proof, x.ValidationSet, x.ValidationItems = 0, 0, "", 0
+		x.Incarnation, x.Proof, x.ValidationSet, x.ValidationItems, x.AwaitedValidationSet = 0, 0, "", 0, ""
 		all[e.Name], all[e.Name+" exclusions"] = x, e.Exclusions()
 		for id, site := range e.Sites {
 			d, line := e.DescribeSite(uint32(id)), e.Weigh(uint32(id), 1)

@@ -18,6 +18,7 @@ import (
 //
 // So every generation is given out with a proof, under a key that a backup has too. One caller that shows a proof takes
 // the exchange straight back to that generation. Whoever has a backup can forge one, so it goes no further than the lost time allows.
+// The period may have been shortened in that time too. So from level 2 a site's proof beyond that is a claim, and the site waits for others.
 //
 // A client that keeps no proofs can only claim a generation. Claims move the exchange if enough sites make them, and no
 // further than the time since the backup allows.
@@ -100,13 +101,35 @@ func (e *Exchange) MayHaveReached(generation uint32) bool {
 
 // mostReached bounds the generations of the lost incarnations, and is 0 if there are none.
 // An incarnation's number is the second at which it began. If a clock was wrong, only claims suffer or gain.
-func (e *Exchange) mostReached() uint32 {
+func (e *Exchange) mostReached() uint32 { return e.mostReachedAt(ms(e.shortestPeriod())) }
+
+// quickestGenerationMs is less than a step of the ledger's clock, which can end only one generation whatever the period.
+const quickestGenerationMs = 100
+
+// needsBacking is true of a proof that only a shorter period than any that the exchange knows of can explain.
+func (e *Exchange) needsBacking(seen wire.Seen) bool {
+	return e.state.Level >= wire.Level2 && seen.Generation > max(e.Generation, e.mostReached()) &&
+		seen.Generation <= e.mostReachedAt(quickestGenerationMs) && e.Proves(seen)
+}
+
+// CheckBacked refuses a caller with such a proof, for whom the generation would otherwise fall.
+func (s *State) CheckBacked(by Principal, seen wire.Seen) *wire.Refusal {
+	e := s.recallingExchange(by)
+	if e == nil || !e.needsBacking(seen) {
+		return nil
+	}
+	refusal := wire.Refuse(wire.Unavailable, "a restore has put exchange %s back to generation %d, and at its period there was no time to reach %d", e.Name, e.Generation, seen.Generation)
+	refusal.Next = "wait until other sites have confirmed that generation, or the operator has repeated a shorter period"
+	return refusal
+}
+
+func (e *Exchange) mostReachedAt(periodMs uint64) uint32 {
 	if e.Resumed.Generation == 0 {
 		return 0
 	}
 	const roundingS = 1
 	lostMs := 1000 * (uint64(e.state.Incarnation-min(e.state.Incarnation, e.Resumed.AtS)) + roundingS)
-	return uint32(min(uint64(e.Resumed.Generation)+1+lostMs/ms(e.shortestPeriod()), math.MaxUint32))
+	return uint32(min(uint64(e.Resumed.Generation)+1+lostMs/periodMs, math.MaxUint32))
 }
 
 // shortestPeriod is the shortest since the exchange was resumed. Nothing says for how long the lost incarnation had which.
@@ -123,16 +146,16 @@ func (e *Exchange) Proves(seen wire.Seen) bool {
 func (e *Exchange) HasLostItsKey() bool { return e.Identity != 0 && e.Identity != e.markOfKey() }
 
 // RecallFor gives the command to propose for what a caller has seen, or nil if that would change nothing.
-// A proof that is beyond what the lost time allows is cut down to that, at any level.
+// A proof that is beyond what the lost time allows is cut down to that at any level, unless others may back it.
 func (s *State) RecallFor(by Principal, seen wire.Seen, clock func() time.Time) *RecallGeneration {
 	e := s.recallingExchange(by)
 	if e == nil || seen.Generation <= e.Generation {
 		return nil
 	}
-	if most := e.mostReached(); seen.Generation > most && e.Proves(seen) {
-		seen = wire.Seen{Generation: most, Proof: e.proofOf(most)}
-	}
 	c := &RecallGeneration{By: by, Seen: seen}
+	if most := e.mostReached(); seen.Generation > most && e.Proves(seen) && !e.needsBacking(seen) {
+		c.Seen = wire.Seen{Generation: most, Proof: e.proofOf(most)}
+	}
 	if !s.WouldRecall(c) {
 		return nil
 	}
@@ -157,18 +180,21 @@ func (s *State) WouldRecall(c *RecallGeneration) bool {
 	if e == nil {
 		return false
 	}
-	if c.Seen.Proof != 0 {
+	if !e.isClaim(c.Seen) {
 		return c.Seen.Generation > e.Generation && e.Proves(c.Seen) && (s.Level < wire.Level2 || e.MayHaveReached(c.Seen.Generation))
 	}
-	return c.By.Role == wire.RoleSite && e.MayHaveReached(c.Seen.Generation) && c.Seen.Generation > e.Sites[c.By.ID].ClaimedGeneration
+	isPossible := c.Seen.Proof != 0 || e.MayHaveReached(c.Seen.Generation)
+	return c.By.Role == wire.RoleSite && isPossible && c.Seen.Generation > e.Sites[c.By.ID].ClaimedGeneration
 }
+
+func (e *Exchange) isClaim(seen wire.Seen) bool { return seen.Proof == 0 || e.needsBacking(seen) }
 
 func (s *State) recallGeneration(c *RecallGeneration) {
 	if !s.WouldRecall(c) {
 		return
 	}
 	e, generation := s.Exchanges[c.By.Exchange], c.Seen.Generation
-	if c.Seen.Proof == 0 {
+	if e.isClaim(c.Seen) {
 		e.Sites[c.By.ID].ClaimedGeneration = generation
 		e.saveSite(c.By.ID)
 		generation = e.highestBacked(generation)

@@ -30,8 +30,18 @@ type siteRecord struct {
 	Mutes            []Mute    `json:",omitempty"`
 	DroppedClasses   []uint16  `json:",omitempty"`
 	WithdrawnUploads UploadSet `json:",omitempty"`
+	// FrozenScores are on validation sets that have been replaced, so the site cannot have them made again.
+	FrozenScores          []listedScore `json:",omitempty"`
+	WithdrawnBelowVersion uint64        `json:",omitempty"`
 	// InMarks says that the site is withdrawn and the withdrawal marks show it, which they do not of a correction.
 	InMarks bool `json:",omitempty"`
+}
+
+// A listedScore has its calibration itself, in place of the id.
+type listedScore struct {
+	Score
+	Scale  []uint8 `json:",omitempty"`
+	Offset []int8  `json:",omitempty"`
 }
 
 // withLocal gives c with the fields of own that describe how one cluster has filed its rows.
@@ -71,21 +81,32 @@ func (s *Site) record() siteRecord {
 	return siteRecord{
 		Place: Place{s.pool, s.group}, PositivesCap: s.PositivesCap, OwnQuotaBytes: s.OwnQuotaBytes,
 		Mutes: s.Mutes, DroppedClasses: s.DroppedClasses, WithdrawnUploads: s.WithdrawnUploads, InMarks: s.Withdrawn,
+		WithdrawnBelowVersion: s.WithdrawnBelowVersion,
 	}
 }
 
 // keptIn gives a profile with all that the record has.
 func (r siteRecord) keptIn(p Profile) Profile {
-	p.Place = &r.Place
+	p.Place, p.WithdrawnBelowVersion = &r.Place, r.WithdrawnBelowVersion
 	p.PositivesCap, p.OwnQuotaBytes = r.PositivesCap, r.OwnQuotaBytes
 	p.Mutes, p.DroppedClasses, p.WithdrawnUploads = r.Mutes, r.DroppedClasses, r.WithdrawnUploads
 	return p
 }
 
-// listedRecordOf adds to a site's record the live uploads that abstain from a class in which it has ever been muted.
+// listedRecordOf adds to a site's record its frozen scores, and the live uploads that abstain from a class in which it has ever been muted.
 // They must do so again when they return, even if the mute has ended by then.
 func (e *Exchange) listedRecordOf(id uint32) siteRecord {
 	r := e.testedSite(id).record()
+	for _, score := range e.Sites[id].Scores {
+		if !score.frozen() || score.ScoredIn < e.oldestAccepted() {
+			continue
+		}
+		listed := listedScore{Score: score}
+		if c := e.Calibration(score.Calibration); c != nil {
+			listed.Calibration, listed.Scale, listed.Offset = 0, c.Scale, c.Offset
+		}
+		r.FrozenScores = append(r.FrozenScores, listed)
+	}
 	if len(r.Mutes) == 0 {
 		return r
 	}

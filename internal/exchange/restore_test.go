@@ -146,6 +146,10 @@ func (c *cluster) backup() backupOf { return backupOf{c.log[:len(c.log):len(c.lo
 func (c *cluster) list() (list *wire.Revocations) {
 	saved := c.revocations()
 	saved.Time = c.now
+	if saved.Level >= wire.Level2 {
+		c.saveAll()
+		exchange.AddWithdrawalsIn(c.saved.AuditEntries, &saved)
+	}
 	file, _ := json.MarshalIndent(saved, "", " ")
 	if err := json.Unmarshal(file, &list); err != nil {
 		c.t.Fatal(err)

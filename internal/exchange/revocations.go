@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -161,4 +162,19 @@ func AncestorsIn(log []wire.AuditEntry) (ancestors []wire.AuditPoint) {
 		}
 	}
 	return ancestors
+}
+
+// AddWithdrawalsIn fills in the members' WithdrawnAtAct from the audit log.
+func AddWithdrawalsIn(log []wire.AuditEntry, list *wire.Revocations) {
+	last := map[[2]string]uint64{}
+	for _, entry := range log {
+		if subject, actions, _ := strings.Cut(entry.What, ": "); slices.Contains(strings.Split(actions, "; "), "withdrawn") {
+			last[[2]string{entry.Exchange, subject}] = entry.Number
+		}
+	}
+	for _, x := range list.Exchanges {
+		for i, m := range x.Members {
+			x.Members[i].WithdrawnAtAct = last[[2]string{x.Name, fmt.Sprint(m.Role, " ", m.Name)}]
+		}
+	}
 }

@@ -219,6 +219,11 @@ func (r *siteRecord) fits(kind string, classes int) bool {
 			return false
 		}
 	}
+	for _, s := range r.FrozenScores {
+		if !s.frozen() || len(s.Scale) != len(s.Offset) || max(len(s.Scale), len(s.FrozenWeights)) > classes {
+			return false
+		}
+	}
 	isPlaced := kind != "" && (r.Place.Pool == wire.HospitalPool) == (kind == wire.Hospital) && r.Place.Pool <= wire.MaxPools && r.Place.Group < wire.HospitalGroups
 	return isPlaced && validCap(r.PositivesCap) && r.OwnQuotaBytes <= MaxQuotaBytes &&
 		!slices.ContainsFunc(r.DroppedClasses, func(class uint16) bool { return int(class) >= classes })

@@ -205,11 +205,16 @@ func (m *merge) members(e *Exchange, x listedExchange) {
 				record = e.Sites[p.ID].record()
 			}
 			done = append(done, e.mergeWithdrawals(p.ID, later.Access, record, hasRecord)...)
+			if m.isUndone(later.WithdrawnAtAct) && e.Sites[p.ID].Live > 0 {
+				e.withdraw(p.ID)
+				done = append(done, "withdrawn", "admitted again")
+			}
 			if later.Kind != "" {
 				done = append(done, e.move(p.ID, later.Kind, later.Region))
 			}
 			if hasRecord {
 				done = append(done, e.mergeLimits(p.ID, record)...)
+				e.mergeScores(p.ID, record.FrozenScores)
 			}
 		}
 		e.saveMember(p)
@@ -223,6 +228,13 @@ func (m *merge) members(e *Exchange, x listedExchange) {
 	}
 	e.voidQualityReports()
 	e.setReferenceLoss()
+}
+
+// isUndone says whether a line of the list's audit log came after all that this state has in common with it.
+func (m *merge) isUndone(act uint64) bool {
+	return act > 0 && !slices.ContainsFunc(m.Ancestors, func(p wire.AuditPoint) bool {
+		return p.AuditEntries >= act && m.list.Follows(wire.AuditPoint{Incarnation: p.Incarnation, AuditEntries: act})
+	})
 }
 
 // enrolAgain adds a member that is newer than the backup, even if it has been revoked since.
@@ -270,8 +282,12 @@ func (e *Exchange) mergeWithdrawals(id uint32, later wire.Access, r siteRecord, 
 	if withdraws {
 		e.withdraw(id)
 	}
+	site.WithdrawnBelowVersion = max(site.WithdrawnBelowVersion, r.WithdrawnBelowVersion)
 	if isUnmarked {
 		e.markWithdrawal(id)
+	}
+	if later.Withdrawn && (isUnmarked || !isListed) {
+		e.endUndoneUploads(site)
 	}
 	if withdraws || hasMore {
 		done = append(done, "withdrawn")
@@ -309,6 +325,19 @@ func (e *Exchange) mergeLimits(id uint32, r siteRecord) (done []string) {
 		done = append(done, fmt.Sprintf("capped positives at %d", site.PositivesCap))
 	}
 	return append(done, site.setOwnQuota(r.OwnQuotaBytes))
+}
+
+// mergeScores adds those that the site lacks. The caller must save it.
+func (e *Exchange) mergeScores(id uint32, scores []listedScore) {
+	site := e.Sites[id]
+	for _, listed := range scores {
+		if _, known := site.findScore(listed.Revision); !known && !e.Deleted {
+			listed.widen(len(e.Classes))
+			listed.Calibration = e.internCalibration(id, listed.Scale, listed.Offset)
+			e.keepScore(site, listed.Score)
+			site.weighed.forget()
+		}
+	}
 }
 
 // takePlaces gives each site the pool and group that it had, which follow from the order of all enrolments and moves.

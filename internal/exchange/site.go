@@ -72,6 +72,8 @@ type Profile struct {
 	DroppedClasses []uint16 `json:",omitempty"`
 	// WithdrawnUploads, from level 2, are those that it had at any withdrawal.
 	WithdrawnUploads UploadSet `json:",omitempty"`
+	// WithdrawnBelowVersion is as in wire.Site.
+	WithdrawnBelowVersion uint64 `json:",omitempty"`
 	// ScoresTakenBack counts those of the exchange's GivenBack that it has used.
 	ScoresTakenBack uint64 `json:",omitempty"`
 	// Mutes is by class.
@@ -137,6 +139,7 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 		LostReceipts: s.LostReceipts, FixedModel: s.Models.NewestIsFixed, Mutes: e.describeMutes(s),
 		NotJoined: s.TokenHash.IsNoToken(), InvitedUntil: s.Invitation.expires(),
 	}
+	d.WithdrawnBelowVersion = s.WithdrawnBelowVersion
 	d.QuotaBytes = e.QuotaBytes(id)
 	d.UsedBytes, d.ArchiveBytes = e.UsedBytes(id)
 	if n := len(s.Scores); n > 0 && s.Scores[n-1].Revision > d.HighestRevision {

@@ -21,6 +21,13 @@ func (e *Exchange) noteWithdrawnUploads(id uint32) {
 	e.Sites[id].WithdrawnUploads = e.Sites[id].WithdrawnUploads.with(maps.All(highest))
 }
 
+// endUndoneUploads is for a site that is withdrawn after a restore, and may have uploads of which only it knows. The caller must save it.
+func (e *Exchange) endUndoneUploads(site *Site) {
+	if e.state.Level >= wire.Level2 {
+		site.WithdrawnBelowVersion = e.state.versionFloor()
+	}
+}
+
 // findWithdrawnUploads notes those of the withdrawals from before level 2, as far as the slots still show them.
 func (e *Exchange) findWithdrawnUploads() {
 	bySite := make([]map[uint32]uint64, len(e.Sites))

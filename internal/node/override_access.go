@@ -9,8 +9,9 @@ import (
 )
 
 // planAccess gives what the command of an override says about tokens and revocations, and the same in sentences.
-// list may be nil, and newToken is as for Override.
-func (n *Node) planAccess(list *wire.Revocations, newToken *wire.Digest) (next exchange.Genesis, detail string, err error) {
+// Its arguments are those of Override.
+func (n *Node) planAccess(request wire.Override, newToken *wire.Digest) (next exchange.Genesis, detail string, err error) {
+	list := request.Revocations
 	if list != nil && list.Authority != n.Authority {
 		return next, "", refuseList("the revocations are another cluster's")
 	}
@@ -21,18 +22,19 @@ func (n *Node) planAccess(list *wire.Revocations, newToken *wire.Digest) (next e
 		hasEnded := func(token wire.Digest) bool {
 			return s.HasEnded(wire.MarkOf(token)) || list != nil && slices.Contains(list.EndedTokens, wire.MarkOf(token))
 		}
-		const remedy = "Run `logitx admin recover` afterwards, unless the newest token works."
+		// A list from below level 2 does not say whether the built-in administrator's token has been replaced.
+		isInDoubt := next.Revocations != nil && list.Level < wire.Level2 && request.Proof != n.OverrideProof(s.Admin.TokenHash)
 		next.AdminTokenHash = s.Admin.TokenHash
 		switch {
 		case newToken != nil && !hasEnded(*newToken):
 			next.AdminTokenHash = *newToken
 			detail += fmt.Sprintf(" The ledger of %s has another administrator's token than its file. Yours, which is the file's, takes its place. "+
 				"If yours is the older one, and may have leaked, use the newer, or run `logitx admin rotate` afterwards.", n.Self.Name)
-		case hasEnded(s.Admin.TokenHash):
+		case hasEnded(s.Admin.TokenHash), isInDoubt:
 			next.AdminTokenHash = wire.HashToken(wire.NewToken())
-			fallthrough
+			detail += " The built-in administrator's token may have been replaced, so it ends. Run `logitx admin recover` afterwards."
 		case newToken != nil:
-			detail += " Your token has been replaced, and will not work. " + remedy
+			detail += " Your token has been replaced, and will not work. Use the newer one afterwards, or run `logitx admin recover`."
 		}
 	})
 	if size := len(exchange.Command{Genesis: &next}.Encode()); err == nil && size > maxCommandBytes {
@@ -46,7 +48,7 @@ func (n *Node) planList(s *exchange.State, next *exchange.Genesis, list *wire.Re
 	case list == nil:
 		return fmt.Sprintf(" Without --revocations, any revocation, withdrawal or erasure that %s has missed is undone.", n.Self.Name), nil
 	case s.IsPast(list):
-		return fmt.Sprintf(" %s has every act of the list of revocations, and later ones, so the list is not used.", n.Self.Name), nil
+		return fmt.Sprintf(" %s has every act of the list of revocations, and later ones, so neither the list nor any correction of it is used.", n.Self.Name), nil
 	}
 	if err := s.CheckRevocations(list); err != nil {
 		return "", refuseList(fmt.Sprintf("with the state of %s as the backup, %v", n.Self.Name, err))

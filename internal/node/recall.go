@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -10,8 +12,12 @@ import (
 // Nearly always it costs one comparison.
 func (n *Node) Recall(c Caller, seen wire.Seen) error {
 	var command *exchange.RecallGeneration
-	n.Machine.View(func(s *exchange.State) { command = s.RecallFor(c.Principal, seen, n.WallClock) })
-	if command == nil {
+	var unbacked *wire.Refusal
+	look := func(s *exchange.State) {
+		command, unbacked = s.RecallFor(c.Principal, seen, n.WallClock), s.CheckBacked(c.Principal, seen)
+	}
+	n.Machine.View(look)
+	if command == nil && unbacked == nil {
 		return nil
 	}
 	if err := n.Ready(); err != nil {
@@ -19,18 +25,19 @@ func (n *Node) Recall(c Caller, seen wire.Seen) error {
 	}
 	// Most likely this node only lags.
 	err := n.current(func(s *exchange.State) error {
-		command = s.RecallFor(c.Principal, seen, n.WallClock)
+		look(s)
 		return nil
 	})
 	if err != nil || command == nil {
-		return err
+		return cmp.Or(err, asError(unbacked))
 	}
-	if seen.Proof == 0 { // a site can raise its claim again and again, whereas a proof is spent once it is applied
+	if seen.Proof == 0 || unbacked != nil { // a site can raise its claim again and again, whereas a proof is spent once it is applied
 		_, err = n.decideFor(c, exchange.Command{RecallGeneration: command})
 	} else {
 		_, err = n.decide(exchange.Command{RecallGeneration: command})
 	}
-	return err
+	n.Machine.View(look)
+	return cmp.Or(err, asError(unbacked))
 }
 
 // onlyClaims is true of a site that may have no proof which the exchange knows, so that its lookups have to speak for it.

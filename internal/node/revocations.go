@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -22,11 +23,22 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 			return read(s)
 		})
 	})
-	if reachesFirstIncarnation := list.Follows(wire.AuditPoint{}); err != nil || reachesFirstIncarnation {
+	// The lower levels have noted some things only in the audit log.
+	lacksAncestors, hasWithdrawals := !list.Follows(wire.AuditPoint{}), false
+	n.Machine.View(func(s *exchange.State) {
+		hasWithdrawals = list.Level >= wire.Level2 && slices.ContainsFunc(s.Existing(), func(e *exchange.Exchange) bool { return e.WithdrawalMarks != nil })
+	})
+	if err != nil || !lacksAncestors && !hasWithdrawals {
 		return list, err
 	}
 	log, err := n.Machine.AuditEntries()
-	list.Ancestors = exchange.AncestorsIn(log[:min(uint64(len(log)), list.AuditEntries)])
+	log = log[:min(uint64(len(log)), list.AuditEntries)]
+	if lacksAncestors {
+		list.Ancestors = exchange.AncestorsIn(log)
+	}
+	if hasWithdrawals {
+		exchange.AddWithdrawalsIn(log, &list)
+	}
 	return list, n.refusal(err)
 }
 

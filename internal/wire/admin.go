@@ -86,6 +86,8 @@ type Exchange struct {
 	EarlierManifests []EarlierManifest `json:"earlier_manifests,omitempty"`
 	// LengthenedIn is the incarnation in which shards were last appended without a manifest, since level 2.
 	LengthenedIn uint32 `json:"lengthened_in,omitempty"`
+	// AwaitedValidationSet names one that a restore has undone, until the operator gives it again.
+	AwaitedValidationSet string `json:"awaited_validation_set,omitempty"`
 	// ValidationManifest is the digest of the list of the validation set's items, if the operator has pinned one.
 	ValidationManifest Digest    `json:"validation_manifest,omitzero"`
 	SmallCopy          SmallCopy `json:"small_copy,omitzero"`
@@ -218,6 +220,8 @@ type Site struct {
 	UsedBytes    uint64 `json:"used_bytes"`
 	ArchiveBytes uint64 `json:"archive_bytes"`
 	QuotaBytes   uint64 `json:"quota_bytes"`
+	// WithdrawnBelowVersion says that a withdrawal has ended all its receipts of lower versions, even those that a restore has undone.
+	WithdrawnBelowVersion uint64 `json:"withdrawn_below_version,omitempty"`
 	// LostReceipts counts those that have ever been declared lost. When it rises, the site asks which they are.
 	LostReceipts uint64 `json:"lost_receipts,omitempty"`
 	// IdleS is the time since its last receipt on the ledger's clock; absent if it has none.

@@ -71,6 +71,8 @@ type ExchangeAccess struct {
 // Member is a site or reader in a list of revocations.
 type Member struct {
 	Access
+	// WithdrawnAtAct, from level 2, is the line of the audit log that last withdrew the site. Only that tells of one from a lower level.
+	WithdrawnAtAct uint64 `json:"withdrawn_at_act,omitempty"`
 	// Record, from level 2, has the rest of what an operator has decided about a site. Only the rules read it.
 	Record json.RawMessage `json:"record,omitempty"`
 }

@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** A node cuts a proof down to what the lost time allows before it proposes it. At level 2 the rules check that too, log each return, and never wrap, and a new exchange's key takes in a random number. An override dates its node's state by the last act, since it had counted no time as lost.
 
-**Cost and limits.** A true proof is cut down too, if the clock was behind at the restore or a shorter period was undone with no list. Its site's uploads are then set aside until the operator repeats the period, or the generation arrives. A forger can still use up the lost time, once.
+**Cost and limits.** A true proof is cut down too, if the clock was far behind at the restore. Its site's uploads are then set aside until the generation arrives. [REST-17](REST-17-true-proof-cut-down.md) has the case of a shorter period. A forger can still use up the lost time, once.
 
 **Test.** `TestAProofGoesNoFurtherThanTheLostTimeAllows`, `TestTheGenerationNeverWraps` and `TestAnExchangesKeyDoesNotFollowFromTheAdministratorsToken`.

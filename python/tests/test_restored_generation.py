@@ -113,6 +113,23 @@ def test_what_was_refused_as_stale_stays_so(own: Cluster, tmp_path: Path) -> Non
         assert are_receipts(drain(site)) == [2]
 
 
+def test_a_withdrawal_after_a_restore_ends_the_uploads_that_were_undone(own: Cluster, tmp_path: Path) -> None:
+    exchange = own.exchange()
+    file = own.enrol(exchange, tmp_path / "clinic.json")
+    own.run("backup", tmp_path / "backup")
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        drain(site)
+    own.restore(tmp_path / "backup")
+    for flag in ("--erase", "--undo"):
+        own.run("site", "withdraw", "clinic", "--exchange", exchange, flag)
+    with logitx.Site(file) as site:
+        site.generation()
+        assert outcomes(drain(site)) == [(0, "superseded")]
+        submit(site, 1, [1], site.last_model())
+        assert are_receipts(drain(site)) == [1]
+
+
 def test_one_site_cannot_move_the_generation_by_its_word(
     own: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
