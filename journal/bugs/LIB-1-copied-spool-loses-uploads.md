@@ -12,6 +12,6 @@ State: fixed.
 A commit of 5 kB took 1.4 ms in place of 0.5 ms on the development machine, and a read now waits for another process's write.
 
 Two other ways were considered. A lock of the open file description on SQLite's own bytes costs nothing, but depends on Linux and on SQLite's layout. To look for the log after each commit finds the loss, and does not prevent it.
-While a program of 0.1 or 0.2 has the same spool open, the file keeps its write-ahead log, and the old risk.
+While a program of 0.1 or 0.2 has the same spool open, the file keeps its write-ahead log: see [LIB-26](LIB-26-spool-shared-with-0-2.md).
 
 **Test.** `test_a_program_that_copies_its_spool_and_is_killed_loses_nothing` and `test_a_turn_is_kept_when_its_holder_reads_the_files`.

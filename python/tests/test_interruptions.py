@@ -84,13 +84,27 @@ import numpy as np, logitx
 
 file, other = sys.argv[1:]
 site = logitx.Site(file)
+def open_as_earlier_release():
+    hold = "import sqlite3, sys; db = sqlite3.connect(sys.argv[1]); db.execute('PRAGMA journal_mode = WAL')"
+    hold += "; print(db.execute('SELECT count(*) FROM notes').fetchall(), flush=True); sys.stdin.read()"
+    command = [sys.executable, "-c", hold, file + ".spool/spool.sqlite"]
+    earlier = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert earlier.stdout.readline()
+    return earlier
+if other == "earlier release":
+    with site._spool.database._lock:
+        earlier = open_as_earlier_release()
 model = site.new_model(1)
-shutil.copytree(file + ".spool", file + ".copy")
+with site._spool.database._lock:
+    shutil.copytree(file + ".spool", file + ".copy")
+    if other == "earlier release":
+        earlier.communicate()
+        earlier = open_as_earlier_release()
 if other == "program":
     subprocess.run([sys.executable, "-c", f"import logitx; logitx.Site({file!r}).close()"], check=True)
-elif os.fork() == 0:
-    os._exit(0)
-else:
+elif other == "fork":
+    if os.fork() == 0:
+        os._exit(0)
     os.wait()
 for shard in range(8):
     site.submit(model, shard, logits=np.zeros((20, 3)))
@@ -177,7 +191,7 @@ def test_a_thread_may_read_labels_after_the_main_one_has_ended(file: Path) -> No
     assert subprocess.check_output([sys.executable, "-c", OUTLIVE_THE_MAIN_THREAD, file], timeout=150) == b"8 20\n"
 
 
-@pytest.mark.parametrize("other", ["fork", "program"])
+@pytest.mark.parametrize("other", ["fork", "program", "earlier release"])
 def test_a_program_that_copies_its_spool_and_is_killed_loses_nothing(file: Path, link: Link, other: str) -> None:
     link.do("down")
     subprocess.run([sys.executable, "-c", COPY_THE_FOLDER, file, other], check=True, timeout=150)

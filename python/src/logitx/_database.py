@@ -91,6 +91,7 @@ class Database(_Connection):
     """A `durable` one has a rollback journal, so that its commits rest on no lock between transactions.
 
     A write-ahead log is deleted by whoever takes itself for the file's last user, and later commits to it are lost.
+    While a program of an earlier release keeps the file in that mode, a connection lasts only for one use.
     """
 
     def __init__(self, path: Path, schema: str, *, durable: bool, upgrade: Upgrade = checksum_notes) -> None:
@@ -99,29 +100,31 @@ class Database(_Connection):
         self._durable = durable
         self._is_in_use = False
         self._process = os.getpid()
-        with self._lock, self._failures():
+        self._is_connected = False
+        self._is_closed = False
+        self._log_bytes = 8_000_000
+        with self._failures():
             make_folder(path.parent)
-            self._db = sqlite3.connect(path, timeout=_BUSY_S, isolation_level=None, check_same_thread=False)
-            self._db.row_factory = sqlite3.Row
         with self.read() as db:
-            if durable:
-                self._use_rollback_journal()
-            else:
-                self._use_write_ahead_log()
-            db.executescript(f"""
-                PRAGMA synchronous = {"FULL" if durable else "NORMAL"};
-                PRAGMA fullfsync = ON;
-                PRAGMA foreign_keys = ON;
-                PRAGMA journal_size_limit = 8000000;
-                BEGIN IMMEDIATE; {schema}""")
+            db.executescript(f"BEGIN IMMEDIATE; {schema}")
             with db:
                 upgrade(db)
             if durable:
                 sync_names(path)
 
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            super().close()
+
+    def is_shared_with_earlier_release(self) -> bool:
+        with self.read():
+            return self._has_write_ahead_log()
+
     def keep_log_small(self) -> None:
         """However little the file holds, its log or journal could otherwise grow to megabytes."""
         with self.read() as db:
+            self._log_bytes = SMALL_LOG_BYTES
             db.execute(f"PRAGMA wal_autocheckpoint = {_SMALL_LOG_PAGES}")
             db.execute(f"PRAGMA journal_size_limit = {SMALL_LOG_BYTES}")
 
@@ -133,7 +136,16 @@ class Database(_Connection):
             try:
                 self._is_in_use = True  # first, or a signal handler could wait for the lock that its own thread has
                 with self._lock_file() if self._durable and not is_nested else nullcontext():
-                    yield self._db
+                    if not self._is_connected and not self._is_closed:
+                        if is_nested:
+                            raise SpoolError(INTERRUPTED)
+                        self._connect()
+                    try:
+                        yield self._db
+                    finally:
+                        if self._durable and not is_nested and not self._is_closed and self._has_write_ahead_log():
+                            self._is_connected = False
+                            self._db.close()
             finally:
                 self._is_in_use = is_nested
 
@@ -143,8 +155,6 @@ class Database(_Connection):
         with self.read() as db:
             if db.in_transaction:  # to fail any later would roll that one back, and its caller would never know
                 raise SpoolError(INTERRUPTED)
-            if self._durable:
-                self._use_rollback_journal()
             with db:
                 db.execute("BEGIN IMMEDIATE")
                 yield db
@@ -153,6 +163,23 @@ class Database(_Connection):
         """Whether this thread is in the midst of using the file, as a signal handler's may be."""
         with self._lock:
             return self._is_in_use
+
+    def _connect(self) -> None:
+        self._db = sqlite3.connect(self._path, timeout=_BUSY_S, isolation_level=None, check_same_thread=False)
+        self._db.row_factory = sqlite3.Row
+        if self._durable:
+            self._use_rollback_journal()
+        else:
+            self._use_write_ahead_log()
+        self._db.executescript(f"""
+            PRAGMA synchronous = {"FULL" if self._durable else "NORMAL"};
+            PRAGMA fullfsync = ON;
+            PRAGMA foreign_keys = ON;
+            PRAGMA journal_size_limit = {self._log_bytes};""")
+        self._is_connected = True
+
+    def _has_write_ahead_log(self) -> bool:
+        return bool(self._db.execute("PRAGMA journal_mode").fetchall()[0][0] == "wal")
 
     def _lock_file(self) -> BinaryIO:
         self._unlock_file()  # Ctrl-C may have left it locked

@@ -1,4 +1,4 @@
-# LIB-17. A site that was enrolled before the pin never learnt of it
+# LIB-25. A site that was enrolled before the pin never learnt of it
 
 State: fixed.
 
