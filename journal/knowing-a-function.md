@@ -11,5 +11,5 @@ The agent saves a model's outputs, and dates the model, by its identity. For a P
 | Predict some saved items again, at random | A model whose answers depend on the batch would seem new at every turn. Not built. |
 | **Predict one fixed batch in each new process** | Chosen. It needs no knowledge of files, and the same answer also dates the model. |
 
-A function may draw random numbers. So a gap above 1/16 of a logit is held against three repeats, and counts only if it is three times the gap between those.
+A function may draw random numbers. So a gap above 1/16 of a logit counts only if it is three times the most that the function has differed from itself, in up to 24 repeats or earlier. Three repeats with no memory [were too few](bugs/AGENT-23-random-flip.md).
 The files' digest stays as a second guard: any change to it discards the saved outputs, though it gives no new date by itself.

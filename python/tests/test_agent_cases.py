@@ -79,6 +79,8 @@ def test_a_table_gives_the_same_cases_however_it_was_saved(tmp_path: Path, text:
         ("file,nodule,efusion\na,1,\n", "did you mean 'effusion'"),
         ("file,nodule,fluid\na,1,0\n", "names 'fluid'"),
         ("file,patient,label\na,#REF!,\n", "formula"),
+        ("file,label\na,?nodule\n", "Row 2 .* names '.nodule'"),
+        ("file,label\na,nodule (-)\n", "Row 2 .* names 'nodule ...'"),
         ("PK\x03\x04", "has no column .*CSV"),
     ],
 )

@@ -38,6 +38,7 @@ def counted(
         (3, Withdrawn(), Evidence(labels_of(0, 6), withdrawn=Withdrawn(7), is_orphaned=True), "in doubt"),
         (3, Withdrawn(), Evidence(labels_of(1), withdrawn=counted(7)), "discredited"),
         (3, counted(), Evidence(labels_of(1), withdrawn=counted(7, history=1), is_orphaned=True), "discredited"),
+        (3, Withdrawn(), Evidence(labels_of(1), withdrawn=counted(7), is_inherited=True), "in doubt"),
         (1, Withdrawn(), Evidence(None, muted=1), "discredited"),
         (1, counted(), Evidence(None, withdrawn=counted(mutes=1, hospital_mutes=1)), "discredited"),
         (1, counted(), Evidence(None, withdrawn=counted(mutes=1), muted=1), "held"),

@@ -113,3 +113,11 @@ def test_a_models_yes_or_no_answers_are_not_taken_for_probabilities(tmp_path: Pa
     onnx.save(model, file)
     with pytest.raises(ProblemError, match=f"set output to one of: {real}"):
         models.load(ModelSettings(tmp_path, file, None, classes=("a", "b")), Preprocess(), 1)
+
+
+def test_a_faster_channel_that_is_not_used_changes_nothing(tmp_path: Path) -> None:
+    plain, steps = write_record(tmp_path / "a.hea", leads="II sound"), Preprocess(leads=("II",))
+    mixed = write_record(tmp_path / "b.hea", SIGNAL[:, [0, 1, 1]], "II sound")
+    mixed.write_text(mixed.read_text().replace("16 1000/mV 16 0 0 0 0 sound", "16x2 1000/mV 16 0 0 0 0 sound"))
+    records.check_alike([plain, mixed], steps)
+    assert items.load(mixed, steps) == pytest.approx(items.load(plain, steps))

@@ -1,8 +1,12 @@
 """A function is known by what it gives, wherever it keeps its weights."""
 
+import hashlib
 import json
 import sys
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, cast
 
 import numpy as np
 import pytest
@@ -10,6 +14,8 @@ from test_agent import SHARDS, Clinic, make_clinic
 
 from lab.cluster import Cluster
 from logitx._agent import agent, settings
+from logitx._agent.probe import Probe
+from logitx._reference import File, Item
 
 AT_IMPORT = """
 import pathlib
@@ -108,3 +114,38 @@ def test_a_commands_model_is_as_old_as_the_training_that_wrote_it(cluster: Clust
     (tmp_path / "trained").write_text("4")
     clinic.once()
     assert clinic.version(1).probabilities[0, 0] == pytest.approx(1 / (1 + np.exp(-4)), abs=0.01)
+
+
+class Function:
+    """It stands in for a loaded function, and has a probe of four items."""
+
+    def __init__(self, folder: Path) -> None:
+        (folder / "item").touch()
+        self.folder, self.probe, self.settings = folder, Probe(), SimpleNamespace(gives_probabilities=False)
+        self.items = [Item(folder, (File("item", hashlib.sha256().hexdigest()),))] * 4
+
+    def edition(self, files: str, give: Callable[[], list[float]], dated: Sequence[str] = ()) -> str:
+        self.width, self.run = len(give()), lambda paths: [np.array(give())] * len(paths)
+        self.files_digest, self.key = files, f"{files} {self.width}"
+        assert self.probe.renew(cast(Any, self), self.folder, self.items, dated)
+        return self.probe.edition
+
+
+def test_weights_that_are_put_back_have_their_old_date(tmp_path: Path) -> None:
+    function = Function(tmp_path)
+    first = function.edition("b", lambda: [1])
+    assert function.edition("b", lambda: [2]) != first == function.edition("b", lambda: [1 + 1e-6])
+    assert function.edition("from before the update", lambda: [3], ["from before the update"]) == function.files_digest
+
+
+def test_a_function_that_is_retrained_for_a_further_class_is_new(tmp_path: Path) -> None:
+    function = Function(tmp_path)
+    first = function.edition("a", lambda: [1])
+    assert function.edition("a", lambda: [5, 1]) == first != function.edition("a", lambda: [2, 3, 4])
+
+
+def test_a_function_that_flips_its_batches_at_random_stays_one_model(tmp_path: Path) -> None:
+    function, rng = Function(tmp_path), np.random.default_rng(0)
+    first, logits = function.edition("a", lambda: [0]), function.probe.logits
+    for _ in range(200):
+        assert (function.edition("a", lambda: [int(rng.integers(2))]), function.probe.logits) == (first, logits)

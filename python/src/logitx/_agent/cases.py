@@ -76,6 +76,11 @@ def read(file: Path, exchange: Exchange, warn: Callable[[str], None] = lambda _:
     return cases
 
 
+def _plain(name: str) -> tuple[str, list[str]]:
+    """Marks that only join words do not count. Those of "?nodule" and "nodule (-)" do."""
+    return sheet.fold(name), re.findall(r"[^\w\s]", re.sub(r"(?<=\w)[-.](?=\w)", "", name))
+
+
 @dataclass(frozen=True)
 class _Row:
     line: int
@@ -112,7 +117,7 @@ class _Table:
         """As the exchange spells it, if it can be only one of its classes."""
         if name in self._exchange.classes:
             return name
-        alike = [known for known in self._exchange.classes if name and sheet.fold(known) == sheet.fold(name)]
+        alike = [known for known in self._exchange.classes if name and _plain(known) == _plain(name)]
         return alike[0] if len(alike) == 1 else name
 
     def _may_be_misspelt(self, column: int) -> bool:

@@ -257,7 +257,7 @@ class Context:
         network = self.network()
         if self.settings.model.function and self._probe is None:
             probe = Probe(**self.record.probe)
-            if probe.renew(network, self.settings.reference, self.some_items):
+            if probe.renew(network, self.settings.reference, self.some_items, self.record.dates):
                 self._probe, self.record.probe = probe, asdict(probe)
         return network
 
@@ -285,6 +285,8 @@ class Context:
                 f"{self.settings.model.file} no longer gives what it gave for the same items a moment ago, so the "
                 "agent starts again. If this goes on, show it to the model's author."
             )
+        if self._probe:
+            self.record.probe["noise"] = self._probe.noise
 
     def accept(self, subject: str, table: Table) -> Table:
         """Notes the items that could not be read, and raises if they are too many for the rest to be of use."""

@@ -34,8 +34,15 @@ class Holds:
             may_wait = abs(time.time() - self._measured_since) < _UNMARKED_FOR_S
         else:
             may_wait = context.gives_support
+        self._inherited_marks = record.lesson.get("inherited_marks", record.lesson.get("withdrawals", {}))
         verdicts = [
-            teaching.verdict(self._taught, name, is_orphaned=is_orphaned, awaits_hospitals=may_wait and is_unjudged)
+            teaching.verdict(
+                self._taught,
+                name,
+                is_orphaned=is_orphaned,
+                awaits_hospitals=may_wait and is_unjudged,
+                is_inherited=self._inherited_marks.get(name) == self.marks.get(name, 0),
+            )
             if is_unjudged or name in self._taught
             else Verdict()
             for name, is_unjudged, is_orphaned in zip(self._classes, unjudged, self.orphaned, strict=True)
@@ -50,6 +57,7 @@ class Holds:
         doubts = self._teaching.doubts(self._taught, renewed)
         return {
             **doubts,
+            "inherited_marks": self._inherited_marks,
             "measured_since": None if doubts["is_unguarded"] else self._measured_since,
             "doubtful_classes": list(compress(self._classes, self._in_doubt & ~taken)),
         }

@@ -6,7 +6,7 @@ that it has changed nor that it has not. journal/knowing-a-function.md has the o
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import astuple, dataclass, field
 from pathlib import Path
 
@@ -23,10 +23,11 @@ _JITTER = 1 / 16
 _ROUNDING = 1e-4
 """A function whose files have changed is the same model only if it differs by no more than this."""
 _MOST_LOGIT = 30.0
-_REPEATS = 3
+_REPEATS = 24
+"""A function that flips a batch at random often gives the same a few times in a row."""
 _NOISES = 3.0
 """A function that draws random numbers has changed only if it differs by so many times as much as from itself."""
-_EDITIONS_KEPT = 100
+_EDITIONS_KEPT = 30
 
 
 @dataclass
@@ -41,15 +42,19 @@ class Probe:
     """Those of the network that gave it."""
     edition: str = ""
     """The name under which the model is dated."""
-    editions: dict[str, str] = field(default_factory=dict)
-    """Those of earlier models too, by their logits, so that weights which are put back have their old date."""
+    noise: float = 0.0
+    """The most that it has been seen to differ from itself."""
+    by_files: dict[str, str] = field(default_factory=dict)
+    summaries: dict[str, str] = field(default_factory=dict)
+    """The edition of each digest, and the summary of each edition. Weights that are put back are known by these."""
 
     def edition_of(self, files_digest: str) -> str:
-        return self.edition if files_digest == self.files_digest else files_digest
+        return self.by_files.get(files_digest, files_digest)
 
-    def renew(self, network: Network, root: Path, offered: Sequence[Item]) -> bool:
+    def renew(self, network: Network, root: Path, offered: Sequence[Item], dated: Container[str]) -> bool:
         """Tries a newly loaded function, on the `offered` items if the last ones are gone. Returns whether it could."""
-        now, edition = self._ask(network, root), self.edition_of(network.files_digest)
+        digest = network.files_digest
+        now, edition = self._ask(network, root), self.edition_of(digest)
         if now is None:
             other = Probe([list(map(astuple, item.files)) for item in offered if is_intact(item)])
             if (now := other._ask(network, root)) is None:
@@ -58,15 +63,37 @@ class Probe:
         elif network.key == self.key:
             if self._is_alike(now, network, root):
                 return True
-            edition = fingerprint(now.tobytes())
-        elif network.files_digest != self.files_digest:
-            edition = self.edition if self._gaps(now).max() <= _ROUNDING else fingerprint(now.tobytes())
+            edition = self._name_of(now)
+        elif digest == self.files_digest:  # only the settings have changed
+            edition = edition if self._has_same_columns(now) else self._name_of(now)
+        elif edition not in dated:
+            edition = self.edition if self._gaps(now).max() <= _ROUNDING else self._name_of(now)
         self.logits = now.tobytes().hex()
         self.key = network.key
-        self.files_digest = network.files_digest
-        self.edition = self.editions.setdefault(fingerprint(self.logits), edition)
-        self.editions = dict(list(self.editions.items())[-_EDITIONS_KEPT:])
+        self.files_digest = digest
+        self.noise = self.noise if edition == self.edition else 0.0
+        self.edition = edition
+        self.by_files = _latest({**self.by_files, digest: edition})
+        self.summaries = _latest({**self.summaries, edition: self._summary(now).tobytes().hex()})
         return True
+
+    def _name_of(self, now: Doubles) -> str:
+        """That of an earlier edition which gave the same, or else a new one."""
+        for edition, summary in self.summaries.items():
+            if _gaps(np.frombuffer(bytes.fromhex(summary)), self._summary(now)).max() <= _ROUNDING:
+                return edition
+        return fingerprint(now.tobytes())
+
+    def _summary(self, logits: Doubles) -> Doubles:
+        table = np.nan_to_num(logits).reshape(len(self.items), -1)
+        return np.concatenate([table.mean(axis=0), table.mean(axis=1)])
+
+    def _has_same_columns(self, now: Doubles) -> bool:
+        """The settings may put a model's outputs in another order, or use more or fewer of them."""
+        both = (logits.reshape(len(self.items), -1).T for logits in (now, np.frombuffer(bytes.fromhex(self.logits))))
+        fewer, more = sorted(both, key=len)
+        tolerance = max(_JITTER, _NOISES * self.noise)
+        return all(any(_gaps(ours, theirs).mean() <= tolerance for theirs in more) for ours in fewer)
 
     def still_holds(self, network: Network, root: Path) -> bool:
         """A function may read its weights at every call."""
@@ -93,9 +120,16 @@ class Probe:
         gaps = self._gaps(now)
         if gaps.max() <= _JITTER:
             return True
-        repeats = (self._ask(network, root) for _ in range(_REPEATS))
-        noise = max((_gaps(now, again).mean() for again in repeats if again is not None), default=0)
-        return bool(gaps.mean() < _NOISES * noise)
+        for _ in range(_REPEATS):
+            if gaps.mean() < _NOISES * self.noise:
+                return True
+            if (again := self._ask(network, root)) is not None:
+                self.noise = max(self.noise, float(_gaps(now, again).mean()))
+        return False
+
+
+def _latest(names: dict[str, str]) -> dict[str, str]:
+    return dict(list(names.items())[-_EDITIONS_KEPT:])
 
 
 def _gaps(ours: Doubles, theirs: Doubles) -> Doubles:

@@ -48,13 +48,15 @@ def is_record(path: Path) -> bool:
 
 def read(path: Path, preprocess: Preprocess) -> Floats:
     """Gives leads x samples, with voltages in millivolts."""
-    per_frame = _samples_per_frame(_headers(path).values())
+    headers = _headers(path).values()
+    per_frame = _samples_per_frame(headers, None)
     # By default wfdb gives the mean of each frame's samples.
     record = need("wfdb", "wfdb", f"Reading {path}").rdrecord(str(path.with_suffix("")), smooth_frames=per_frame == 1)
     names = [name or "" for name in record.sig_name]
     chosen = [_place_of(lead, names) for lead in preprocess.leads] if preprocess.leads else range(len(names))
     _check_gains(path, [] if preprocess.standardise else [names[i] for i in chosen])
-    units, rate_hz, leads = _units(path, record), preprocess.rate_hz or record.fs * per_frame, []
+    units, leads = _units(path, record), []
+    rate_hz = preprocess.rate_hz or record.fs * _samples_per_frame(headers, preprocess.leads)
     for i, wanted in zip(chosen, preprocess.leads or names, strict=True):
         lead = record.p_signal[:, i] if per_frame == 1 else record.e_p_signal[i]
         lead = lead * _millivolts(units[i], names[i]) * _sign(names[i]) * _sign(wanted)
@@ -97,9 +99,14 @@ def _sign(lead: str) -> int:
     return -1 if re.search(r"^\s*[-\u2212\u2013]|[ _][-\u2212\u2013]\w", lead) else 1
 
 
-def _samples_per_frame(headers: Iterable[Any]) -> int:
-    """Those of the fastest lead."""
-    return max((n or 1 for header in headers for n in getattr(header, "samps_per_frame", None) or ()), default=1)
+def _samples_per_frame(headers: Iterable[Any], used: Sequence[str] | None) -> int:
+    """Those of the fastest of the `used` leads, or of all."""
+    most = 1
+    for header in headers:
+        for lead, samples in zip(header.sig_name or (), getattr(header, "samps_per_frame", None) or (), strict=False):
+            if not used or _plain(lead or "") in map(_plain, used):
+                most = max(most, samples or 1)
+    return most
 
 
 def _check_gains(path: Path, calibrated: Sequence[str]) -> None:
@@ -175,12 +182,12 @@ def further_files(path: Path) -> list[Path]:
     return [*list(headers)[1:], *(path.parent / name for name in dict.fromkeys(names) if name != _NO_FILE)]
 
 
-def _form_of(path: Path) -> Form | None:
+def _form_of(path: Path, used: Sequence[str] | None) -> Form | None:
     """It is None if the header cannot be read, which is reported when the record is."""
     try:
         headers = list(_headers(path).values())
         leads = next(header.sig_name for header in headers if header.sig_name)
-        return tuple((name or "").upper() for name in leads), float(headers[0].fs) * _samples_per_frame(headers)
+        return tuple((name or "").upper() for name in leads), float(headers[0].fs) * _samples_per_frame(headers, used)
     except ProblemError:
         raise
     except Exception:
@@ -190,20 +197,20 @@ def _form_of(path: Path) -> Form | None:
 def check_alike(paths: Iterable[Path], preprocess: Preprocess) -> None:
     """A network cannot tell that a record has other leads than the rest, or another order of them, or another rate."""
     if not (preprocess.leads and preprocess.rate_hz):
-        _compare(((_form_of(path), path) for path in paths if is_record(path)), preprocess)
+        _compare(((_form_of(path, preprocess.leads), path) for path in paths if is_record(path)), preprocess)
 
 
 def check_reference(
     parts: Mapping[File, Callable[[], list[Item]]], settings: ExchangeSettings, on_progress: Callable[[], None]
 ) -> None:
     """Is `check_alike` for every item of these parts of the manifest. Each part's headers are read only once."""
-    preprocess, file = settings.preprocess, settings.state / "record-forms-2.json"
+    preprocess, file = settings.preprocess, settings.state / "record-forms.json"
     if preprocess.leads and preprocess.rate_hz:
         return
     try:
         saved = {
             digest: {(tuple(leads), hz): name for leads, hz, name in forms}
-            for digest, forms in json.loads(file.read_bytes()).items()
+            for digest, forms in json.loads(file.read_bytes()).get(str(preprocess.leads), {}).items()
         }
     except (OSError, ValueError, TypeError, AttributeError):
         saved = {}
@@ -211,7 +218,7 @@ def check_reference(
     found = list(whole.values())
     for part, list_items in parts.items():
         if part.digest not in whole:
-            forms, is_whole = _forms_of(list_items())
+            forms, is_whole = _forms_of(list_items(), preprocess.leads)
             found.append(forms)
             if is_whole:
                 whole[part.digest] = forms
@@ -219,11 +226,11 @@ def check_reference(
     if whole != saved:
         listed = {digest: [[*form, name] for form, name in forms.items()] for digest, forms in whole.items()}
         with suppress(OSError):  # a full disk costs only time
-            disk.replace(file, json.dumps(listed).encode())
+            disk.replace(file, json.dumps({str(preprocess.leads): listed}).encode())
     _compare(((form, settings.reference / name) for forms in found for form, name in forms.items()), preprocess)
 
 
-def _forms_of(items: Iterable[Item]) -> tuple[dict[Form, str], bool]:
+def _forms_of(items: Iterable[Item], used: Sequence[str] | None) -> tuple[dict[Form, str], bool]:
     """A record of each form, and whether every header was the manifest's. One that is not may yet be fetched again."""
     forms: dict[Form, str] = {}
     is_whole = True
@@ -234,7 +241,7 @@ def _forms_of(items: Iterable[Item]) -> tuple[dict[Form, str], bool]:
         except ManifestError:
             is_whole = False
             continue
-        if form := _form_of(item.path):
+        if form := _form_of(item.path, used):
             forms.setdefault(form, item.files[0].name)
     return forms, is_whole
 

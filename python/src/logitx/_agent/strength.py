@@ -177,6 +177,8 @@ class Evidence:
     """Whether a site that has ever taught it was withdrawn since the last round."""
     awaits_hospitals: bool = False
     """Whether hospitals may have taught the model this class at a time when that could not be noted."""
+    is_inherited: bool = False
+    """Whether an earlier release has held the class through the latest withdrawal."""
     shards_wanted: int = 0
 
 
@@ -210,7 +212,8 @@ def judge(before: Strength | None, now: Evidence) -> Verdict:
         hold = "" if has_hospital else _NO_HOSPITAL
     if hold and before and before.may_miss_withdrawals(now.withdrawn):
         # To take one hospital's labels costs little. To keep the model may be to keep a ruined one.
-        return Verdict(is_discredited=True) if has_hospital else Verdict(hold=hold, is_in_doubt=True)
+        is_ended = has_hospital and not now.is_inherited
+        return Verdict(is_discredited=True) if is_ended else Verdict(hold=hold, is_in_doubt=True)
     return Verdict(hold=hold)
 
 
@@ -263,11 +266,9 @@ class Teaching:
             if support is not None and labels.labelled[:, c].any()
         }
 
-    def verdict(
-        self, taught: Taught, name: str, *, is_orphaned: bool = False, awaits_hospitals: bool = False
-    ) -> Verdict:
-        now = replace(self._of(name), is_orphaned=is_orphaned, awaits_hospitals=awaits_hospitals)
-        return judge(_strength_of(taught, name), now)
+    def verdict(self, taught: Taught, name: str, **known: Any) -> Verdict:
+        """`known` has the fields of `Evidence` that are about the model."""
+        return judge(_strength_of(taught, name), replace(self._of(name), **known))
 
     def _of(self, name: str) -> Evidence:
         strength, withdrawn = self._strengths.get(name), self._withdrawn[name]

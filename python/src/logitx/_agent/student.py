@@ -205,7 +205,7 @@ class CommandNotes:
         context.record.lesson |= {
             "held_back": self._notes["held_back"],
             "discredited_classes": self._renewal.discredited,
-            **{name: self._renewal.facts[name] for name in ("measured_since", "doubtful_classes")},
+            **{name: self._renewal.facts[name] for name in ("measured_since", "inherited_marks", "doubtful_classes")},
         }
         if self._notes["held_back"]:  # it has outlasted these, so they call for no further round
             context.record.lesson["withdrawals"] = self._notes["withdrawals"]
