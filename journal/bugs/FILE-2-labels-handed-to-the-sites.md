@@ -8,11 +8,11 @@ State: fixed.
 
 **Fix.** There are two guards, since the labels may be read before or after the manifest is built.
 
-- No part of a manifest is written or packed if some of its files, but fewer than its items, may hold labels. That means a spreadsheet, a `.csv` or `.tsv`, text with a heading such as `file`, or an array of 0s and 1s.
+- No part of a manifest is written or packed if a few of its files look like labels. The first rule for that was both [too narrow](FILE-30-other-forms-of-labels.md) and [too wide](FILE-31-sound-sets-refused.md).
 - Every command that reads or draws labels refuses a file below a folder that has a manifest, also through a link. Such a folder may be copied to a drive whole.
 
 Leaving tables out in silence was rejected, because ECG items can be CSV files, and the labels would stay in the folder.
 
-**Cost.** Building and packing open each file twice. A vector of class numbers is caught only by the second guard, since an ECG can look like one.
+**Cost.** Building and packing open each file twice.
 
 **Test.** `TestLabelsAreNeitherListedNorPacked`, `TestItemsMayBeTablesOrArrays`, `TestLabelsStayOutOfTheItemsAndTiedToThem`.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -22,7 +23,10 @@ const (
 
 var spreadsheetExtensions = []string{".xlsx", ".xlsm", ".xlsb", ".xls", ".ods", ".numbers"}
 
-// MayBeIn says whether a file is a spreadsheet, a table whose rows name items, or an array of 0s and 1s.
+// rowsOfLabels matches a table, under any headings, whose second and third rows end with a 0 or a 1.
+var rowsOfLabels = regexp.MustCompile(`^.*\n(.+[,;\t]"?[01](\.0)?"?\r?\n){2}`)
+
+// MayBeIn says whether a file is a spreadsheet, or a table or an array that looks as labels do.
 func MayBeIn(path string) (bool, error) {
 	if slices.Contains(spreadsheetExtensions, strings.ToLower(filepath.Ext(path))) {
 		return true, nil
@@ -41,7 +45,7 @@ func MayBeIn(path string) (bool, error) {
 		return npy.AreLabels(append(head, rest...)), err
 	case strings.HasPrefix(http.DetectContentType(head), "text/"):
 		_, noHeadings := sheet.Read(bytes.NewReader(head), path, append(fileColumns(), ItemColumn)...)
-		return noHeadings == nil, nil
+		return noHeadings == nil || rowsOfLabels.Match(head), nil
 	}
 	return false, nil
 }

@@ -3,7 +3,6 @@ package manifest
 import (
 	"fmt"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,13 +10,16 @@ import (
 	"github.com/lanternway/logitx/internal/cli/labels"
 )
 
-// tableExtensions are those of files that may hold labels under any headings, or none.
-var tableExtensions = []string{".csv", ".tsv"}
+const (
+	// mostStrays is how many files of labels may lie among one part's items. If more look alike, they are a kind of item.
+	mostStrays = 8
+	// notLabelsName is the operator's list, a path on each line, of items that only look like labels.
+	notLabelsName = Folder + "/not-labels.txt"
+)
 
 // refuseLabels keeps the validation's and the audit's labels out of a part, whose files every site is given.
-// Files that look like labels pass only if every item has one, as in a set of black-and-white arrays.
 func refuseLabels(root string, part []line) error {
-	var likeLabels, tables []string
+	var strays []string
 	for _, file := range part {
 		if err := checkPath(file.path); err != nil {
 			return err
@@ -25,16 +27,18 @@ func refuseLabels(root string, part []line) error {
 		if found, err := labels.MayBeIn(filepath.Join(root, file.path)); err != nil {
 			return err
 		} else if found {
-			likeLabels = append(likeLabels, file.path)
-		}
-		if slices.Contains(tableExtensions, strings.ToLower(path.Ext(file.path))) {
-			tables = append(tables, file.path)
+			strays = append(strays, file.path)
 		}
 	}
-	for _, odd := range [][]string{likeLabels, tables} {
-		if len(odd) > 0 && len(odd) < countItems(part) {
+	if len(strays) > mostStrays || 2*len(strays) > countItems(part) {
+		return nil
+	}
+	for _, stray := range strays {
+		cleared, _ := os.ReadFile(filepath.Join(root, notLabelsName))
+		if !slices.ContainsFunc(strings.Split(string(cleared), "\n"), func(l string) bool { return strings.Trim(l, "\ufeff\r ") == stray }) {
 			return fmt.Errorf("%q is listed with the items, but may hold labels, and every site would be given it\n"+
-				"Next: move it out of %s, and list the items again. If sites may have it already, replace the validation set and clear the audit", odd[0], root)
+				"Next: if it does, move it out of %s and list the items again; if sites may have it already, replace those labels. "+
+				"If it is an item, put its path on a line of %s", stray, root, filepath.Join(root, notLabelsName))
 		}
 	}
 	return nil

@@ -20,12 +20,13 @@ func array(values string) string {
 
 func TestLabelsAreNeitherListedNorPacked(t *testing.T) {
 	for name, content := range map[string]string{
-		"labels.csv":      "file,nodule\na,1\n",
-		"no-headings.CSV": "a,1\nb,0\n",
-		"labels.csv~":     "Spring\r\n\r\nImage Index;nodule\r\na;1\r\n",
-		"unicode.txt":     "\xff\xfei\x00t\x00e\x00m\x00\t\x00n\x00\n\x00",
-		"labels.xlsx":     "PK",
-		"labels.npy":      array("\x00\x01\x01\x00"),
+		"labels.csv":  "file,nodule\na,1\n",
+		"other.CSV":   "ecg_id,AF\na,1\nb,0\n",
+		"vector.npy":  strings.Replace(array("\x00\x02\x01\x02"), "(2, 2)", "(4,)  ", 1),
+		"labels.csv~": "Spring\r\n\r\nImage Index;nodule\r\na;1\r\n",
+		"unicode.txt": "\xff\xfei\x00t\x00e\x00m\x00\t\x00n\x00\n\x00",
+		"labels.xlsx": "PK",
+		"labels.npy":  array("\x00\x01\x01\x00"),
 	} {
 		root := folder(t, "a", "b")
 		put(t, root, name, content)
@@ -62,5 +63,22 @@ func TestItemsMayBeTablesOrArrays(t *testing.T) {
 		if _, err := Build(t.Context(), root, []string{"a" + extension, "b" + extension}, 2); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestAMixedSetBuildsAndAnOddItemCanBeCleared(t *testing.T) {
+	root, items := t.TempDir(), []string{"a.csv", "b.npy", "c.npy", "d.npy"}
+	for i, content := range []string{"I,II\n0.1,0.2\n0.3,0.4\n", array("\x00\x07\x01\x00"), array("\x00\x00\x00\x00"), array("\x00\x01\x01\x00")} {
+		put(t, root, items[i], content)
+	}
+	if _, err := BuildValidation(root, "spring", items[:3]); err != nil {
+		t.Error(err)
+	}
+	if _, err := Build(t.Context(), root, items, 4); err == nil || !strings.Contains(err.Error(), notLabelsName) {
+		t.Errorf("an item like labels gave %v", err)
+	}
+	put(t, root, notLabelsName, "d.npy\r\n")
+	if _, err := Build(t.Context(), root, items, 4); err != nil {
+		t.Error(err)
 	}
 }

@@ -62,7 +62,13 @@ func Labels(file []byte, classes int) ([]byte, error) {
 }
 
 // AreLabels says whether Labels would take a file for some number of classes, and find both a 0 and a 1 in it.
+// So it does for ClassNumbers, with too few classes for a signal's values.
 func AreLabels(file []byte) bool {
+	if IsVector(file) {
+		const mostClasses = 64
+		_, err := ClassNumbers(file, mostClasses)
+		return err == nil
+	}
 	header, _, _ := split(file)
 	shape := shapePattern.FindStringSubmatch(header)
 	if shape == nil {

@@ -24,7 +24,7 @@ var (
 )
 
 // noValue matches what a program or a person puts where there is no value. Nan is a province, and NaN is not.
-var noValue = regexp.MustCompile(`^(NA|na|<NA>|NaN|nan|(?i:#?n[/.]a\.?|\(?(null|none|unknown)\)?))$`)
+var noValue = regexp.MustCompile(`^[\pP\pZ<]*(NA|na|NaN|nan|(?i:n[\pP\pZ]+a|null|none|unknown))[\pP\pZ>]*$`)
 
 // Options say what the table leaves open.
 type Options struct {
