@@ -34,6 +34,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Refusing](refusing.md): A cut-off node leaves refused bodies unread, so that they do not crowd out its refusals.
 - [Waking up](waking-up.md): Clients' handshakes take turns on half of the cores.
 - [Generations after a restore](generations-after-a-restore.md): Sites prove the generation that they have seen, and a restored exchange returns to it.
+- [A panic in work that only reads](panics-in-readers.md): It ends the job and not the node.
 
 ## Load and speed
 
@@ -67,6 +68,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Scheduling](scheduling.md): Each site is advised a stable set of shards, towards eight hospitals on each.
 - [Nightly training](nightly-training.md): The default staleness bound stays at eight hours, and the agent learns every two.
 - [Withheld lists](withheld-lists.md): Participants get the same form of list, with the other sites' weights left at zero.
+- [Judging the audit's labels](judging-audit-labels.md): How wrong labels are told from liars.
 
 ## Sites
 
@@ -80,6 +82,8 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Ordinary surroundings](ordinary-surroundings.md): Common proxies, authorities and forms of DICOM work as they are.
 - [Agent costs](agent-costs.md): Each thread takes an image from start to end, and a slow link carries only the labels that differ.
 - [What users call](what-users-call.md): The client gathers larger requests, and keeps its sync for each upload.
+- [What a saved thing was made for](made-for.md): One record says whether it fits the exchange.
+- [Knowing a site's function](knowing-a-function.md): By what it predicts, and not by its files.
 
 ## Operators and security
 
@@ -97,6 +101,8 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Strangers](strangers.md): Only unknown tokens are slowed, so a stranger cannot lock out an address.
 - [Caller limits](caller-limits.md): Each port bounds the memory of strangers, and a token gets a third of the buffers.
 - [Many addresses](many-addresses.md): Addresses whose connections show no token in 5 s are the first to give way.
+- [Commands that insist](commands-that-insist.md): A token's holder cannot overtake its revocation for ever.
+- [Erasure follows from the state](erasure-follows-from-the-state.md): One time says which files must be rewritten.
 
 ## Testing
 

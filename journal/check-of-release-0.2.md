@@ -13,7 +13,7 @@ Four are [ARCHIVE-1 to 4](bugs/README.md), and one only costs time, and was left
 | A deleted exchange's kept labels passed for its successor's. | They belong to the exchange's identity. |
 
 Checks of the fixes found two faults in new code, both mended: a salvage across an override, and reads that hung for 6 s once the budget for hedges was spent.
-The fixes in the table were only read. That found [SITE-108](bugs/SITE-108-other-items-after-a-restore.md), which is open.
+The fixes in the table were only read. That found [SITE-108](bugs/SITE-108-other-items-get-old-predictions.md), which is open.
 
 The first three fixes changed the rules of level 1, which is frozen, so they were taken out again. Level 2 has its own.
 
