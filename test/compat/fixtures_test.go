@@ -128,8 +128,8 @@ func setUpNode(t *testing.T, edit func(*config.Node)) (*config.Node, wire.Creden
 	return must(config.Load(config.NodeFile(dir, "node1"))), admin
 }
 
-// serveDisk runs the node whose disk is in dir.
-func serveDisk(t *testing.T, dir string) (*node, recorded) {
+// serveDisk runs the node whose disk is in dir, and came from the named archive.
+func serveDisk(t *testing.T, archive, dir string) (*node, recorded) {
 	old := readJSON[recorded](t, dir, "answers.json")
 	cfg, admin := setUpNode(t, func(n *config.Node) {
 		n.Cluster, n.DataDir = old.Cluster, filepath.Join(dir, "data")
@@ -138,6 +138,9 @@ func serveDisk(t *testing.T, dir string) (*node, recorded) {
 		n.Nodes = []config.Address{{Name: "node1", Public: "https://127.0.0.1:17901", Peer: "127.0.0.1:17911"}}
 	})
 	admin.Token = old.Token
+	if strings.HasPrefix(archive, level0) {
+		return serve(t, cfg, admin), old
+	}
 	n := &node{cfg: cfg, admin: must(client.New(admin, client.Options{}))}
 	n.run(t)
 	// From release 0.2 on, a node knows that these files are copies.

@@ -29,7 +29,7 @@ func TestAnOldSpoolKeepsItsReceiptsAndSendsTheRest(t *testing.T) {
 			t.Skip("slow")
 		}
 		dir := unpack(t, commit)
-		n, _ := serveDisk(t, filepath.Join(dir, "disk"))
+		n, _ := serveDisk(t, commit, filepath.Join(dir, "disk"))
 		n.expectSpoolSent(t, dir)
 		n.expectVerified(t)
 	})
@@ -41,7 +41,7 @@ func TestAnOldAgentsFolderKeepsItsModels(t *testing.T) {
 	}
 	t.Parallel()
 	dir := unpack(t, level1)
-	n, _ := serveDisk(t, filepath.Join(dir, "disk"))
+	n, _ := serveDisk(t, level1, filepath.Join(dir, "disk"))
 	n.runSite(t, filepath.Join(dir, "agent/clinic-0.json"), "testdata/run_agent.py", filepath.Join(dir, "agent"))
 	n.expectVerified(t)
 }

@@ -22,7 +22,7 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 		t.Run(fixture, func(t *testing.T) {
 			t.Parallel()
 			archive, disk, _ := strings.Cut(fixture, "/")
-			n, old := serveDisk(t, filepath.Join(unpack(t, archive), disk))
+			n, old := serveDisk(t, archive, filepath.Join(unpack(t, archive), disk))
 			// The backup was taken after the answers, and is in the audit log.
 			n.expect(t, old, everything, "acts")
 			n.expectAuditEntries(t, old)
