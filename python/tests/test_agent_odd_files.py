@@ -46,13 +46,14 @@ def test_an_image_that_would_be_read_as_nearly_blank_is_refused(tmp_path: Path) 
     negative = saved(tmp_path / "negative.png", 65535 - (1 - GREY) * 4095)
     for path, told in (
         (negative, "bits = 12"),
-        (saved(tmp_path / "middle.png", 32768 + GREY * 4095), "under a quarter"),
         (saved(tmp_path / "ink.png", GREY[..., None] * [0, 0, 0, 255], np.uint8), "transparent"),
         (files.write_dicom(tmp_path / "a.dcm", 0.9 * GREY, WindowCenter=128, WindowWidth=256), "window"),
     ):
         with pytest.raises(UnreadableError, match=told):
             items.load(path, Preprocess())
     assert_is_grey(negative, bits=12)
+    dull = 0.4 + GREY / 5
+    assert items.load(saved(tmp_path / "dull.png", dull * 65535), Preprocess())[0] == pytest.approx(dull, abs=1e-4)
     sound, blank = (files.write_png(tmp_path / f"{n}.png", GREY * n) for n in (1, 0))
     with pytest.raises(ProblemError, match="read as blank"):
         items.check_scale([sound], [blank], lambda _: Preprocess())

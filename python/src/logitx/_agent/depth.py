@@ -74,10 +74,9 @@ def of_16_bits(values: Any, preprocess: Preprocess) -> Any:
     if preprocess.bits and is_sliver(negative, 16):
         return 1 - scaled(negative, used_by(negative, 16, preprocess))
     bits = used_by(values, 16, preprocess)
-    is_narrow = is_sliver(negative, 16) or 0 < np.ptp(values) < SLIVER * 2**16
-    if bits == 16 and is_narrow and not preprocess.standardise:
+    if bits == 16 and is_sliver(negative, 16) and not preprocess.standardise:
         raise SliverError(
-            "its values fill under a quarter of its 16 bits, so it would be read as almost blank. If it is the "
+            "its values lie in the top quarter of its 16 bits, so it would be read as almost blank. If it is the "
             "negative of an image of fewer bits, say how many under [preprocess], as in bits = 12"
         )
     return scaled(values, bits)
