@@ -282,7 +282,7 @@ func (c *cluster) administer(name string) {
 func (c *cluster) whileSitesUpload(operate func()) {
 	admin := must(client.New(c.admin(), client.Options{}))
 	defer admin.Close()
-	l, err := load.New(c.t.Context(), must(workload.Parse(underLoad)), admin, load.Options{Exchange: "load"})
+	l, err := load.New(c.t.Context(), must(workload.Parse(underLoad)), admin, load.Options{Exchange: "load", EarlierNodes: true})
 	require(c.t, err)
 	defer l.Close()
 	require(c.t, l.Prefill(c.t.Context()))

@@ -72,6 +72,7 @@ type history struct {
 	clock        floor
 	lastSeen     map[int]float64 // the start of the last read that found each generation current
 	withdrawals  map[int]*withdrawal
+	scoresOf     map[int][]*record.Op // by site, in order of revision
 	faults       []record.Fault
 	old          *history // in a sequel, that of the first incarnation, whose full disks may explain a version that is kept
 	calibrations *calibrations

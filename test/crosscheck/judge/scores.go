@@ -86,6 +86,7 @@ func (h *history) scoresBySite() map[int][]*record.Op {
 
 func (h *history) checkLines() {
 	scores := h.scoresBySite()
+	h.scoresOf = scores
 	for _, op := range h.ops {
 		if op.Kind != record.Line {
 			continue
@@ -103,7 +104,7 @@ func (h *history) checkLines() {
 			full := bytes.Count(op.Quality, []byte{128}) == h.x.Classes
 			h.expect(full && op.Calibration == 0, "P2 with no validation set, every receipt has the identity and the full weight", op, "")
 		} else if given := h.calibrations.maps[op.Calibration]; given != nil {
-			h.expect(h.explains(scores[r.Site], r, given, op), fitsItsScore, op, "")
+			h.expect(h.explains(h.scoresOf[r.Site], r, given, op), fitsItsScore, op, "")
 		}
 	}
 }
@@ -188,8 +189,8 @@ func (h *history) explains(scores []*record.Op, r *receipt, given rule.Calibrati
 			break
 		}
 		s := h.scoreOf(op.Upload)
-		mayFitNobody := line.Calibration == 0 && !slices.ContainsFunc(s.losses, func(loss int) bool { return loss != rule.NoLoss && loss <= 950 })
-		if (bytes.Equal(s.calibration, given) || mayFitNobody) && possibleWeights(line.Quality, s.losses) && blindWhereLowered(s, r, line) {
+		rightMap := bytes.Equal(s.calibration, given) || line.Calibration == 0 && !s.showsSkill() && h.labelsMayBeUnproven(r)
+		if rightMap && possibleWeights(line.Quality, s.losses) && blindWhereLowered(s, r, line) {
 			return true
 		}
 		mayHaveLapsed := max(op.Generation, h.clock.at(op.Start)) < generation-h.x.Bound
@@ -197,6 +198,57 @@ func (h *history) explains(scores []*record.Op, r *receipt, given rule.Calibrati
 		certain = wasScored(op) && op.End < r.sent
 	}
 	return (mayHaveNone || !certain) && line.Calibration == 0 && slices.Max(line.Quality) == 0 && bytes.Equal(line.Positives, r.entry.Positives)
+}
+
+func (s score) showsSkill() bool {
+	return slices.ContainsFunc(s.losses, func(loss int) bool { return loss != rule.NoLoss && loss <= 950 })
+}
+
+// labelsMayBeUnproven is false if, when a receipt was issued, some judge certainly had skill, or one class certainly had three judges.
+func (h *history) labelsMayBeUnproven(r *receipt) bool {
+	judges := map[int]int{}
+	for site := range h.scoresOf {
+		newest := h.possibleNewest(site, r)
+		if len(newest) == 0 {
+			continue
+		}
+		if !slices.ContainsFunc(newest, func(s score) bool { return !s.showsSkill() }) {
+			return false
+		}
+		for class := range newest[0].losses {
+			if !slices.ContainsFunc(newest, func(s score) bool { return s.losses[class] == rule.NoLoss }) {
+				judges[class]++
+			}
+			if judges[class] == 3 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// possibleNewest gives the scores with which a site can have been a judge when a receipt was issued. It is empty if the site may have been none.
+func (h *history) possibleNewest(site int, r *receipt) (newest []score) {
+	usualCap := byte(record.ClinicCap)
+	if h.x.IsHospital(site) {
+		usualCap = record.HospitalCap
+	}
+	if w := h.withdrawals[site]; w != nil && w.asked <= r.known && r.sent <= w.undone || cmp.Or(record.OwnCap(site), usualCap) < usualCap {
+		return nil
+	}
+	for _, op := range slices.Backward(h.scoresOf[site]) {
+		if op.Start > r.known {
+			continue
+		}
+		if max(op.Generation, h.clock.at(op.Start)) < h.shards[r.Shard].clocks[r.version]-h.x.Bound { // it may have lapsed
+			return nil
+		}
+		newest = append(newest, h.scoreOf(op.Upload))
+		if wasScored(op) && op.End < r.sent {
+			return newest
+		}
+	}
+	return nil
 }
 
 // possibleWeights leaves the reference loss open, since the record cannot show who was a judge at that moment.

@@ -92,3 +92,27 @@ func TestOnlyABlindHospitalMayYield(t *testing.T) {
 		}
 	}
 }
+
+func TestAWeakModelMayGoUncalibratedOnlyWhileTheLabelsCanBeUnproven(t *testing.T) {
+	for name, c := range map[string]struct {
+		losses  map[int]int // by site
+		allowed bool
+	}{
+		"one other is weak too":     {map[int]int{0: 1000, 1: 990}, true},
+		"the skilled one is capped": {map[int]int{0: 1000, 3: 900}, true},
+		"it is skilled itself":      {map[int]int{0: 950}, false},
+		"another is skilled":        {map[int]int{0: 1000, 1: 950}, false},
+		"there are three judges":    {map[int]int{0: 1000, 1: 990, 2: 990}, false},
+	} {
+		h := newHistory(nil, record.Exchange{Shards: 1, Sites: 4, Bound: 4})
+		h.calibrations, h.scoresOf = &calibrations{fitted: map[design]score{}}, map[int][]*record.Op{}
+		for site, loss := range c.losses {
+			h.calibrations.fitted[design{site, 1}] = score{rule.Calibration{2, 0}, []int{loss}, []bool{false}}
+			h.scoresOf[site] = []*record.Op{{Upload: record.Upload{Site: site, Revision: 1}, Given: 1, Start: 1, End: 2}}
+		}
+		r := &receipt{Upload: record.Upload{Revision: 1}, sent: 3, known: 4}
+		if got := h.explains(h.scoresOf[0], r, rule.Identity(1), &record.Op{Quality: []byte{0}}); got != c.allowed {
+			t.Errorf("%s: whether the identity is allowed is judged %v", name, got)
+		}
+	}
+}

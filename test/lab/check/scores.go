@@ -243,8 +243,7 @@ func (s *shard) checkCalibration(u *upload, line *history.Listed, quality []byte
 				return false
 			}
 		}
-		// A model with no skill may have been scored while no other had any either, which the record cannot show.
-		return s.gives(m.fit(), given) || uncalibrated && slices.Min(m.fit().losses) > luckAbove
+		return s.gives(m.fit(), given) || uncalibrated && slices.Min(m.fit().losses) > luckAbove && s.labelsMayBeUnproven(u)
 	}
 	if !slices.ContainsFunc(models, explains) {
 		s.violate(ruleCalibration, "%v has calibration %d (%x) and the quality weights %v, which none of the %d scores that it can have explains",

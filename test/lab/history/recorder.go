@@ -15,6 +15,9 @@ import (
 // Methods take the answer and the error as a client returned them: an error with a *wire.Refusal
 // in its chain is that refusal, and any other is an unknown outcome. They keep nothing that they are given.
 type Recorder struct {
+	// EarlierNodes says that some nodes may be from before release 0.3.
+	EarlierNodes bool
+
 	start time.Time
 	sites map[string]uint32
 	locks []shardLock
@@ -86,8 +89,11 @@ func (r *Recorder) attempt(a Attempt, answer *wire.Answer, err error) {
 			r.Garbled(a.Call, "receipt %+v for %+v", answer.Receipt, a.Upload)
 		}
 	case answer.Refusal != nil && answer.Receipt == nil:
-		if answer.Refusal.Reason == wire.UnknownShard { // it sets an upload aside, but is final from a node before release 0.3
+		if answer.Refusal.Reason == wire.UnknownShard {
 			a.Outcome = Refused(wire.UnknownShard)
+			if answer.Refusal.Final && !r.EarlierNodes {
+				r.Garbled(a.Call, "a final refusal of a shard that may yet be appended: %s", answer.Refusal.Detail)
+			}
 		} else {
 			a.Outcome = r.failure(a.Call, answer.Refusal)
 		}

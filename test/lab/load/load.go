@@ -39,6 +39,8 @@ type Options struct {
 	Changes []Change
 	// WholeLists makes readers fetch every list whole, instead of what has changed since the one that they have.
 	WholeLists bool
+	// EarlierNodes is as in history.Recorder.
+	EarlierNodes bool
 }
 
 // Load is one run. Call New, Prefill, Run and Sweep in that order, and then Close.
