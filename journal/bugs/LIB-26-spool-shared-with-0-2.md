@@ -8,9 +8,11 @@ State: fixed.
 
 **Cause.** The earlier release puts the file back to a write-ahead log. A connection that followed it there rested on POSIX locks again, as in LIB-1.
 
-**Fix.** In that mode a connection lasts for one use, and the earlier program does the sending, so that no background commit can lose its lock.
-If that program cannot send, as with an old token, uploads wait until it ends, and the log says so.
+Runs with no copy also lost uploads, in 2 of 4. That second cause was not found.
 
-An earlier release does not heed the new lock. So a copy can still do harm if it falls within a commit of another of the program's threads, and the earlier program opens or writes the spool at that moment. Stop earlier programs before an update.
+**Fix.** In that mode nothing is written, and a connection lasts for one use. A call that would write raises `SpoolError`, which says to end the earlier program.
+Short connections alone passed 11 such runs of 11, but they only narrowed the race with a copy.
 
-**Test.** `test_a_program_that_copies_its_spool_and_is_killed_loses_nothing`.
+An earlier release does not heed the new lock. So harm is still possible if it starts just as one thread copies the spool and another commits.
+
+**Test.** `test_nothing_is_spooled_while_an_earlier_release_has_the_spool_open`.

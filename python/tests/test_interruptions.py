@@ -1,8 +1,10 @@
 """Signals and forks at any moment. Each runs in a process of its own, since a failure is a hang."""
 
 import fcntl
+import sqlite3
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -84,22 +86,8 @@ import numpy as np, logitx
 
 file, other = sys.argv[1:]
 site = logitx.Site(file)
-def open_as_earlier_release():
-    hold = "import sqlite3, sys; db = sqlite3.connect(sys.argv[1]); db.execute('PRAGMA journal_mode = WAL')"
-    hold += "; print(db.execute('SELECT count(*) FROM notes').fetchall(), flush=True); sys.stdin.read()"
-    command = [sys.executable, "-c", hold, file + ".spool/spool.sqlite"]
-    earlier = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    assert earlier.stdout.readline()
-    return earlier
-if other == "earlier release":
-    with site._spool.database._lock:
-        earlier = open_as_earlier_release()
 model = site.new_model(1)
-with site._spool.database._lock:
-    shutil.copytree(file + ".spool", file + ".copy")
-    if other == "earlier release":
-        earlier.communicate()
-        earlier = open_as_earlier_release()
+shutil.copytree(file + ".spool", file + ".copy")
 if other == "program":
     subprocess.run([sys.executable, "-c", f"import logitx; logitx.Site({file!r}).close()"], check=True)
 elif other == "fork":
@@ -191,7 +179,7 @@ def test_a_thread_may_read_labels_after_the_main_one_has_ended(file: Path) -> No
     assert subprocess.check_output([sys.executable, "-c", OUTLIVE_THE_MAIN_THREAD, file], timeout=150) == b"8 20\n"
 
 
-@pytest.mark.parametrize("other", ["fork", "program", "earlier release"])
+@pytest.mark.parametrize("other", ["fork", "program"])
 def test_a_program_that_copies_its_spool_and_is_killed_loses_nothing(file: Path, link: Link, other: str) -> None:
     link.do("down")
     subprocess.run([sys.executable, "-c", COPY_THE_FOLDER, file, other], check=True, timeout=150)
@@ -247,3 +235,16 @@ with logitx.Site(sys.argv[1]) as site:
 def test_flush_works_while_ctrl_c_is_being_handled(file: Path) -> None:
     done = subprocess.run([sys.executable, "-c", FLUSH_AFTER_CTRL_C, file], capture_output=True, text=True, timeout=150)
     assert not done.returncode, done.stderr
+
+
+def test_nothing_is_spooled_while_an_earlier_release_has_the_spool_open(file: Path) -> None:
+    with logitx.Site(file) as site:
+        model = site.new_model(1)
+        with site._spool.database._lock, closing(sqlite3.connect(f"{file}.spool/spool.sqlite")) as earlier:
+            earlier.executescript("PRAGMA journal_mode = WAL; SELECT * FROM notes;")
+            with pytest.raises(logitx.SpoolError, match="earlier release"):
+                submit(site, 1, [0], model)
+            with pytest.raises(logitx.SpoolError, match="earlier release"):
+                logitx.Site(file)
+        submit(site, 1, [1], model)
+        assert [answer.shard for answer in drain(site)] == [1]

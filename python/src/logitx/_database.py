@@ -91,7 +91,7 @@ class Database(_Connection):
     """A `durable` one has a rollback journal, so that its commits rest on no lock between transactions.
 
     A write-ahead log is deleted by whoever takes itself for the file's last user, and later commits to it are lost.
-    While a program of an earlier release keeps the file in that mode, a connection lasts only for one use.
+    While a program of an earlier release keeps the file in that mode, nothing is written, and no connection kept.
     """
 
     def __init__(self, path: Path, schema: str, *, durable: bool, upgrade: Upgrade = checksum_notes) -> None:
@@ -108,6 +108,7 @@ class Database(_Connection):
         with self.read() as db:
             db.executescript(f"BEGIN IMMEDIATE; {schema}")
             with db:
+                self._check_journal()
                 upgrade(db)
             if durable:
                 sync_names(path)
@@ -157,6 +158,7 @@ class Database(_Connection):
                 raise SpoolError(INTERRUPTED)
             with db:
                 db.execute("BEGIN IMMEDIATE")
+                self._check_journal()
                 yield db
 
     def is_interrupted(self) -> bool:
@@ -177,6 +179,11 @@ class Database(_Connection):
             PRAGMA foreign_keys = ON;
             PRAGMA journal_size_limit = {self._log_bytes};""")
         self._is_connected = True
+
+    def _check_journal(self) -> None:
+        """Only within a transaction can the mode not change."""
+        if self._durable and self._has_write_ahead_log():
+            raise SpoolError(f"a program of an earlier release has {self._path} open; end it, and try again")
 
     def _has_write_ahead_log(self) -> bool:
         return bool(self._db.execute("PRAGMA journal_mode").fetchall()[0][0] == "wal")
