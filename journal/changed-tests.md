@@ -750,3 +750,30 @@ An independent check read these, and did not run them.
 That reading also found the tests of the anchor and the authority as strict, and so `goesOnInTime` and `mayBePastBound`. It read only the export's test of withheld lists, and noted three things:
 with a mute, the checker does not recompute a version that was read without its list; the thief's test waits with `WaitHealthy`, not `WaitSound`; and it could not tell whether `TestARemovedMachinesOwnOverrideAndRemovalsStopNobody` still tests removals.
 `Crowd.counts_last` wants the exact length again, for any width that the exchange has had.
+
+## The changes for release 0.3
+
+These are the changes to existing tests from commit 487461de to 381bd86c, judged from the diff. No test file or planted bug was deleted, and no fault test lost a seed or got a looser limit.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test/lab/check`, `test/crosscheck/judge`: calibrations | any model with no loss of 950 or less may have the identity | **Weaker.** The new rule allows it only from level 2, while no class has three scored sites and none has skill. To be as strict, deny it where the record proves otherwise, and test that with a spoiled record |
+| `test/lab/history` | an upload's `unknown_shard` may be final or not | **A little weaker.** To be as strict, accept a final one only in runs with earlier releases. A test of one node pins the new answer |
+| `TestEveryRouteAgainstEveryRole` | signs the whole request | as strict for roles; its recovery is refused for another reason, and wrong signatures are left to `TestTheAuthorityRecoversALostAdministrator` |
+| `TestWhatAllSitesLoseAlikeMutesNoneOfThem` | half of the labels are wrong, and no liar is muted by them | as strict, with `TestAuditLabelsOfOtherItemsMuteNobodyAndProtectNothing`; the rule has changed |
+| `TestMutesAndANewRuleReachThoseWhoFollowALongList`, `test_a_replaced_upload_waits_with_its_successor`, `test_agent_weaker_labels.py` | inputs that the new rules allow | as strict: the same assertions |
+| `TestNoChangeOfNodesIsMadeWithoutTheAuthority` | a removal's number must be from the clock | as strict, for the new rule |
+| `TestColumnsMayBeLeftOutWhenNothingElseCouldBeThem` | two tables with no region are now refused | as strict, with `TestNoRegionIsGuessedOrTakenForAGap` |
+| `test_agent.py` | counts only odd items, with each count halved | as strict, since work is repeated by whole batches |
+| `test_agent_room.py` | room for four backbones; measures the spool's journal | as strict: the same margin and limit |
+| `test_agent_offline_dates.py`, `test_growth.py` | uptime replaces the clock; two expected failures must pass | stricter |
+| `test_a_cached_pin_with_a_flipped_bit_is_fetched_again` | damages the pin where it now is | as strict |
+| `TestNoWordAboutRestoresCoversADamagedEndOfTheLog` | one more case; an earlier anchor is put back | stricter |
+| `TestExchangesChangeWhileNodesFailUnderLoad`, planted bugs | a third seed; three more bugs | stricter |
+| both labs, the crosscheck, `test/compat` | fail on a logged panic | stricter |
+| `test/compat` | most tests also run from release 0.2; a copied disk is vouched for if it does not serve | stricter, but **a little weaker** for the disks of release 0.1, which had to serve with no vouch. To be as strict, vouch only for those of 0.2 |
+| the harness of `internal/exchange` | saves and drops rows as the store does | as strict |
+| the labs' ports; tests of backups, revocations, delegation, panics, exports and migration | ports are held; calls follow new signatures | as strict |
+| tests of the doctor, disk watch, warnings, dashboard, addresses, restored generations and examples | more cases or assertions | stricter |
+
+The three weaker ones were then made as strict in the ways named, in bb1c79ea and e43d434f. Someone other than its author read the first; nobody else has read the second.

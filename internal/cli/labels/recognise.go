@@ -23,8 +23,8 @@ const (
 
 var spreadsheetExtensions = []string{".xlsx", ".xlsm", ".xlsb", ".xls", ".ods", ".numbers"}
 
-// rowsOfLabels matches a table, under any headings, whose second and third rows end with a 0 or a 1.
-var rowsOfLabels = regexp.MustCompile(`^.*\n(.+[,;\t]"?[01](\.0)?"?\r?\n){2}`)
+// rowsOfLabels matches a table, under any headings or none, whose first two rows end with a 0 or a 1.
+var rowsOfLabels = regexp.MustCompile(`^(.*\n)?(.+[,;\t]"?[01](\.0)?"?\r?\n){2}`)
 
 // MayBeIn says whether a file is a spreadsheet, or a table or an array that looks as labels do.
 func MayBeIn(path string) (bool, error) {

@@ -20,13 +20,14 @@ func array(values string) string {
 
 func TestLabelsAreNeitherListedNorPacked(t *testing.T) {
 	for name, content := range map[string]string{
-		"labels.csv":  "file,nodule\na,1\n",
-		"other.CSV":   "ecg_id,AF\na,1\nb,0\n",
-		"vector.npy":  strings.Replace(array("\x00\x02\x01\x02"), "(2, 2)", "(4,)  ", 1),
-		"labels.csv~": "Spring\r\n\r\nImage Index;nodule\r\na;1\r\n",
-		"unicode.txt": "\xff\xfei\x00t\x00e\x00m\x00\t\x00n\x00\n\x00",
-		"labels.xlsx": "PK",
-		"labels.npy":  array("\x00\x01\x01\x00"),
+		"labels.csv":      "file,nodule\na,1\n",
+		"no-headings.CSV": "a,1\nb,0\n",
+		"other.CSV":       "ecg_id,AF\na,1\nb,0\n",
+		"vector.npy":      strings.Replace(array("\x00\x02\x01\x02"), "(2, 2)", "(4,)  ", 1),
+		"labels.csv~":     "Spring\r\n\r\nImage Index;nodule\r\na;1\r\n",
+		"unicode.txt":     "\xff\xfei\x00t\x00e\x00m\x00\t\x00n\x00\n\x00",
+		"labels.xlsx":     "PK",
+		"labels.npy":      array("\x00\x01\x01\x00"),
 	} {
 		root := folder(t, "a", "b")
 		put(t, root, name, content)
