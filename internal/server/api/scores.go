@@ -44,14 +44,17 @@ func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Cal
 	if err != nil {
 		return p, err
 	}
-	frames := wire.NewFrameReader(patiently(w, r), p.shape)
+	body := patiently(w, r)
+	frames := wire.NewFrameReader(body, p.shape)
 	frames.Accept(p.shape, earlierClasses)
 	if !frames.Next() {
 		return p, wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
 	}
 	p.classes = frames.Classes()
 	_, frameBytes := frames.Announced()
-	if err := reserve(w, frameBytes); err != nil {
+	arriving := a.newArrival(c, body)
+	defer arriving.end()
+	if err := arriving.begin(frameBytes); err != nil {
 		return p, err
 	}
 	var refusal *wire.Refusal
@@ -64,7 +67,8 @@ func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Cal
 	if frames.Next() || p.frame.Shard != 0 {
 		return p, wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0")
 	}
-	return p, nil
+	arriving.end()
+	return p, reserve(w, frameBytes) // until the request ends
 }
 
 func (a *API) replaceValidationSet(w http.ResponseWriter, r *http.Request, c node.Caller) error {
