@@ -9,6 +9,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
@@ -119,12 +120,15 @@ func (c *Client) downloadAt(ctx context.Context, node int, path string, idleTime
 	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSilent) })
 	defer idleTimer.Stop()
 	quiet := time.NewTimer(frozenAfter)
-	go c.leaveIfFrozen(ctx, node, quiet, cancel)
+	var heard atomic.Bool
+	go c.leaveIfFrozen(ctx, node, quiet, &heard, cancel)
 	listen := func() {
+		heard.Store(true)
 		idleTimer.Reset(idleTimeout)
 		quiet.Reset(frozenAfter)
 	}
 	pause := func() {
+		heard.Store(true)
 		idleTimer.Stop()
 		quiet.Stop()
 	}
@@ -154,13 +158,21 @@ func (c *Client) downloadAt(ctx context.Context, node int, path string, idleTime
 
 // leaveIfFrozen ends a download that is quiet, if its node answers nothing else either while another does.
 // The caller's timeout cannot do that job: it must be long enough for a node that only works slowly.
-func (c *Client) leaveIfFrozen(ctx context.Context, node int, quiet *time.Timer, cancel context.CancelCauseFunc) {
+func (c *Client) leaveIfFrozen(ctx context.Context, node int, quiet *time.Timer, heard *atomic.Bool, cancel context.CancelCauseFunc) {
 	isLast, _ := ctx.Value(lastTryKey{}).(func() bool)
 	answers := func(node int) bool {
 		asking, stop := context.WithTimeout(ctx, frozenAfter)
 		defer stop()
 		err := c.CallAt(asking, node, http.MethodGet, "/healthz", nil, nil)
 		return err == nil || wire.AsRefusal(err) != nil
+	}
+	anotherAnswers := func() bool {
+		for i := 1; i < c.Nodes(); i++ {
+			if answers((node + i) % c.Nodes()) {
+				return true
+			}
+		}
+		return false
 	}
 	for {
 		select {
@@ -171,11 +183,11 @@ func (c *Client) leaveIfFrozen(ctx context.Context, node int, quiet *time.Timer,
 		if isLast != nil && isLast() {
 			return
 		}
-		for i := 1; i < c.Nodes() && !answers(node); i++ {
-			if answers((node + i) % c.Nodes()) {
-				cancel(errSilent)
-				return
-			}
+		heard.Store(false)
+		// The first silence may have been the link's, if that came back just before another node was asked.
+		if !answers(node) && anotherAnswers() && !answers(node) && anotherAnswers() && !heard.Load() {
+			cancel(errSilent)
+			return
 		}
 		quiet.Reset(frozenAfter)
 	}

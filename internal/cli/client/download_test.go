@@ -60,6 +60,43 @@ func TestADownloadLeavesAFrozenNodeLongBeforeItsTimeout(t *testing.T) {
 	}
 }
 
+// The link drops as the answer is asked for, and comes back just as another node is asked whether it is alive.
+func TestADownloadDoesNotBeginAgainWhenItsLinkComesBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a link that is down")
+	}
+	t.Parallel()
+	const path = "/v1/backup"
+	var server, begun atomic.Int32
+	linkUp, restoreLink := context.WithCancel(t.Context())
+	defer restoreLink()
+	flowing, flow := context.WithCancel(t.Context())
+	defer flow()
+	cluster := &fakeCluster{onRequest: func(node int, r *http.Request) *wire.Refusal {
+		switch {
+		case r.URL.Path == path && begun.Add(1) == 1:
+			server.Store(int32(node))
+			select {
+			case <-flowing.Done():
+			case <-r.Context().Done():
+			}
+		case r.URL.Path != "/healthz":
+		case int32(node) != server.Load():
+			restoreLink()
+		case linkUp.Err() == nil:
+			<-r.Context().Done()
+		default:
+			flow()
+		}
+		return nil
+	}}
+	c := cluster.start(t)
+	defer c.Close()
+	if err := c.Download(t.Context(), path, time.Hour, func(io.Reader) error { return nil }); err != nil || begun.Load() != 1 {
+		t.Errorf("it began %d times: %v", begun.Load(), err)
+	}
+}
+
 func TestADownloadBeginsAtASlowNodeOnlyIfThereIsNoOther(t *testing.T) {
 	const path = "/v1/backup"
 	for _, slow := range [][]bool{{true, false, true}, {true, true, true}} {
