@@ -196,6 +196,8 @@ class Sender:
     def _save(self, answers: list[Answered], not_received: Sequence[Upload] = ()) -> None:
         self._backlog.save([(upload, answer) for upload, answer in answers if not blocks_shard(answer)], not_received)
         for upload, answer in answers:
+            if answer.get("reason") == "withdrawn" and not self._status["withdrawn"]:
+                self._status_at = -math.inf  # it has changed, and says which receipts have ended
             if answer.get("reason") == "over_quota":
                 self._wait_for_quota(upload.shard, answer)
             elif blocks_shard(answer):
@@ -229,6 +231,8 @@ class Sender:
         # No other answer tells of a first pin, which a new model has to note before a restore can undo it.
         if is_outdated(self._known(), standing) or (unfixed and not self._known().description.get("manifest")):
             self._describe()
+        if standing.get("withdrawn_below_version") not in (None, self._status.get("withdrawn_below_version")):
+            self._backlog.doubt_undone()
         self._status, self._status_at, self.fault = standing, time.monotonic(), None
         self._must_ask_about_losses = False
         told = parse_standing(standing)
