@@ -344,6 +344,55 @@ func TestAProofGoesNoFurtherThanTheLostTimeAllows(t *testing.T) {
 	}
 }
 
+// undoQuickPhase restores a backup from before a shorter period, in which each site saw another generation last.
+// All the sites connect whenever refused is called, which counts those that must wait.
+func undoQuickPhase(t *testing.T) (c *cluster, refused func() int) {
+	lost := newCluster(t, wire.Level2)
+	lost.must("x", changing(wire.ExchangeChange{GenerationPeriod: wire.Duration(time.Hour)}))
+	backup := lost.backup()
+	lost.must("x", changing(wire.ExchangeChange{GenerationPeriod: wire.Duration(time.Second)}))
+	var proofs []wire.Seen
+	for range lost.x().Sites {
+		lost.pass(10)
+		proofs = append(proofs, lost.proof())
+	}
+	c = lost.restore(backup, nil)
+	return c, func() (sites int) {
+		for id, proof := range proofs {
+			c.show(c.x().Sites[id].Name, proof)
+		}
+		for id, proof := range proofs {
+			if site, _ := c.state.Principal(c.x().Sites[id].TokenHash); c.state.CheckBacked(site, proof) != nil {
+				sites++
+			}
+		}
+		return sites
+	}
+}
+
+func TestNoSiteWaitsOnceAllHaveShownTheirProofs(t *testing.T) {
+	if knownbug.Expect(t, "OPS-25", "1 of the sites must wait") {
+		return
+	}
+	if _, refused := undoQuickPhase(t); refused() > 0 {
+		t.Errorf("%d of the sites must wait", refused())
+	}
+}
+
+func TestSitesThatAwaitBackingAreCountedUntilThePeriodIsRepeated(t *testing.T) {
+	c, refused := undoQuickPhase(t)
+	want := refused()
+	if sites, highest := c.x().AwaitingBacking(); sites != want || highest != 31 {
+		t.Errorf("%d sites are refused, and %d are said to wait for generation %d", want, sites, highest)
+	}
+	for _, period := range []time.Duration{time.Second, time.Hour} {
+		c.must("x", changing(wire.ExchangeChange{GenerationPeriod: wire.Duration(period)}))
+	}
+	if sites, _ := c.x().AwaitingBacking(); sites != 0 || refused() != 0 || c.x().Generation != 31 {
+		t.Errorf("%d sites are refused in generation %d, and %d are said to wait", refused(), c.x().Generation, sites)
+	}
+}
+
 func TestScoresOnAReplacedSetOutlastARestore(t *testing.T) {
 	lost := newCluster(t, wire.Level2)
 	backup := lost.backup()

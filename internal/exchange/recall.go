@@ -123,6 +123,20 @@ func (s *State) CheckBacked(by Principal, seen wire.Seen) *wire.Refusal {
 	return refusal
 }
 
+// AwaitingBacking counts the sites that CheckBacked refuses, and gives the highest generation that they have proved.
+func (e *Exchange) AwaitingBacking() (sites int, highest uint32) {
+	if e.state.Level < wire.Level2 {
+		return 0, 0
+	}
+	explained := max(e.Generation, e.mostReached())
+	for _, s := range e.Sites {
+		if s.Active() && s.ClaimedGeneration > explained {
+			sites, highest = sites+1, max(highest, s.ClaimedGeneration)
+		}
+	}
+	return sites, highest
+}
+
 func (e *Exchange) mostReachedAt(periodMs uint64) uint32 {
 	if e.Resumed.Generation == 0 {
 		return 0

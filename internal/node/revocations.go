@@ -42,13 +42,18 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 	return list, n.refusal(err)
 }
 
-// awaitedSetNotes are lines for the summary, about each exchange whose sites wait for the operator after a restore.
-func (n *Node) awaitedSetNotes() (lines []string) {
+// restoreNotes are lines for the summary, about each exchange whose sites wait for the operator after a restore.
+func (n *Node) restoreNotes() (lines []string) {
 	n.Machine.View(func(s *exchange.State) {
 		for _, e := range s.Existing() {
 			if e.Awaited != nil {
 				lines = append(lines, fmt.Sprintf(`A restore has undone the validation set %s of exchange %s, and its models' uploads wait. `+
 					`Give it again with "logitx exchange replace-validation %[2]s --set %[1]s".`, e.Awaited.Name, e.Name))
+			}
+			if sites, highest := e.AwaitingBacking(); sites > 0 {
+				lines = append(lines, fmt.Sprintf(`A restore has put exchange %s back to generation %d, and it refuses %d of its sites, which had seen up to %d. `+
+					`If you had shortened its period since the backup, repeat that with "logitx exchange set %[1]s --generation". You may lengthen it again at once.`,
+					e.Name, e.Generation, sites, highest))
 			}
 		}
 	})
