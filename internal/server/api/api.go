@@ -23,15 +23,13 @@ type API struct {
 	// MemoryHits counts the requests that were refused for lack of memory.
 	MemoryHits guard.Hits
 
-	memory   *admission.Memory
-	arriving *admission.Memory
-	senders  awaitedSenders
-	node     *node.Node
-	gate     *admission.Gate
-	exports  *admission.Exports
-	logins   *guard.Logins
-	log      *slog.Logger
-	mux      *http.ServeMux
+	memory  *admission.Memory
+	node    *node.Node
+	gate    *admission.Gate
+	exports *admission.Exports
+	logins  *guard.Logins
+	log     *slog.Logger
+	mux     *http.ServeMux
 	// contents has a *sync.Pool of upload buffers for each size.
 	contents sync.Map
 
@@ -132,7 +130,6 @@ func (a *API) routes() []route {
 func New(n *node.Node, log *slog.Logger) *API {
 	a := &API{Metrics: metrics.New(), exports: admission.NewExports(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
 	a.memory = admission.NewMemory(bufferBytes)
-	a.arriving = admission.NewMemory(arrivingBytes)
 	// A larger in-flight limit would only be a longer queue for a site that sends little.
 	a.gate = admission.New(admission.Limits{
 		MinBytes: 4 << 20, MaxBytes: 64 << 20, RoundTrip: n.Health.RoundTrip,

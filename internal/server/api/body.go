@@ -38,8 +38,6 @@ type patientBody struct {
 	renewed time.Time
 	behind  time.Duration
 	over    bool // no more can come
-	// senders is nil unless a frame of this body holds memory that others may need.
-	senders *awaitedSenders
 }
 
 func patiently(w http.ResponseWriter, r *http.Request) *patientBody {
@@ -79,9 +77,6 @@ func (b *patientBody) renewDeadlines() {
 
 func (b *patientBody) Read(p []byte) (int, error) {
 	b.renewDeadlines()
-	if b.senders != nil {
-		defer b.senders.await(b)()
-	}
 	n, err := b.r.Body.Read(p)
 	b.received += n
 	b.over = err == io.EOF || errors.Is(err, io.ErrUnexpectedEOF)

@@ -44,17 +44,14 @@ func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Cal
 	if err != nil {
 		return p, err
 	}
-	body := patiently(w, r)
-	frames := wire.NewFrameReader(body, p.shape)
+	frames := wire.NewFrameReader(patiently(w, r), p.shape)
 	frames.Accept(p.shape, earlierClasses)
 	if !frames.Next() {
 		return p, wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
 	}
 	p.classes = frames.Classes()
 	_, frameBytes := frames.Announced()
-	arriving := a.newArrival(c, body)
-	defer arriving.end()
-	if err := arriving.begin(frameBytes); err != nil {
+	if err := reserve(w, frameBytes); err != nil {
 		return p, err
 	}
 	var refusal *wire.Refusal
@@ -67,8 +64,7 @@ func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Cal
 	if frames.Next() || p.frame.Shard != 0 {
 		return p, wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0")
 	}
-	arriving.end()
-	return p, reserve(w, frameBytes) // until the request ends
+	return p, nil
 }
 
 func (a *API) replaceValidationSet(w http.ResponseWriter, r *http.Request, c node.Caller) error {

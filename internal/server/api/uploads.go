@@ -183,9 +183,9 @@ func (s *uploadStream) readFrames(config *exchange.Config, body *patientBody, ad
 	frames := wire.NewFrameReader(body, config.Shape())
 	s.follow(config, frames)
 	frames.Pace = admitted.Pace
-	// arriving covers a frame until the gate has room for it.
-	arriving := s.api.newArrival(s.caller, body)
-	defer arriving.end()
+	// arriving covers a frame until the gate has room for it. One of the usual size is too small to be charged.
+	arriving := s.api.memory.Reserve(s.caller.Account())
+	defer arriving.Release()
 	recognisedAt := time.Now()
 	for frames.Next() {
 		body.restart()
@@ -198,7 +198,7 @@ func (s *uploadStream) readFrames(config *exchange.Config, body *patientBody, ad
 		}
 		announced, bytes := frames.Announced()
 		if err == nil {
-			err = arriving.begin(bytes)
+			err = s.api.resize(&arriving, s.caller, bytes)
 		}
 		if err != nil {
 			refusal = wire.AsRefusal(err)
@@ -218,7 +218,7 @@ func (s *uploadStream) readFrames(config *exchange.Config, body *patientBody, ad
 			} else {
 				p.settle(0, refusal)
 			}
-			arriving.end()
+			arriving.Release()
 			body.restart()
 			continue
 		}
@@ -242,7 +242,7 @@ func (s *uploadStream) readFrames(config *exchange.Config, body *patientBody, ad
 			p.Answered(0, refusal)
 			break
 		}
-		arriving.end()
+		arriving.Release()
 		body.restart()
 		p.upload.Init(s.caller.Principal, frames.Classes(), f, p)
 		p.upload.SetMadeFor(s.caller.For)
