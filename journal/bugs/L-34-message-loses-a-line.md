@@ -9,3 +9,5 @@ State: fixed.
 **Fix.** An indented line belongs to the last message of the test that is speaking.
 
 **Test.** `TestMessagesOfParallelTestsKeepTheirLines` has the interleaved output as a constant.
+
+The first fix failed by chance in CI too: it took a deeply indented verdict for a line of the last speaker's message. A verdict now ends that test's turn (`TestAnIndentedVerdictIsNoPartOfTheLastMessage`).

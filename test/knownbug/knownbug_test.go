@@ -108,3 +108,15 @@ a line of the program's own
 		}
 	}
 }
+
+func TestAnIndentedVerdictIsNoPartOfTheLastMessage(t *testing.T) {
+	const output = `=== CONT  T/a/b
+    /x.go:1: the symptom
+--- FAIL: T (0.00s)
+    --- FAIL: T/a (0.00s)
+        --- FAIL: T/a/b (0.00s)
+`
+	if complaint := parse("T", output, 1).objection([]string{"the symptom"}, false); complaint != "" {
+		t.Error(complaint)
+	}
+}

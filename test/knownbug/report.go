@@ -43,6 +43,7 @@ func parse(test, output string, exitCode int) report {
 			speaker = match[1]
 		} else if match := verdictLine.FindStringSubmatch(line); match != nil {
 			r.verdicts[match[2]] = match[1]
+			speaker = "" // the verdicts of subtests follow, indented as a message's lines are
 		} else if match := messageLine.FindStringSubmatch(line); match != nil {
 			number, _ := strconv.Atoi(match[2])
 			lastMessage[speaker] = len(r.messages)
