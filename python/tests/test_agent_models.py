@@ -269,3 +269,34 @@ def test_a_training_that_outlives_its_agent_has_no_checkpoint_uploaded(
     (tmp_path / "train.sh").write_text("exit 3\n")
     clinic.once(ok=False)
     assert clinic.listed()["receipts"] == (SHARDS if end == signal.SIGTERM else 0)
+
+
+STOPPED_IN_POPEN = """
+import signal, subprocess
+
+start = subprocess.Popen.__init__
+
+def start_and_be_stopped(process, command, **options):
+    start(process, command, **options)
+    if "train.sh" in command:
+        signal.raise_signal(signal.SIGTERM)
+
+subprocess.Popen.__init__ = start_and_be_stopped
+"""
+
+
+def test_an_agent_that_is_stopped_just_as_a_training_starts_ends_it(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "train.sh").write_text(WRITES_LATE)
+    clinic.edit("site.toml", "[model]", '[learn]\ncommand = ["sh", "train.sh"]\n[model]')
+    (tmp_path / "hook").mkdir()
+    (tmp_path / "hook/sitecustomize.py").write_text(STOPPED_IN_POPEN)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "hook"))
+    try:
+        with agents.running(tmp_path) as process:
+            assert process.wait(120) == 128 + signal.SIGTERM
+        wait_for("the training to be ended with its agent", lambda: not is_training(clinic), 20)
+    finally:
+        (tmp_path / "go").touch()
