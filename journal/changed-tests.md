@@ -776,4 +776,4 @@ These are the changes to existing tests from commit 487461de to 381bd86c, judged
 | the labs' ports; tests of backups, revocations, delegation, panics, exports and migration | ports are held; calls follow new signatures | as strict |
 | tests of the doctor, disk watch, warnings, dashboard, addresses, restored generations and examples | more cases or assertions | stricter |
 
-The three weaker ones were then made as strict in the ways named, in bb1c79ea and e43d434f. Someone other than its author read the first; nobody else has read the second.
+The three weaker ones were then made as strict in the ways named, in bb1c79ea and e43d434f. An independent reading accepted both. It noted that the checkers still allow the identity at level 1, where the rule does not.
