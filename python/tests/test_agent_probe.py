@@ -149,3 +149,17 @@ def test_a_function_that_flips_its_batches_at_random_stays_one_model(tmp_path: P
     first, logits = function.edition("a", lambda: [0]), function.probe.logits
     for _ in range(200):
         assert (function.edition("a", lambda: [int(rng.integers(2))]), function.probe.logits) == (first, logits)
+
+
+def test_weights_that_are_put_back_with_an_earlier_file_have_their_old_date(tmp_path: Path) -> None:
+    function = Function(tmp_path)
+    dated = [function.edition("a", lambda: [1]), function.edition("a", lambda: [2])]
+    assert function.edition("edited", lambda: [2], dated) == dated[1]
+    assert function.edition("a", lambda: [1], dated) == dated[0]
+
+
+def test_a_checkpoint_that_is_written_during_the_trial_is_no_noise(tmp_path: Path) -> None:
+    function, calls = Function(tmp_path), iter([2.0] * 10)
+    first = function.edition("a", lambda: [1])
+    second = function.edition("a", lambda: [next(calls, 3)])
+    assert len({first, second, function.edition("a", lambda: [2.5])}) == 3

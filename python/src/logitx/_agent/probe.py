@@ -25,6 +25,8 @@ _ROUNDING = 1e-4
 _MOST_LOGIT = 30.0
 _REPEATS = 24
 """A function that flips a batch at random often gives the same a few times in a row."""
+_MOST_CHECKPOINTS = 5
+"""Up to so many changes during the repeats, none of which comes back, are taken for new weights and not for noise."""
 _NOISES = 3.0
 """A function that draws random numbers has changed only if it differs by so many times as much as from itself."""
 _EDITIONS_KEPT = 30
@@ -68,6 +70,8 @@ class Probe:
             edition = edition if self._has_same_columns(now) else self._name_of(now)
         elif edition not in dated:
             edition = self.edition if self._gaps(now).max() <= _ROUNDING else self._name_of(now)
+        elif edition in self.summaries and (alike := self._that_gave(now)) and edition not in alike:
+            edition = alike[0]  # these files have loaded several weights
         self.logits = now.tobytes().hex()
         self.key = network.key
         self.files_digest = digest
@@ -79,10 +83,14 @@ class Probe:
 
     def _name_of(self, now: Doubles) -> str:
         """That of an earlier edition which gave the same, or else a new one."""
-        for edition, summary in self.summaries.items():
-            if _gaps(np.frombuffer(bytes.fromhex(summary)), self._summary(now)).max() <= _ROUNDING:
-                return edition
-        return fingerprint(now.tobytes())
+        return next(iter(self._that_gave(now)), fingerprint(now.tobytes()))
+
+    def _that_gave(self, now: Doubles) -> list[str]:
+        return [
+            edition
+            for edition, summary in self.summaries.items()
+            if _gaps(np.frombuffer(bytes.fromhex(summary)), self._summary(now)).max() <= _ROUNDING
+        ]
 
     def _summary(self, logits: Doubles) -> Doubles:
         table = np.nan_to_num(logits).reshape(len(self.items), -1)
@@ -120,11 +128,16 @@ class Probe:
         gaps = self._gaps(now)
         if gaps.max() <= _JITTER:
             return True
+        last, changes, spread = now, 0, 0.0
         for _ in range(_REPEATS):
             if gaps.mean() < _NOISES * self.noise:
                 return True
-            if (again := self._ask(network, root)) is not None:
-                self.noise = max(self.noise, float(_gaps(now, again).mean()))
+            if (again := self._ask(network, root)) is None or _gaps(last, again).max() <= _ROUNDING:
+                continue
+            last, changes, spread = again, changes + 1, max(spread, float(_gaps(now, again).mean()))
+            has_come_back = min(_gaps(now, again).max(), self._gaps(again).max()) <= _ROUNDING
+            if has_come_back or changes > _MOST_CHECKPOINTS:
+                self.noise = max(self.noise, spread)
         return False
 
 
