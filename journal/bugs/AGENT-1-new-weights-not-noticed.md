@@ -13,3 +13,4 @@ State: fixed.
 **Cost.** A function is loaded once a turn, and predicts up to 24 more items for each turn and shard. Its saved outputs are computed again once after the update. A change to an unlisted file that moves none of those items by 1/16 of a logit is still missed.
 
 **Test.** Those of `python/tests/test_agent_probe.py`.
+What remains for weights that move none of the tried items is shown by `test_unnamed_weights_that_move_only_an_untried_item_are_noticed`, which is expected to fail.

@@ -13,3 +13,4 @@ State: fixed.
 **Cost.** A handful of cases still cannot always refute a teacher. A softmax that wins on the held-out cases is still uploaded whole.
 
 **Test.** `test_a_rare_class_is_never_echoed_nor_ruined_by_a_consensus_that_is_good_at_the_others` and `test_a_tested_class_loses_what_its_withdrawn_teacher_taught`.
+What remains with four cases is shown by `test_a_blind_teacher_harms_no_clinic_with_four_cases_of_a_class`, which is expected to fail.

@@ -13,3 +13,4 @@ State: fixed at level 2.
 **Cost and limits.** With no list from level 2 it remains, for the reason given in [L-8](L-8-stale-upload-with-no-list.md).
 
 **Test.** `TestAListBringsBackTheGeneration`.
+What remains with no list is shown by `test_a_model_that_is_made_just_after_a_restore_with_no_list_is_fresh`, which is expected to fail.

@@ -13,3 +13,4 @@ State: fixed at level 2.
 **Cost and limits.** The score then ages from the restore. Clients of earlier releases do not offer it.
 
 **Test.** `test_an_inherited_score_returns_after_a_restore_though_its_model_is_stale`.
+What remains with the client of release 0.2 is shown by `test_an_earlier_client_keeps_a_score_that_it_inherited_from_a_stale_model`, which is expected to fail.

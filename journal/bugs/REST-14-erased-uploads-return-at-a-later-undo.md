@@ -13,3 +13,4 @@ State: fixed at level 2.
 **Cost and limits.** Clients of earlier releases still send them, unless the list has the withdrawal in its record.
 
 **Test.** `test_a_withdrawal_after_a_restore_ends_the_uploads_that_were_undone`.
+What remains with the client of release 0.2 is shown by `test_an_earlier_clients_erased_upload_stays_out_once_it_is_admitted`, which is expected to fail.

@@ -13,3 +13,4 @@ State: fixed at level 2.
 **Cost and limits.** Such a site sends nothing until the operator acts. With no list, clients of earlier releases still drop the score.
 
 **Test.** `TestScoresWaitForAValidationSetThatWasUndone` and `test_a_model_waits_for_the_validation_set_that_a_restore_has_undone`.
+What remains with the client of release 0.2 is shown by `test_an_earlier_client_keeps_its_score_on_a_validation_set_that_was_undone`, which is expected to fail.

@@ -11,3 +11,4 @@ State: fixed.
 **Fix.** It notes which cluster told it the addresses, by the node's certificate. At an address which that cluster has left, it rejects any other's answer. A real restore at such an address now needs a step at the site, which the error names. A site that has not heard of the move cannot tell.
 
 **Test.** `test_a_restore_that_is_rehearsed_on_a_retired_host_gets_no_site`.
+What remains for a site that has not heard of the move is shown by `test_a_rehearsed_restore_gets_no_site_that_never_heard_of_the_move`, which is expected to fail.

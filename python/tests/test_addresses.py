@@ -13,6 +13,7 @@ from steps import drain, outcomes, submit
 
 import logitx
 from lab.cluster import Cluster, Link, rewrite, wait_for
+from lab.known_bug import known_bug
 from lab.proxy import Forward, Proxy
 
 
@@ -146,6 +147,20 @@ def test_a_removed_machine_cannot_make_a_client_refuse_the_members_for_good(tmp_
             reader._link.ask("GET", "/generation", timeout_s=60)
 
 
+def rehearse(cluster: Cluster, retired: dict[str, str], folder: Path) -> None:
+    """Leaves only a restored copy within reach, at the addresses of the retired node."""
+    backup, rehearsal = folder / "backup", folder / "rehearsal"
+    cluster.run("backup", backup)
+    places = "--authority", cluster.directory / "authority.json", "--dir", rehearsal, "--data-dir", "{name}"
+    host = f"{retired['public']},{retired['peer']}".removeprefix("https://")
+    cluster.run("restore", "--backup", backup, *places, host)
+    cluster.run("create", "--config", rehearsal / "node1.json", "--backup", backup)
+    cluster._end_nodes()  # the ports stay kept, so that no other test answers there
+    cluster.directory, cluster.admin = rehearsal, rehearsal / "admin.json"
+    cluster.restart("node1")
+    cluster.healthy_leader()
+
+
 def test_a_restore_that_is_rehearsed_on_a_retired_host_gets_no_site(tmp_path: Path) -> None:
     with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
         file = cluster.enrol(cluster.exchange(), tmp_path / "clinic.json")
@@ -153,18 +168,21 @@ def test_a_restore_that_is_rehearsed_on_a_retired_host_gets_no_site(tmp_path: Pa
         cluster.replace("node1")
         with logitx.Reader(file) as reader:
             reader.refresh()
-        backup, rehearsal = tmp_path / "backup", tmp_path / "rehearsal"
-        cluster.run("backup", backup)
-        places = "--authority", cluster.directory / "authority.json", "--dir", rehearsal, "--data-dir", "{name}"
-        host = f"{retired['public']},{retired['peer']}".removeprefix("https://")
-        cluster.run("restore", "--backup", backup, *places, host)
-        cluster.run("create", "--config", rehearsal / "node1.json", "--backup", backup)
-        cluster.close()
-        cluster.directory, cluster.admin = rehearsal, rehearsal / "admin.json"
-        cluster.restart("node1")
-        cluster.healthy_leader()
+        rehearse(cluster, retired, tmp_path)
         with logitx.Reader(file) as reader:
             assert "has left this address" in str(reader._describe(60)[1])
         Path(f"{file}.spool/addresses.json").unlink()
         with logitx.Reader(file) as reader:
             assert reader.generation() == 1
+
+
+@known_bug("SITE-115: to such a site, a rehearsal looks like a real restore", symptom="^the rehearsal gave a receipt")
+def test_a_rehearsed_restore_gets_no_site_that_never_heard_of_the_move(tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        file = cluster.enrol(cluster.exchange(), tmp_path / "clinic.json")
+        retired = json.loads((cluster.directory / "node1.json").read_text())["nodes"][0]
+        cluster.replace("node1")
+        rehearse(cluster, retired, tmp_path)
+        with logitx.Site(file) as site, suppress(logitx.UnreachableError):
+            submit(site, 1, [0])
+            assert logitx.Receipt not in map(type, site.flush(120)), "the rehearsal gave a receipt"

@@ -207,3 +207,49 @@ def test_forty_cases_give_no_worse_model_than_none() -> None:
         with_none, with_cases = (roc_auc_score(truth, model.logits(items)) for model in heads)
         losses.append(with_none - with_cases)
     assert max(losses) < 0.03, "worse than with no cases"
+
+
+@known_bug(
+    "AGENT-6: four cases cannot always refute a teacher", symptom=r"^the blind teacher harms [1-8] of 20 clinics"
+)
+def test_a_blind_teacher_harms_no_clinic_with_four_cases_of_a_class() -> None:
+    exchange, losses = logitx.Exchange("x", tuple("abc"), 1, 1), []
+    for seed in range(20):
+        rng = np.random.default_rng(seed)
+        labels, truth = (rng.random((n, 3)) < 0.2 for n in (120, 1000))
+        labels[:, 2] = np.arange(120) < 4
+        own, items = ((rng.normal(size=(len(y), 64)) + 3 * y @ np.eye(3, 64)).astype("f") for y in (labels, truth))
+        logits = 3 * items[:, :3] - 6
+        logits[:, 2] = logits[:, 0] / 4 - 3
+        consensus = head.Consensus(np.ones((1, 3), bool), 64, single_label=False)
+        consensus.add(0, items, 1 / (1 + np.exp(-logits)))
+        lesson, _ = learner.learn(own, labels.astype(float), np.arange(120) % 4 == 0, consensus, exchange)
+        alone, taught = (
+            roc_auc_score(truth[:, 2], model.logits(items)[:, 2]) for model in (lesson.alone, lesson.triage)
+        )
+        losses.append(alone - taught)
+    harmed = sum(loss > 0.08 for loss in losses)
+    assert not harmed, f"the blind teacher harms {harmed} of 20 clinics, by up to {max(losses):.2f} of AUROC"
+
+
+@known_bug("L-29: release 0.1 never says who teaches", symptom="^still held: .*has not said who stands behind")
+def test_a_hold_can_end_after_the_cluster_has_gone_back_to_release_0_1(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def as_release_0_1(*_: Any) -> None:
+        raise logitx.RefusedError({"reason": "not_found"})
+
+    network = Network(cluster, tmp_path, validated=False)
+    without_cases(network, "own.json")
+
+    def labels_after_a_turn() -> str:
+        turn_with_a_cut(tmp_path)
+        return str(network.notes()["taught"]["c2"]["labels"])
+
+    network.teach(HOSPITALS[:2], confusion=1)
+    first = labels_after_a_turn()
+    network.teach(HOSPITALS[:2], away=True)
+    assert labels_after_a_turn() == first
+    network.teach(HOSPITALS[:2])
+    monkeypatch.setattr(logitx.Reader, "_support_of", as_release_0_1)
+    assert labels_after_a_turn() != first, f"still held: {agents.record(tmp_path / 'own.json')['lesson']}"

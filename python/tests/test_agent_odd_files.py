@@ -1,5 +1,6 @@
 """Rarer forms of images, records and vendors' models are read rightly, or refused with the cause."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -62,6 +63,20 @@ def test_an_image_that_would_be_read_as_nearly_blank_is_refused(tmp_path: Path) 
 @known_bug("L-46: one image cannot tell 15 bits from a dark one of 16", symptom="it is misread")
 def test_15_bits_in_a_file_of_16_are_not_read_as_dark(tmp_path: Path) -> None:
     assert_is_grey(saved(tmp_path / "a.png", GREY * 32767))
+
+
+@known_bug(
+    "L-17: a site has one setting of bits", symptom=r"^the depths that each setting reads: \{12: \[12\], 14: \[14\]\}"
+)
+def test_images_of_12_and_14_bits_in_files_of_16_can_be_read_at_one_site(tmp_path: Path) -> None:
+    paths = {depth: saved(tmp_path / f"{depth}.png", GREY * (2**depth - 1)) for depth in (12, 14)}
+    read: dict[int | None, list[int]] = {}
+    for bits in (Preprocess().bits, *range(9, 17)):
+        for depth, path in paths.items():
+            with suppress(UnreadableError):
+                if items.load(path, Preprocess(bits=bits))[0] == pytest.approx(GREY, abs=0.003):
+                    read.setdefault(bits, []).append(depth)
+    assert [12, 14] in read.values(), f"the depths that each setting reads: {read}"
 
 
 def test_a_presentation_table_is_applied(tmp_path: Path) -> None:

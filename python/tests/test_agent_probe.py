@@ -13,6 +13,7 @@ import pytest
 from test_agent import SHARDS, Clinic, make_clinic
 
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx._agent import agent, settings
 from logitx._agent.probe import Probe
 from logitx._reference import File, Item
@@ -56,6 +57,22 @@ def test_weights_under_any_name_are_noticed_by_a_running_agent_and_a_new_one(clu
     for _ in range(2):
         clinic.once()
     assert (clinic.logit(0), clinic.listed()["receipts"]) == (4, 3 * SHARDS)
+
+
+@known_bug(
+    "AGENT-1: only the items that are tried can show new weights", symptom=r"^the old weights' 2\.0 still counts"
+)
+def test_unnamed_weights_that_move_only_an_untried_item_are_noticed(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = with_function(cluster, tmp_path, AT_IMPORT.replace("BIAS] for _", "BIAS * (p.stem == '071')] for p"))
+
+    def logit_after_a_turn() -> float:
+        clinic.once()
+        p = np.concatenate([clinic.version(shard).probabilities[:, 0] for shard in range(SHARDS)])[71]
+        return round(float(np.log(p / (1 - p))), 1)
+
+    assert logit_after_a_turn() == 2
+    weigh(clinic, -3)
+    assert (logit := logit_after_a_turn()) == -3, f"the old weights' {logit} still counts"
 
 
 def test_unnamed_weights_that_change_during_a_pass_are_not_mixed(cluster: Cluster, tmp_path: Path) -> None:

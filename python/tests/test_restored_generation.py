@@ -1,7 +1,6 @@
 """A restore to a backup of an earlier generation."""
 
 import json
-import shutil
 import ssl
 import subprocess
 from collections.abc import Iterator
@@ -15,7 +14,7 @@ from test_agent import SHARDS, make_clinic
 from test_restore import ClusterWithAWrongClock, alter_spool
 
 import logitx
-from lab import agents
+from lab import agents, releases
 from lab.cluster import Cluster, Link, rewrite, wait_for
 from lab.known_bug import known_bug
 
@@ -214,15 +213,31 @@ def test_an_agent_with_no_proof_gets_its_dates_back_with_the_generation(
     assert [receipt.generation for receipt in clinic.version(1).receipts] == [before.generation]
 
 
+@known_bug(
+    "L-44: with no list, the generation returns only with a proof",
+    symptom=r"^the new model is of generation 1, and stale\n",
+)
+def test_a_model_that_is_made_just_after_a_restore_with_no_list_is_fresh(own: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(own, tmp_path, *QUICK, "--staleness-bound", 6)
+    mover = own.enrol(clinic.exchange, tmp_path / "mover.json", "site", "--kind", "hospital")
+    own.run("backup", tmp_path / "backup")
+    with logitx.Site(mover) as site:
+        reach(site, 9, shard=0)
+    own.restore(tmp_path / "backup")
+    own.run("exchange", "set", clinic.exchange, "--generation", "1h")
+    clinic.once()
+    with logitx.Site(mover) as site:
+        site.standing()
+        assert 0 in are_receipts(drain(site))
+    subprocess.run([agents.PROGRAM, "run", "--once"], cwd=clinic.folder, timeout=300, check=False)
+    record = agents.record(clinic.credentials)
+    assert not record["age_problem"], f"the new model is of generation {record['model_generation']}, and stale"
+
+
 @pytest.fixture
 def _agents_of_level_0(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """Each agent that the test starts is that of the last release of level 0, from the repository's history."""
-    package = tmp_path / "level-0.zip"
-    subprocess.run(
-        ["git", "archive", "--output", package, "14aac4f5:python/src"], cwd=Path(__file__).parents[2], check=True
-    )
-    shutil.unpack_archive(package, tmp_path / "level-0")
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "level-0"))
+    monkeypatch.setenv("PYTHONPATH", releases.unpack("0.1", tmp_path))
 
 
 DATED_BY_THE_BACKUP = known_bug(
