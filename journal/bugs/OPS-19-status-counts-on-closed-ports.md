@@ -8,6 +8,6 @@ State: fixed, but for ports that stay silent.
 
 **Fix.** A refused connection or an unknown name also makes the node count as lost, if the credentials have that address.
 
-**What stays open.** A firewall that drops packets looks like a slow link, and is not reported. `logitx doctor` at a site shows it.
+**What stays open.** A firewall that drops packets looks like a slow link, and is not reported. `logitx doctor` at a site shows it. `TestStatusDoesNotCountOnANodeWhosePublicPortDropsPackets` is expected to fail.
 
 **Test.** `TestAnOperatorsSlipsAreRefusedOrReported`.

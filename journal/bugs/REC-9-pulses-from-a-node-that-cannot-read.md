@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** A read that has been outstanding for 2 s counts too. The node then advises its clients to leave, gives up the lead, and is passed over by its peers.
 
-**What remains.** The verdict comes a little over 3 s after the first read hangs. A request that is already in that read still waits for it.
+**What remains.** The verdict comes a little over 3 s after the first read hangs. A request that is already in that read still waits for it. `TestARequestThatIsInAHungReadIsServedFromAPeersCopy` shows that wait, and is expected to fail.
 
 **Test.** `TestAReadThatHangsOnOneFileIsTrouble`. What a slow node does has tests of its own; only the independent check ran the two together.
