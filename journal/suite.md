@@ -70,3 +70,18 @@ the cluster resumes with all its payloads. A run reports only its longest gap, s
 It took 12 min 9 s on 32 cores, and `TestCrowdedShardsKeepTheirMeaningThroughFailures` failed: some samples were never read back. That test had had the whole machine, and its lane gave it eight cores.
 On eight, its median wait was 7.5 s, and 4.5 s at 14aac4f5; on 16 it was 0.24 s. It now has a lane of 16, and is itself unchanged.
 Those are single runs under the race detector, so whether long lists have become dearer is still to be measured.
+
+## Margins of timed tests, for release 0.3
+
+These are the worst figures in the logs of two whole runs on 32 cores, at 8c4b08c9 and fabeca27. The first shared the machine. Two runs are too few to show a rare failure, and tests that log no figure are missing.
+
+| test | worst | limit |
+| --- | --- | --- |
+| the lane `floods`: a node's memory | 327 MB | 400 MB |
+| `TestANodeReturnsInTimeBesideAStarvedOne`: the gap in receipts | 2.2 s | 3 s |
+| the two reboots beside a narrow link: the same | 1.7 s | 3 s |
+| `TestASiteThatAsksAboutItsOldestReceiptCannotStopTheOthers` | 1.1 s | 3 s |
+| `TestAStrangerCannotKeepThePortFromAcceptingConnections` | 3.0 s | 10 s |
+| `TestAStrangersRequestsCannotStopTheOthers` | 0.7 s | 3 s |
+
+`test_sites_with_no_code_end_up_with_better_models` once ran out of its 240 s of kills, on three overloaded cores. Timed by itself, that step took 126 s twice at 8c4b08c9, and 126 s at 16fe8aef.
