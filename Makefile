@@ -5,6 +5,8 @@ VENV := $(CURDIR)/.venv/bin
 STATICCHECK_VERSION := v0.8.2
 STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
+# On the machines that nodes run on, logitx begins by holding back SIGUSR2 (internal/base/goingdown).
+NODE_ENTRY := -ldflags=-E=goingdown.entry
 CORES ?= $(shell nproc)
 # Each of the tests' many processes would otherwise spin a BLAS thread on every core, which triples their time.
 PYTEST := cd python && OPENBLAS_NUM_THREADS=1 $(VENV)/pytest
@@ -93,8 +95,8 @@ check-alerts:
 
 # Static binaries for the machines that nodes run on.
 dist:
-	GOOS=linux GOARCH=amd64 $(GO_BUILD) -o out/logitx-linux-amd64 ./cmd/logitx
-	GOOS=linux GOARCH=arm64 $(GO_BUILD) -o out/logitx-linux-arm64 ./cmd/logitx
+	GOOS=linux GOARCH=amd64 $(GO_BUILD) $(NODE_ENTRY) -o out/logitx-linux-amd64 ./cmd/logitx
+	GOOS=linux GOARCH=arm64 $(GO_BUILD) $(NODE_ENTRY) -o out/logitx-linux-arm64 ./cmd/logitx
 	GOOS=linux GOARCH=amd64 $(GO_BUILD) -o out/logitx-lab-linux-amd64 ./cmd/logitx-lab
 	GOOS=linux GOARCH=arm64 $(GO_BUILD) -o out/logitx-lab-linux-arm64 ./cmd/logitx-lab
 	cd out && sha256sum logitx-linux-* logitx-lab-linux-* > SHA256SUMS
@@ -121,7 +123,8 @@ clean:
 
 # Go knows best whether the binaries are out of date.
 bin/logitx:
-	$(GO_BUILD) -o bin/ ./cmd/logitx ./cmd/logitx-lab
+	$(GO_BUILD) $$(go list -f '{{if .SFiles}}$(NODE_ENTRY){{end}}' ./internal/base/goingdown) -o bin/ ./cmd/logitx
+	$(GO_BUILD) -o bin/ ./cmd/logitx-lab
 
 # For the dashboard's tests. It comes from the system's packages, so only root can install it.
 chromium:

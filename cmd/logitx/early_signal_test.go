@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -33,10 +34,7 @@ func TestANodeStopsForARebootThatIsAnnouncedWhileItReadsItsFile(t *testing.T) {
 
 // Go's trace of the packages that it initializes goes to a pipe that is full, which holds the process in that gap.
 func TestANodeStopsForARebootThatIsAnnouncedBeforeItsOwnCodeRuns(t *testing.T) {
-	d, ok := openBugDesk(t, "CORE-7", "the node has gone on to serve")
-	if !ok {
-		return
-	}
+	d := newDesk(t)
 	d.run("init --dir . --data-dir {name} " + unusedHost())
 	d.run("create --config node1.json")
 	log, stderr, err := os.Pipe()
@@ -44,6 +42,7 @@ func TestANodeStopsForARebootThatIsAnnouncedBeforeItsOwnCodeRuns(t *testing.T) {
 	defer log.Close()
 	must(stderr.Write(bytes.Repeat([]byte("\n"), must(unix.FcntlInt(stderr.Fd(), unix.F_GETPIPE_SZ, 0)))))
 	node := d.command("serve --config node1.json")
+	node.Path = must(filepath.Abs("../../bin/logitx")) // as the Makefile links it
 	node.Env = append(node.Environ(), "GODEBUG=inittrace=1")
 	node.Stderr = stderr
 	ensure(errors.Join(node.Start(), stderr.Close()))
@@ -54,7 +53,7 @@ func TestANodeStopsForARebootThatIsAnnouncedBeforeItsOwnCodeRuns(t *testing.T) {
 	}
 	await(t, "Go to take the signal over", func() bool { return isIn("SigCgt:") })
 	ensure(node.Process.Signal(syscall.SIGUSR2))
-	await(t, "the signal to be delivered", func() bool { return !isIn("ShdPnd:") })
+	await(t, "the signal to be delivered or held back", func() bool { return !isIn("ShdPnd:") || isIn("SigBlk:") })
 	time.Sleep(time.Second) // the end of its handler leaves no trace to wait for
 	for lines := bufio.NewScanner(log); lines.Scan(); {
 		if strings.Contains(lines.Text(), `"msg":"answering"`) {

@@ -1,7 +1,8 @@
 // Package goingdown listens for an init system's word that the machine is stopping, from the start of the process.
 //
 // Go drops that signal until somebody asks for it, and the other packages take milliseconds to initialize.
-// This one imports next to nothing, so that it comes before them.
+// This one imports next to nothing, so that it comes before them. The runtime's own start takes 2 ms more. To cover those,
+// the Makefile links the program to begin at goingdown.entry, which blocks the signal. The kernel then keeps it until it is asked for.
 package goingdown
 
 import (
