@@ -8,4 +8,4 @@ State: fixed.
 
 **Fix.** That fix was undone before any release.
 
-**Test.** None, since the code has gone. The next fix of REC-7 must be tried on this crowd.
+**Test.** `TestHalfSentLargeUploadsKeepOutNoOtherSite`, in which no sender may be cut off or refused. [The second fix of REC-7](REC-7-half-sent-uploads-take-all-buffers.md) was also tried on this crowd.

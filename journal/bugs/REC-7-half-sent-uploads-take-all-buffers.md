@@ -1,13 +1,16 @@
 # REC-7. Half-sent large uploads take all of a node's buffers
 
-State: open.
+State: fixed.
 
 **How it showed.** In an independent check, 250 clinics lost their links within a frame of 16,000 items and 50 classes. Every node refused uploads and reads as `overloaded` for 62 s, until the dead connections timed out. Shards of the default shape are not charged, and are safe.
 
 **Cause.** `readFrames` reserves a whole frame when its header arrives. The budget takes nothing back from a silent sender, and keeps no share for reads. Scores are read in the same way.
+Answers did the same: 250 slow readers of the usual shape had requests for 128 shards refused at every node.
 
-**Why it is open.** Commit 16b7c5bc gave frames on their way two fifths of the budget, and cut off a sender that had been silent for 2 s when another needed its memory.
-That mended this case, but caused [REC-16](REC-16-slow-senders-cut-each-other-off.md) and [REC-17](REC-17-slow-senders-keep-a-fast-one-out.md), which need no fault, so it was undone.
-Still to try: judge silence by the bytes at the socket, and give frames the whole budget less one read.
+**Fix.** What waits for a link gets a quarter of the budget. Beyond that, frames, scores, JSON bodies and answers wait in an unnamed file in the data directory, with a checksum for each block.
+A frame from there takes memory only once the in-flight limit has room for it, so none is refused after it has crossed a slow link. Nobody is cut off. [The options](../waiting-for-links.md) include a first fix that was undone.
 
-**Test.** `TestHalfSentLargeUploadsKeepOutNoOtherSite` is expected to fail.
+**Cost.** Such bodies are copied twice more, and take up to 4 GiB of the disk. They are never synced.
+A node whose disk has no room gives large bodies half of its buffers, where it gave them all, and refuses further ones.
+
+**Tests.** `TestHalfSentLargeUploadsKeepOutNoOtherSite`, `TestUnreadLargeAnswersKeepOutNoOtherSite`, `TestASpillGivesNoByteThatTheDiskHasChanged` and `TestWithNoDiskBodiesStillLeaveMemoryForReads`.

@@ -53,6 +53,7 @@ type siteStreams struct {
 	// working is held by the stream that is in Pace, and guards restOwed.
 	working  sync.Mutex
 	restOwed time.Duration
+	turn     sync.Mutex
 }
 
 // New makes a gate.
@@ -118,6 +119,13 @@ func (s *Stream) Pace(work func()) {
 		time.Sleep(s.shared.restOwed)
 		s.shared.restOwed = 0
 	}
+}
+
+// TakeTurn waits until no other stream of the site has the turn. A frame that is decoded only after Take needs it,
+// or all of a site's streams could hold room while they wait in Pace.
+func (s *Stream) TakeTurn() (end func()) {
+	s.shared.turn.Lock()
+	return s.shared.turn.Unlock
 }
 
 // Free gives back what Take took.

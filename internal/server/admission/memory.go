@@ -24,6 +24,8 @@ type Memory struct {
 
 	mu   sync.Mutex
 	used int64
+	// lent is the part of used that waits for links.
+	lent int64
 	held map[Holder]int64 // only those that hold something
 }
 
@@ -44,6 +46,7 @@ type Reservation struct {
 	memory *Memory
 	holder Holder
 	bytes  int64
+	lent   bool
 }
 
 // Reserve returns an empty reservation.
@@ -73,6 +76,10 @@ func (r *Reservation) Resize(bytes int) *wire.Refusal {
 		return wire.Refuse(wire.Overloaded, "the request needs %d more bytes of this node's memory; its token holds %d, and %d are free", growth, held, free).
 			With("needed", uint64(growth)).With("held", uint64(held)).With("free", uint64(free))
 	}
+	if r.lent {
+		m.lent -= r.bytes
+		r.lent = false
+	}
 	r.bytes = wanted
 	m.used += growth
 	if held+growth == 0 {
@@ -81,6 +88,33 @@ func (r *Reservation) Resize(bytes int) *wire.Refusal {
 		m.held[r.holder] = held + growth
 	}
 	return nil
+}
+
+// MayWait says whether the reservation may be held for as long as a link takes, until it is next resized.
+// Such waits get a quarter of the budget, which leaves enough for the largest request.
+func (r *Reservation) MayWait() bool { return r.lend(r.memory.total / 4) }
+
+// MustWait is MayWait for a body that has no other place to wait. Half of the budget is still kept for reads.
+func (r *Reservation) MustWait() *wire.Refusal {
+	if r.lend(r.memory.total / 2) {
+		return nil
+	}
+	return wire.Refuse(wire.Overloaded, "the request needs %d bytes of this node's memory, and the node has no more room for what is on its way", r.bytes).
+		With("needed", uint64(r.bytes))
+}
+
+func (r *Reservation) lend(mostBytes int64) bool {
+	if r.bytes == 0 || r.lent {
+		return true
+	}
+	m := r.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r.lent = m.lent+r.bytes <= mostBytes
+	if r.lent {
+		m.lent += r.bytes
+	}
+	return r.lent
 }
 
 // Release gives everything back. The reservation can be used again.

@@ -22,6 +22,7 @@ type API struct {
 	Metrics *metrics.Metrics
 	// MemoryHits counts the requests that were refused for lack of memory.
 	MemoryHits guard.Hits
+	Spills     *admission.Spills
 
 	memory  *admission.Memory
 	node    *node.Node
@@ -130,6 +131,7 @@ func (a *API) routes() []route {
 func New(n *node.Node, log *slog.Logger) *API {
 	a := &API{Metrics: metrics.New(), exports: admission.NewExports(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
 	a.memory = admission.NewMemory(bufferBytes)
+	a.Spills = admission.NewSpills(n.Payloads.SpareBytes)
 	// A larger in-flight limit would only be a longer queue for a site that sends little.
 	a.gate = admission.New(admission.Limits{
 		MinBytes: 4 << 20, MaxBytes: 64 << 20, RoundTrip: n.Health.RoundTrip,

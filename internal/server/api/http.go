@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/network/guard"
+	"github.com/lanternway/logitx/internal/server/admission"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -87,24 +88,42 @@ func writeInPieces(w http.ResponseWriter, body io.Writer, b []byte) (written int
 	return written, nil
 }
 
+// piecewise is writeInPieces as an io.Writer.
+type piecewise struct{ w http.ResponseWriter }
+
+func (p piecewise) Write(b []byte) (int, error) { return writeInPieces(p.w, p.w, b) }
+
 // write sends a whole answer whose memory is accounted for, or too small to matter.
 func write(w http.ResponseWriter, status int, media string, body []byte) {
+	writeHeader(w, status, media, len(body))
+	_, _ = writeInPieces(w, w, body) // a client that has gone will ask again
+}
+
+func writeHeader(w http.ResponseWriter, status int, media string, length int) {
 	// The node may have turned slow while the request waited. A site takes an answer without that word for a sign that it is only busy.
 	if r, routed := w.(*response); routed && r.advisesAll != nil {
 		advise(w, r.advisesAll)
 	}
 	w.Header()["Content-Type"] = []string{media}
-	w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	w.Header()["Content-Length"] = []string{strconv.Itoa(length)}
 	w.WriteHeader(status)
-	_, _ = writeInPieces(w, w, body) // a client that has gone will ask again
 }
 
-// send answers with 200. It keeps the body's memory reserved until the caller has taken it, and refuses if it cannot.
+// send answers with 200. It keeps the body, in memory or on the disk, until the caller has taken it, and refuses if it cannot.
+// Nothing else may keep a large body alive meanwhile.
 func send(w http.ResponseWriter, media string, body []byte) error {
 	if err := reserve(w, cap(body)); err != nil {
 		return err
 	}
-	write(w, http.StatusOK, media, body)
+	spill := spillAnswer(w, body)
+	if spill == nil {
+		write(w, http.StatusOK, media, body)
+		return nil
+	}
+	defer spill.Close()
+	writeHeader(w, http.StatusOK, media, spill.Len())
+	// An answer that falls short of its length ends the connection, and the client asks again.
+	_, _ = io.CopyBuffer(piecewise{w}, spill, make([]byte, admission.UnchargedBytes))
 	return nil
 }
 
@@ -136,8 +155,12 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 	for {
 		if len(body) == cap(body) {
 			size := min(2*len(body), int(limit)+1)
-			if err := reserve(w, size); err != nil {
+			spill, err := placeToWait(w, size, int(limit)+1)
+			if err != nil {
 				return nil, err
+			}
+			if spill != nil {
+				return readBodyThrough(w, spill, io.MultiReader(bytes.NewReader(body), from), limit)
 			}
 			body = append(make([]byte, 0, size), body...)
 		}
@@ -145,13 +168,36 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 		body = body[:len(body)+n]
 		switch {
 		case int64(len(body)) > limit:
-			return nil, wire.Refuse(wire.TooLarge, "the body is over %d bytes", limit).With("limit", uint64(limit))
+			return nil, refuseLongBody(limit)
 		case err == io.EOF:
 			return body, nil
 		case err != nil:
-			return nil, wire.Refuse(wire.CutStream, "the body ended early: %v", err)
+			return nil, refuseBody(err)
 		}
 	}
+}
+
+// readBodyThrough takes memory for a body only once all of it is in the spill.
+func readBodyThrough(w http.ResponseWriter, spill *admission.Spill, from io.Reader, limit int64) ([]byte, error) {
+	defer spill.Close()
+	if err := spill.Fill(io.LimitReader(from, limit+1)); err != nil {
+		return nil, refuseBody(err)
+	}
+	if int64(spill.Len()) > limit {
+		return nil, refuseLongBody(limit)
+	}
+	if err := reserve(w, spill.Len()); err != nil {
+		return nil, err
+	}
+	body := make([]byte, spill.Len())
+	if _, err := io.ReadFull(spill, body); err != nil {
+		return nil, refuseBody(err)
+	}
+	return body, nil
+}
+
+func refuseLongBody(limit int64) *wire.Refusal {
+	return wire.Refuse(wire.TooLarge, "the body is over %d bytes", limit).With("limit", uint64(limit))
 }
 
 func readJSON(w http.ResponseWriter, r *http.Request, limit int64, v any) error {

@@ -3,6 +3,8 @@ package api
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net/http"
 
 	"github.com/lanternway/logitx/internal/node"
@@ -50,12 +52,72 @@ func reserve(w http.ResponseWriter, bytes int) error {
 }
 
 func (a *API) resize(memory *admission.Reservation, c node.Caller, bytes int) error {
-	refusal := memory.Resize(bytes)
+	return a.noteHit(c, memory.Resize(bytes))
+}
+
+func (a *API) noteHit(c node.Caller, refusal *wire.Refusal) error {
 	if refusal == nil {
 		return nil
 	}
 	a.MemoryHits.Add(string(c.Role) + " " + c.Name)
 	return refusal
+}
+
+// placeToWait finds a place for what has to wait for the caller's link. Either memory then covers memoryBytes,
+// or it is empty and there is a spill for diskBytes.
+func (a *API) placeToWait(memory *admission.Reservation, c node.Caller, memoryBytes, diskBytes int) (*admission.Spill, error) {
+	if memory.Resize(memoryBytes) == nil && memory.MayWait() {
+		return nil, nil
+	}
+	if spill := a.Spills.Open(c.Account(), diskBytes); spill != nil {
+		memory.Release()
+		return spill, nil
+	}
+	if err := a.resize(memory, c, memoryBytes); err != nil {
+		return nil, err
+	}
+	return nil, a.noteHit(c, memory.MustWait())
+}
+
+func placeToWait(w http.ResponseWriter, memoryBytes, diskBytes int) (*admission.Spill, error) {
+	r := w.(*response)
+	return r.api.placeToWait(&r.memory, r.caller, memoryBytes, diskBytes)
+}
+
+// spillAnswer moves an answer from its reservation to the disk, if it may not wait in memory. Otherwise it returns nil.
+func spillAnswer(w http.ResponseWriter, body []byte) *admission.Spill {
+	r := w.(*response)
+	if len(body) <= pieceBytes || r.memory.MayWait() { // a socket takes one piece at once
+		return nil
+	}
+	spill := r.api.Spills.Open(r.caller.Account(), len(body))
+	if spill == nil {
+		return nil
+	}
+	if spill.Fill(bytes.NewReader(body)) != nil {
+		spill.Close()
+		return nil
+	}
+	r.memory.Release()
+	return spill
+}
+
+// refuseBody is for a body that could not be had to its end.
+func refuseBody(err error) *wire.Refusal {
+	if errors.Is(err, admission.ErrSpillFailed) {
+		return wire.Refuse(wire.Unavailable, "this node's disk could not keep the body")
+	}
+	return wire.Refuse(wire.CutStream, "the body ended early: %v", err)
+}
+
+// spillFrame is for wire.FrameReader.Divert, which itself notices a frame that is cut short.
+func spillFrame(spill *admission.Spill) func(io.Reader) (io.Reader, *wire.Refusal) {
+	return func(rest io.Reader) (io.Reader, *wire.Refusal) {
+		if err := spill.Fill(rest); errors.Is(err, admission.ErrSpillFailed) {
+			return nil, refuseBody(err)
+		}
+		return spill, nil
+	}
 }
 
 // reserveForShards reserves for an answer that may say something of every shard of the caller's exchange.

@@ -89,13 +89,6 @@ func roomForAnswer(size int) []byte {
 	return usualAnswers.Get().(*usualAnswer)[:0]
 }
 
-// recycleAnswer is for one that has been sent.
-func recycleAnswer(answer []byte) {
-	if cap(answer) == len(usualAnswer{}) {
-		usualAnswers.Put((*usualAnswer)(answer[:cap(answer)]))
-	}
-}
-
 func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	q, err := parseQuery(r)
 	if err != nil {
@@ -120,7 +113,6 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	// The answer is sent only after the read has ended, so that a slow reader keeps nothing but its bytes in memory.
 	var number uint64
 	var encoded []byte
-	defer func() { recycleAnswer(encoded) }()
 	var described wire.VersionJSON
 	var encodeErr error
 	barrier, err := a.node.AdmitRead(c)
@@ -157,6 +149,9 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 		w.WriteHeader(http.StatusNotModified)
 		return nil
 	case binary:
+		if cap(encoded) == len(usualAnswer{}) {
+			defer usualAnswers.Put((*usualAnswer)(encoded[:cap(encoded)]))
+		}
 		return send(w, wire.MediaVersion, encoded)
 	}
 	return reply(w, described, nil)

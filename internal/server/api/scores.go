@@ -50,16 +50,29 @@ func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Cal
 		return p, wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
 	}
 	p.classes = frames.Classes()
+	refuse := func(refusal *wire.Refusal) *wire.Refusal {
+		if p.classes > p.shape.Classes {
+			return a.unlessAppended(c, p.shape.Classes, untilAppended(refusal, r.UserAgent()))
+		}
+		return refusal
+	}
 	_, frameBytes := frames.Announced()
-	if err := reserve(w, frameBytes); err != nil {
+	spill, err := placeToWait(w, frameBytes, frameBytes)
+	if err != nil {
 		return p, err
+	}
+	if spill != nil {
+		defer spill.Close()
+		if _, refusal := frames.Divert(spillFrame(spill)); refusal != nil {
+			return p, refuse(refusal)
+		}
+		if err := reserve(w, frameBytes); err != nil {
+			return p, err
+		}
 	}
 	var refusal *wire.Refusal
 	if p.frame, refusal = frames.Read(make([]byte, p.shape.ContentBytes())); refusal != nil {
-		if p.classes > p.shape.Classes {
-			refusal = a.unlessAppended(c, p.shape.Classes, untilAppended(refusal, r.UserAgent()))
-		}
-		return p, refusal
+		return p, refuse(refusal)
 	}
 	if frames.Next() || p.frame.Shard != 0 {
 		return p, wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0")

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"net/http"
@@ -154,7 +155,7 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	var writing sync.WaitGroup
 	writing.Go(func() { s.writeAnswers(w) })
 	body := patiently(w, r)
-	last := s.readFrames(config, body, admitted)
+	last := s.readFrames(config, body)
 	s.order <- nil
 	s.wakeWriter()
 	writing.Wait()
@@ -179,15 +180,15 @@ func (a *API) buffers(size int) *sync.Pool {
 }
 
 // readFrames returns the last frame's refusal, if it had one on arrival: there may be more behind it, unread.
-func (s *uploadStream) readFrames(config *exchange.Config, body *patientBody, admitted *admission.Stream) (refusal *wire.Refusal) {
+func (s *uploadStream) readFrames(config *exchange.Config, body *patientBody) (refusal *wire.Refusal) {
 	frames := wire.NewFrameReader(body, config.Shape())
 	s.follow(config, frames)
-	frames.Pace = admitted.Pace
+	frames.Pace = s.admitted.Pace
 	// arriving covers a frame until the gate has room for it. One of the usual size is too small to be charged.
 	arriving := s.api.memory.Reserve(s.caller.Account())
 	defer arriving.Release()
 	recognisedAt := time.Now()
-	for frames.Next() {
+	for goOn := true; goOn && frames.Next(); {
 		body.restart()
 		var err error
 		if frames.Classes() > s.shape.Classes || time.Since(recognisedAt) > recogniseEvery {
@@ -197,58 +198,106 @@ func (s *uploadStream) readFrames(config *exchange.Config, body *patientBody, ad
 			recognisedAt = time.Now()
 		}
 		announced, bytes := frames.Announced()
+		p := &pending{stream: s, buffers: s.buffers, shard: announced.Shard, revision: announced.Revision}
+		var spill *admission.Spill
 		if err == nil {
-			err = s.api.resize(&arriving, s.caller, bytes)
+			spill, err = s.api.placeToWait(&arriving, s.caller, bytes, bytes)
 		}
-		if err != nil {
+		switch {
+		case err != nil:
 			refusal = wire.AsRefusal(err)
-			p := &pending{stream: s, shard: announced.Shard, revision: announced.Revision}
 			s.owe(p)
 			p.settle(0, refusal)
-			break
-		}
-		p := &pending{stream: s, buffers: s.buffers, content: s.buffers.Get().(*[]byte)}
-		var f wire.Frame
-		f, refusal = frames.Read(*p.content)
-		p.shard, p.revision, p.arrived = f.Shard, f.Revision, time.Now()
-		s.owe(p)
-		if refusal != nil {
-			if refusal.Final && refusal.Reason != wire.UnknownFormat && frames.Classes() > s.shape.Classes {
-				s.refuseWider(p, refusal)
-			} else {
-				p.settle(0, refusal)
-			}
-			arriving.Release()
-			body.restart()
-			continue
-		}
-		// To refuse the rest one by one would take as long as the link needs to bring them.
-		if err := s.api.node.Ready(); err != nil {
-			refusal = wire.AsRefusal(err)
-			p.settle(0, refusal)
-			break
-		}
-		// Room always comes: every upload that holds some is answered within the node's request timeout.
-		p.admitted = admitted.Take(len(*p.content))
-		waited := p.admitted.Sub(p.arrived) > longWaitForRoom
-		// What arrived whole counts even if the client has gone, unless others are waiting too. A client that has
-		// left a crowded node is sending the same uploads to another, and all nodes fill the same links and disks.
-		if waited && guard.HasLeft(body.r.Context()) {
-			refusal = wire.Refuse(wire.Unavailable, "the request was closed while it waited for room")
-		} else if waited { // the node may have been asked to stop meanwhile
-			refusal = wire.AsRefusal(s.api.node.Ready())
-		}
-		if refusal != nil {
-			p.Answered(0, refusal)
-			break
+			return refusal
+		case spill == nil:
+			refusal, goOn = s.takeFrame(body.r.Context(), frames, p)
+		default:
+			refusal, goOn = s.takeSpilledFrame(body.r.Context(), frames, p, spill)
 		}
 		arriving.Release()
 		body.restart()
-		p.upload.Init(s.caller.Principal, frames.Classes(), f, p)
-		p.upload.SetMadeFor(s.caller.For)
-		s.api.node.Submit(&p.upload)
 	}
 	return refusal
+}
+
+// takeFrame reads a frame into memory, waits for room, and submits it.
+func (s *uploadStream) takeFrame(ctx context.Context, frames *wire.FrameReader, p *pending) (_ *wire.Refusal, goOn bool) {
+	p.content = s.buffers.Get().(*[]byte)
+	f, refusal := frames.Read(*p.content)
+	p.shard, p.revision, p.arrived = f.Shard, f.Revision, time.Now()
+	s.owe(p)
+	if refusal != nil {
+		s.refuseFrame(frames, p, refusal)
+		return refusal, true
+	}
+	if refusal := s.awaitRoom(ctx, p); refusal != nil {
+		p.settle(0, refusal)
+		return refusal, false
+	}
+	s.submit(frames, p, f)
+	return nil, true
+}
+
+// takeSpilledFrame is takeFrame for one that takes no memory until the gate has room for it.
+func (s *uploadStream) takeSpilledFrame(ctx context.Context, frames *wire.FrameReader, p *pending, spill *admission.Spill) (_ *wire.Refusal, goOn bool) {
+	defer spill.Close()
+	f, refusal := frames.Divert(spillFrame(spill))
+	p.shard, p.revision, p.arrived = f.Shard, f.Revision, time.Now()
+	s.owe(p)
+	if refusal != nil {
+		s.refuseFrame(frames, p, refusal)
+		return refusal, false
+	}
+	defer s.admitted.TakeTurn()()
+	if refusal := s.awaitRoom(ctx, p); refusal != nil {
+		p.settle(0, refusal)
+		return refusal, false
+	}
+	p.content = s.buffers.Get().(*[]byte)
+	if f, refusal = frames.Read(*p.content); refusal != nil {
+		s.admitted.Free(len(*p.content), p.admitted)
+		s.refuseFrame(frames, p, refusal)
+		return refusal, true
+	}
+	s.submit(frames, p, f)
+	return nil, true
+}
+
+// refuseFrame is for one that could not be read.
+func (s *uploadStream) refuseFrame(frames *wire.FrameReader, p *pending, refusal *wire.Refusal) {
+	if refusal.Final && refusal.Reason != wire.UnknownFormat && frames.Classes() > s.shape.Classes {
+		s.refuseWider(p, refusal)
+	} else {
+		p.settle(0, refusal)
+	}
+}
+
+// awaitRoom holds no room if it refuses. The request must then end: to refuse the rest one by one would take as long as
+// the link needs to bring them.
+func (s *uploadStream) awaitRoom(ctx context.Context, p *pending) (refusal *wire.Refusal) {
+	if err := s.api.node.Ready(); err != nil {
+		return wire.AsRefusal(err)
+	}
+	// Room always comes: every upload that holds some is answered within the node's request timeout.
+	p.admitted = s.admitted.Take(s.shape.ContentBytes())
+	waited := p.admitted.Sub(p.arrived) > longWaitForRoom
+	// What arrived whole counts even if the client has gone, unless others are waiting too. A client that has
+	// left a crowded node is sending the same uploads to another, and all nodes fill the same links and disks.
+	if waited && guard.HasLeft(ctx) {
+		refusal = wire.Refuse(wire.Unavailable, "the request was closed while it waited for room")
+	} else if waited { // the node may have been asked to stop meanwhile
+		refusal = wire.AsRefusal(s.api.node.Ready())
+	}
+	if refusal != nil {
+		s.admitted.Free(s.shape.ContentBytes(), p.admitted)
+	}
+	return refusal
+}
+
+func (s *uploadStream) submit(frames *wire.FrameReader, p *pending, f wire.Frame) {
+	p.upload.Init(s.caller.Principal, frames.Classes(), f, p)
+	p.upload.SetMadeFor(s.caller.For)
+	s.api.node.Submit(&p.upload)
 }
 
 func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
