@@ -183,7 +183,6 @@ def test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill(cluster: 
     assert "holds back" in network.once(), "poor labels taken"
 
 
-@known_bug("L-16: only the built-in learner's models are kept", symptom="does not use the built-in learner")
 def test_a_commands_model_can_be_rolled_back(cluster: Cluster, tmp_path: Path) -> None:
     network = Network(cluster, tmp_path, validated=False)
     with_command(network)

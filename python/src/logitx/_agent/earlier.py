@@ -1,4 +1,4 @@
-"""Earlier triage models and the labels that taught them, in a folder beside the exported file.
+"""Earlier models and the labels that taught them, in a folder of their own.
 
 Model 17 is `17.onnx`, and counts only once `17.json` describes it. A copy of the present model is among them.
 Labels are in `labels-DIGEST.npz`, for as long as a model names them.
@@ -14,16 +14,18 @@ import shutil
 import time
 import zipfile
 import zlib
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from dataclasses import asdict, dataclass, replace
+from functools import partial
 from pathlib import Path
 
 from .. import _disk as disk
 from .._database import Turn
 from .._exchange import Exchange
 from . import export
-from .labels import RoundLabels
+from .labels import RoundLabels, file_of_labels
 from .problems import ProblemError
 from .settings import ExchangeSettings, LearnerSettings
 
@@ -31,7 +33,7 @@ _NEWEST_KEPT = 3
 _SPANS_S = (86400, 7 * 86400)
 _KEPT_FOR_EACH_SPAN = 3
 """The last model of each of so many days and weeks stays, since a fault may be noticed only after dozens of rounds."""
-_SPARE_BYTES = 100_000_000
+SPARE_BYTES = 100_000_000
 _SPARE_MODELS = 3
 """Earlier models give way while less is free than this many more, and those bytes."""
 _LOCK_S = 600.0
@@ -56,11 +58,15 @@ class _Use:
     is_held: bool = False
 
 
-class EarlierModels:
-    def __init__(self, settings: ExchangeSettings, learner: LearnerSettings) -> None:
+class KeptModels(ABC):
+    _KIND: str
+    """The ending of a kept model's name."""
+
+    def __init__(self, settings: ExchangeSettings, file: Path, folder: Path) -> None:
         self._settings = settings
-        self._export = learner.export
-        self.folder = learner.export.with_name(f"{learner.export.stem}-models")
+        self.file = file
+        """That of the model in use."""
+        self.folder = folder
         self._list = self.folder / "in-use.json"
         self._marker = self.folder / "rolled-back"
         """Release 0.2 had this, and no list."""
@@ -75,7 +81,7 @@ class EarlierModels:
             deadline = time.monotonic() + _LOCK_S
             while not turn.take():
                 if time.monotonic() > deadline:
-                    raise ProblemError(f"Another program is still replacing {self._export}. Try again later.")
+                    raise ProblemError(f"Another program is still replacing {self.file}. Try again later.")
                 time.sleep(0.1)
             yield
 
@@ -88,14 +94,24 @@ class EarlierModels:
         return sorted((entry for entry in found if self.file_of(entry).exists()), key=lambda entry: -entry.number)
 
     def file_of(self, entry: Entry) -> Path:
-        return self.folder / f"{entry.number}.onnx"
+        return self.folder / f"{entry.number}.{self._KIND}"
 
     def present(self) -> Entry | None:
         """The entry that is the exported file, byte for byte."""
         return self._entry_of(self._digest())
 
+    @abstractmethod
+    def _exists(self) -> bool: ...
+
+    @abstractmethod
     def _digest(self) -> str | None:
-        return export.digest_of(self._export) if self._export.exists() else None
+        """That of the model in use, if there is one."""
+
+    @abstractmethod
+    def keep_present(self, *, is_tried: bool) -> Entry | None: ...
+
+    @abstractmethod
+    def go_back_to(self, entry: Entry, exchange: Exchange) -> None: ...
 
     def _entry_of(self, digest: str | None) -> Entry | None:
         return next((entry for entry in self.entries() if entry.digest == digest), None)
@@ -120,9 +136,9 @@ class EarlierModels:
             uses.append(use)
         return uses
 
-    def _note(self, use: _Use) -> None:
+    def _note(self, use: _Use, before: Sequence[_Use]) -> None:
         kept = {entry.digest for entry in self.entries()}
-        uses = [earlier for earlier in self._uses() if earlier.digest in kept]
+        uses = [earlier for earlier in before if earlier.digest in kept]
         self._save(uses if uses[-1:] == [use] else [*uses, use])
 
     def _save(self, uses: Sequence[_Use]) -> None:
@@ -139,71 +155,49 @@ class EarlierModels:
 
     def is_held(self) -> bool:
         """Whether somebody has gone back to a model. To delete the exported file is to ask for a new one."""
-        return self._export.exists() and any(use.is_held for use in self._uses()[-1:])
+        return self._exists() and any(use.is_held for use in self._uses()[-1:])
+
+    def _may_be_held(self) -> bool:
+        """Does not read the model, which may be large."""
+        try:
+            return any(use["is_held"] for use in json.loads(self._list.read_bytes())[-2:])
+        except FileNotFoundError:
+            return False
+        except (ValueError, TypeError, KeyError):
+            return True
 
     def release(self) -> None:
         for use in self._uses()[-1:]:
-            self._note(_Use(use.digest))
+            self._note_use(use.digest, is_held=False)
 
-    def install(
-        self, content: bytes, trial: Callable[[Path], None], labels: RoundLabels | None = None, *, hold: bool = False
-    ) -> None:
-        """Is the only way in which a model comes into use. `trial` is shown it as a file, and raises to refuse it."""
+    def _note_use(self, digest: str, *, is_held: bool) -> None:
+        self._note(_Use(digest, is_held), self._uses())
 
-        def prepare(unfinished: Path) -> None:
-            trial(unfinished)
-            unfinished.chmod(export.MODE)
-            if labels is not None:
-                self._keep_labels(labels)  # first, so that no crash leaves a model without them
-            self._keep(unfinished, is_tried=True)
-            self._note(_Use(export.digest_of(unfinished), hold))
+    def _install(self, replace_files: Callable[[Callable[[str], None]], None], *, hold: bool) -> None:
+        """Is the only way in which the agent brings a model into use.
 
-        disk.delete_unfinished(self._export)
-        if not hold:  # a rollback must not lose the model that it is after
-            self.tidy()
+        `replace_files` tries the model, and then passes its digest to the function that it is given. If anything
+        fails, it leaves the files as they were.
+        """
         digest, uses = self._digest(), self._uses()
         try:
-            disk.replace(self._export, content, prepare)
+            replace_files(lambda new: self._note(_Use(new, hold), uses))
         except OSError:
             with suppress(OSError):  # or later damage to the file would hide that the last line is void
                 if self._digest() == digest:
                     self._save(uses)
             raise
 
-    def keep_present(self, *, is_tried: bool) -> Entry | None:
-        """For a file that may not have come by `install`. Gives None if there is none that reads as the agent's."""
-        entry = self._keep(self._export, is_tried=is_tried) if self._export.exists() else None
-        if entry and entry.is_tried:
-            self._note(_Use(entry.digest, self.is_held()))
-        return entry
+    def _next_number(self) -> int:
+        return max((entry.number for entry in self.entries()), default=0) + 1
 
-    def _keep(self, file: Path, *, is_tried: bool) -> Entry | None:
-        digest = export.digest_of(file)
-        if known := self._entry_of(digest):
-            entry = replace(known, is_tried=is_tried or known.is_tried)
-        elif (notes := export.notes_of(file)) is not None:
-            number = max((entry.number for entry in self.entries()), default=0) + 1
-            labels = list(notes.get("versions", {}))
-            entry = Entry(number, file.stat().st_mtime, digest, notes.get("weights", digest), labels, is_tried)
-        else:
-            return None
-        copy = self.file_of(entry)
-        if not copy.exists() or copy.samefile(file) or export.digest_of(copy) != digest:  # release 0.2 made links
-            disk.replace(copy, file.read_bytes(), lambda unfinished: unfinished.chmod(export.MODE))
-        if entry != known:
-            disk.replace(copy.with_suffix(".json"), json.dumps(asdict(entry)).encode())
-        return entry
+    def _describe(self, entry: Entry) -> None:
+        disk.replace(self.file_of(entry).with_suffix(".json"), json.dumps(asdict(entry)).encode())
 
-    def _keep_labels(self, labels: RoundLabels) -> None:
-        file = self._file_of_labels(labels.digest)
-        with suppress(OSError, EOFError, zipfile.BadZipFile, zlib.error), zipfile.ZipFile(file) as kept:
-            if kept.testzip() is None:
-                return
-        if len(labels):
-            labels.save(file)
-
-    def _file_of_labels(self, digest: str) -> Path:
-        return self.folder / f"labels-{digest}.npz"
+    def _refusal(self, entry: Entry, fault: str) -> ProblemError:
+        return ProblemError(
+            f"{self.file_of(entry)} {fault}. Choose another model: `logitx-site rollback --list` has them."
+        )
 
     def tidy(self) -> None:
         """Deletes the models that are not worth keeping, and others too if the disk is nearly full."""
@@ -215,20 +209,85 @@ class EarlierModels:
         others += [entry for entry in self.entries()[:_NEWEST_KEPT] if entry not in history + needed]
         self._delete_all_but(needed + others)
         sizes = (self.file_of(entry).stat().st_size for entry in needed)
-        wanted_bytes = _SPARE_BYTES + _SPARE_MODELS * max(sizes, default=0)
+        wanted_bytes = SPARE_BYTES + _SPARE_MODELS * max(sizes, default=0)
         while others and shutil.disk_usage(self.folder).free < wanted_bytes:
             others.pop()
             self._delete_all_but(needed + others)
             self.lacked_room = True
 
     def _delete_all_but(self, entries: Sequence[Entry]) -> None:
-        wanted = {self.folder / f"{entry.number}.{kind}" for entry in entries for kind in ("json", "onnx")}
-        wanted.update(self._file_of_labels(digest) for entry in entries for digest in entry.labels)
+        wanted = {self.folder / f"{entry.number}.{kind}" for entry in entries for kind in ("json", self._KIND)}
+        wanted.update(file_of_labels(self.folder, digest) for entry in entries for digest in entry.labels)
         for file in self.folder.iterdir():
             stem, _, kind = file.name.partition(".")
             is_ours = stem.isdecimal() or (stem.startswith("labels-") and len(stem) == len("labels-") + 64)
-            if is_ours and kind.startswith(("json", "onnx", "npz")) and file not in wanted:
+            if is_ours and kind.startswith(("json", self._KIND, "npz")) and file not in wanted:
                 file.unlink()
+
+
+class EarlierModels(KeptModels):
+    """Those of the built-in learner, in a folder beside the exported file."""
+
+    _KIND = "onnx"
+
+    def __init__(self, settings: ExchangeSettings, learner: LearnerSettings) -> None:
+        super().__init__(settings, learner.export, learner.models_folder)
+
+    def _exists(self) -> bool:
+        return self.file.exists()
+
+    def _digest(self) -> str | None:
+        return export.digest_of(self.file) if self._exists() else None
+
+    def install(
+        self, content: bytes, trial: Callable[[Path], None], labels: RoundLabels | None = None, *, hold: bool = False
+    ) -> None:
+        """`trial` is shown the model as a file, and raises to refuse it."""
+
+        def prepare(note: Callable[[str], None], unfinished: Path) -> None:
+            trial(unfinished)
+            unfinished.chmod(export.MODE)
+            if labels is not None:
+                self._keep_labels(labels)  # first, so that no crash leaves a model without them
+            self._keep(unfinished, is_tried=True)
+            note(export.digest_of(unfinished))
+
+        disk.delete_unfinished(self.file)
+        if not hold:  # a rollback must not lose the model that it is after
+            self.tidy()
+        self._install(lambda note: disk.replace(self.file, content, partial(prepare, note)), hold=hold)
+
+    def keep_present(self, *, is_tried: bool) -> Entry | None:
+        """For a file that may not have come by `install`. Gives None if there is none that reads as the agent's."""
+        entry = self._keep(self.file, is_tried=is_tried) if self.file.exists() else None
+        if entry and entry.is_tried:
+            self._note_use(entry.digest, is_held=self.is_held())
+        return entry
+
+    def _keep(self, file: Path, *, is_tried: bool) -> Entry | None:
+        digest = export.digest_of(file)
+        if known := self._entry_of(digest):
+            entry = replace(known, is_tried=is_tried or known.is_tried)
+        elif (notes := export.notes_of(file)) is not None:
+            number = self._next_number()
+            labels = list(notes.get("versions", {}))
+            entry = Entry(number, file.stat().st_mtime, digest, notes.get("weights", digest), labels, is_tried)
+        else:
+            return None
+        copy = self.file_of(entry)
+        if not copy.exists() or copy.samefile(file) or export.digest_of(copy) != digest:  # release 0.2 made links
+            disk.replace(copy, file.read_bytes(), lambda unfinished: unfinished.chmod(export.MODE))
+        if entry != known:
+            self._describe(entry)
+        return entry
+
+    def _keep_labels(self, labels: RoundLabels) -> None:
+        file = file_of_labels(self.folder, labels.digest)
+        with suppress(OSError, EOFError, zipfile.BadZipFile, zlib.error), zipfile.ZipFile(file) as kept:
+            if kept.testzip() is None:
+                return
+        if len(labels):
+            labels.save(file)
 
     def go_back_to(self, entry: Entry, exchange: Exchange) -> None:
         file = self.file_of(entry)
@@ -241,7 +300,7 @@ class EarlierModels:
             else:
                 fault = export.fault_of(copy, exchange)
             if fault:
-                raise ProblemError(f"{file} {fault}. Choose another model: `logitx-site rollback --list` has them.")
+                raise self._refusal(entry, fault)
 
         self.install(file.read_bytes(), trial, hold=True)
 

@@ -6,7 +6,8 @@ import hashlib
 import os
 import tempfile
 import zipfile
-from collections.abc import Iterable, Iterator, Sequence
+import zlib
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,9 @@ from .._dataset import canonical_bytes
 from .._exchange import Exchange
 from .._values import Floats
 
+DAMAGE = (FileNotFoundError, EOFError, KeyError, ValueError, zipfile.BadZipFile, zlib.error)
+"""What reading a file of labels raises if that is missing or damaged."""
+
 
 class RoundLabels:
     """Is filled by `add`, perhaps narrowed by `keep_only`, and then read. It is saved as a `Dataset` is."""
@@ -26,6 +30,7 @@ class RoundLabels:
     def __init__(self, exchange: Exchange, shards: Sequence[int], folder: Path) -> None:
         self.exchange = exchange
         self.shards = shards
+        self._folder = folder
         self.versions: dict[int, int] = {}
         self.labelled = np.zeros((len(shards), len(exchange.classes)), bool)
         self.means = np.zeros(self.labelled.shape)
@@ -56,9 +61,32 @@ class RoundLabels:
     def __iter__(self) -> Iterator[tuple[int, Floats]]:
         """The index and the labels of each shard that has any."""
         for index in np.flatnonzero(self.labelled.any(axis=1)).tolist():
+            yield index, self.of(index)
+
+    def of(self, index: int) -> Floats:
+        """Those of `shards[index]`, with NaN where there are none."""
+        labels = np.full((self.exchange.items_per_shard, len(self.exchange.classes)), np.nan, np.float32)
+        if (labelled := self.labelled[index]).any():
             self._file.seek(index * self._shard_bytes)
-            labels = np.frombuffer(self._file.read(self._shard_bytes), "<f4").reshape(-1, len(self.exchange.classes))
-            yield index, np.where(self.labelled[index], labels, np.float32("nan"))
+            saved = np.frombuffer(self._file.read(self._shard_bytes), "<f4").reshape(labels.shape)
+            labels[:, labelled] = saved[:, labelled]
+        return labels
+
+    def with_saved(self, files: Mapping[str, Path]) -> RoundLabels:
+        """A copy, in which each of these classes has the labels in its file, or none if that is damaged."""
+        x, places = self.exchange, {int(shard): index for index, shard in enumerate(self.shards)}
+        mixed = RoundLabels(x, self.shards, self._folder)
+        for index, labels in self:
+            mixed.add(index, 0, np.where(np.isin(x.classes, list(files)), np.float32("nan"), labels))
+        for file in set(files.values()):
+            wanted = np.array([files.get(name) == file for name in x.classes])
+            try:
+                for shard, labels in read_saved(file, x):
+                    if shard in places:
+                        mixed.add(places[shard], 0, np.where(wanted, labels, mixed.of(places[shard])))
+            except DAMAGE:
+                mixed.keep_only(~wanted)
+        return mixed
 
     def _rows(self) -> Iterator[NDArray[np.int64]]:
         size = self.exchange.items_per_shard
@@ -88,6 +116,23 @@ class RoundLabels:
                 os.fsync(opened.fileno())
 
         disk.replace(file, b"", fill)
+
+
+def file_of_labels(folder: Path, digest: str) -> Path:
+    return folder / f"labels-{digest}.npz"
+
+
+def read_saved(file: Path, exchange: Exchange) -> Iterator[tuple[int, Floats]]:
+    """Each shard of a file that `save` wrote, with its labels for the exchange's classes. It raises `DAMAGE` last."""
+    size = exchange.items_per_shard
+    with np.load(file) as saved, saved.zip.open("labels.npy") as member:
+        own = saved["classes"].tolist()
+        columns = [own.index(name) if name in own else -1 for name in exchange.classes]
+        np.lib.format.read_magic(member)
+        np.lib.format.read_array_header_1_0(member)
+        for shard in (saved["rows"][::size] // size).tolist() if saved["exchange"] == exchange.name else ():
+            labels = np.frombuffer(member.read(4 * size * len(own)), "<f4").reshape(size, len(own))
+            yield shard, np.pad(labels, ((0, 0), (0, 1)), constant_values=np.nan)[:, columns]
 
 
 def _write_array(

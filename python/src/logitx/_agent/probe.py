@@ -108,11 +108,17 @@ class Probe:
         now = self._ask(network, root)
         return now is not None and self._is_alike(now, network, root)
 
+    def has_items(self, root: Path) -> bool:
+        return bool(self.items) and all(map(is_intact, self._items(root)))
+
+    def _items(self, root: Path) -> list[Item]:
+        return [Item(root, tuple(File(*file) for file in files)) for files in self.items]
+
     def _ask(self, network: Network, root: Path) -> Doubles | None:
         """It is flat, and NaN for an item that the function fails on. It is None if that is so of all."""
-        items = [Item(root, tuple(File(*file) for file in files)) for files in self.items]
-        if not all(map(is_intact, items)):
+        if not self.has_items(root):
             return None
+        items = self._items(root)
         unread = np.full(network.width, np.nan)
         rows = [unread if isinstance(row, UnreadableError) else row for row in network.run([i.path for i in items])]
         given = np.array(rows, np.float64).ravel()

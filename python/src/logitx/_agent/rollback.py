@@ -5,26 +5,34 @@ from __future__ import annotations
 import argparse
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 
 from .._exchange import Credentials
 from .._reader import Reader
 from . import export
-from .earlier import EarlierModels, Entry
+from .earlier import EarlierModels, Entry, KeptModels
 from .problems import ProblemError
-from .settings import ExchangeSettings, LearnerSettings, Settings
+from .settings import ExchangeSettings, Settings
+from .trained import TrainedModels
 
 
 def obey(settings: Settings, arguments: argparse.Namespace, say: Callable[[str], None]) -> None:
-    x, learner = _chosen(settings, arguments.exchange)
-    models = EarlierModels(x, learner)
-    with models.locked():
+    x = _chosen(settings, arguments.exchange)
+    models = EarlierModels(x, x.learner) if x.learner else TrainedModels(x, settings)
+    with models.locked(), ExitStack() as stack:
         if arguments.resume:
-            was_held = models.is_held()
-            models.release()
-            say(f"The agent {'again' if was_held else 'already'} replaces {learner.export} when it learns a new model.")
+            if was_held := models.is_held():
+                models.release()
+            say(f"The agent {'again' if was_held else 'already'} replaces {models.file} when it learns a new model.")
             return
-        export.refuse_foreign(learner.export)
-        present = models.keep_present(is_tried=False)
+        if not isinstance(models, TrainedModels):
+            export.refuse_foreign(models.file)
+            present = models.keep_present(is_tried=False)
+        elif arguments.list:  # the command may be writing the files
+            present = models.present()
+        else:
+            stack.enter_context(models.only_training("the agent"))
+            present = models.keep_present(is_tried=False)
         if arguments.list:
             lines = [_described(entry) + " (in use)" * (entry == present) for entry in models.entries()]
             say("\n".join(lines) or f"There is no model in {models.folder} yet.")
@@ -32,14 +40,16 @@ def obey(settings: Settings, arguments: argparse.Namespace, say: Callable[[str],
         wanted = _wanted(models, present, arguments.to)
         with Reader(x.credentials) as reader:  # it knows of appended classes, also offline
             models.go_back_to(wanted, reader.exchange)
-    say(f"{learner.export} is now {_described(wanted)}. Have your triage software load it again.")
+    say(f"{models.file} is now {_described(wanted)}. Have your triage software load it again.")
     say("The agent leaves it as it is until you run: logitx-site rollback --resume")
 
 
-def _chosen(settings: Settings, name: str | None) -> tuple[ExchangeSettings, LearnerSettings]:
-    learning = {Credentials.load(x.credentials).exchange.name: (x, x.learner) for x in settings.exchanges if x.learner}
+def _chosen(settings: Settings, name: str | None) -> ExchangeSettings:
+    learning = {Credentials.load(x.credentials).exchange.name: x for x in settings.exchanges if x.learner or x.command}
     if not learning:
-        raise ProblemError(f"{settings.file} does not use the built-in learner, so there is no triage model.")
+        raise ProblemError(
+            f"{settings.file} does not use the built-in learner or a training command, so no earlier model is kept."
+        )
     if name is None and len(learning) == 1:
         [name] = learning
     if name not in learning:
@@ -47,7 +57,7 @@ def _chosen(settings: Settings, name: str | None) -> tuple[ExchangeSettings, Lea
     return learning[name]
 
 
-def _wanted(models: EarlierModels, present: Entry | None, number: int | None) -> Entry:
+def _wanted(models: KeptModels, present: Entry | None, number: int | None) -> Entry:
     for entry in models.history() if number is None else models.entries():
         is_another = not (present and present.is_tried and entry.weights == present.weights)
         if entry.number == number or (number is None and is_another):

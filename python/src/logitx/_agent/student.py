@@ -11,9 +11,8 @@ from __future__ import annotations
 import json
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext
 from itertools import compress
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -24,14 +23,15 @@ from .._reference import Reference
 from .._version import parse_version
 from . import export, keeper, learner
 from .context import Context
-from .earlier import EarlierModels
+from .earlier import EarlierModels, Entry
 from .head import Consensus
 from .holds import Holds
-from .labels import RoundLabels
+from .labels import RoundLabels, file_of_labels
 from .models import fingerprint
 from .outputs import Outputs, Table, is_intact
 from .settings import LearnerSettings
 from .strength import NO_LABELS, Teaching, withdrawn_from
+from .trained import read_notes
 
 ShardTable = Callable[[Outputs, int], Table | None]
 """Gives a network's outputs for a shard, or None after it has reported why it cannot."""
@@ -187,47 +187,54 @@ class _Renewal:
 
 
 class CommandNotes:
-    """What taught the model of a reader's own training command. It lies beside the model, with the labels."""
+    """What taught the model of a training command. It lies with the labels.
+
+    A reader's command waits while a class is held. A site's must go on, or sites that held for each other would all go
+    stale and never return. So for a held class it is given the labels that taught it again.
+    """
 
     def __init__(self, context: Context, teaching: Teaching) -> None:
-        model = context.settings.model
+        settings = context.settings
         self._context, self._labels = context, teaching.labels
-        self._folder = model.notes_file.parent
-        before = _read_notes(model.notes_file) if model.exists() else {}
+        before = read_notes(settings.notes_file) if settings.model.exists() else {}
         if before is None:
             before = context.record.lesson
-        self._renewal = _Renewal(context, teaching, before, by_class=False)
+        self._renewal = _Renewal(context, teaching, before, by_class=not settings.command_may_wait)
         self._notes = self._renewal.notes
-        # A site that only receives may have cases of its own, to train on while there are no labels.
-        self.may_train = bool(self._renewal.taken.all()) and (
-            len(teaching.labels) > 0 or not context.settings.is_student
-        )
+        is_waiting = settings.command_may_wait and not self._renewal.taken.all()
+        # Any but the student may have cases of its own, to train on while there are no labels.
+        self.may_train = not is_waiting and (len(teaching.labels) > 0 or not settings.is_student)
         context.record.lesson |= {
             "held_back": self._notes["held_back"],
             "discredited_classes": self._renewal.discredited,
             **{name: self._renewal.facts[name] for name in ("measured_since", "inherited_marks", "doubtful_classes")},
         }
-        if self._notes["held_back"]:  # it has outlasted these, so they call for no further round
+        if self._notes["held_back"] and is_waiting:  # it has outlasted these, so they call for no further round
             context.record.lesson["withdrawals"] = self._notes["withdrawals"]
 
-    def save(self) -> None:
+    def labels(self) -> AbstractContextManager[RoundLabels]:
+        """Those that the command is to be given."""
+        folder, taught = self._context.settings.labels_folder, self._notes["taught"]
+        held = {
+            name: file_of_labels(folder, taught[name]["labels"]) for name in taught.keys() & self._notes["held_back"]
+        }
+        return closing(self._labels.with_saved(held)) if held else nullcontext(self._labels)
+
+    def save(self, earlier: Sequence[Entry]) -> None:
         """Is called once the command has succeeded."""
-        model = self._context.settings.model
-        kept = self._folder / f"labels-{self._labels.digest}.npz"
-        self._labels.save(kept)
-        disk.replace(model.notes_file, json.dumps(self._notes).encode())
-        for file in set(self._folder.glob("labels-*.npz")) - {kept}:
+        context, settings = self._context, self._context.settings
+        folder, digests = settings.labels_folder, {self._labels.digest, *self._notes["versions"]}
+        if not settings.command_may_wait:  # it may be given these again after a rollback
+            digests.update(digest for entry in earlier for digest in entry.labels)
+        self._labels.save(file_of_labels(folder, self._labels.digest))
+        disk.replace(settings.notes_file, json.dumps(self._notes).encode())
+        for file in set(folder.glob("labels-*.npz")) - {file_of_labels(folder, digest) for digest in digests}:
             file.unlink()
-        self._context.record.lesson = {name: fact for name, fact in self._notes.items() if name != "versions"}
-        self._context.record.lesson |= self._renewal.facts
-        keeper.warn_of_withdrawal(self._context, model.file, self._context.record.lesson)
-
-
-def _read_notes(file: Path) -> dict[str, Any] | None:
-    """Gives None if they are damaged."""
-    try:
-        return dict(json.loads(file.read_bytes()))
-    except FileNotFoundError:
-        return {}
-    except (ValueError, TypeError):
-        return None
+        context.record.lesson = {name: fact for name, fact in self._notes.items() if name != "versions"}
+        context.record.lesson |= self._renewal.facts
+        keeper.warn_of_withdrawal(context, settings.model.file, context.record.lesson)
+        if self._renewal.discredited:
+            context.warn(
+                "If the training command goes on from its last model, some of what that site taught may remain. "
+                "`logitx-site rollback --list` has the earlier models."
+            )

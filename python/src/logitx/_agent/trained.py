@@ -1,0 +1,286 @@
+"""The earlier models of a site's own training command. Each is an archive of the model's files and its notes.
+
+Several files cannot be replaced in one step. So a rollback first notes what it is about to do, and if it is killed,
+the next turn finishes it.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+import shutil
+import sys
+import time
+import zipfile
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager, suppress
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import IO, Any
+
+from .. import _disk as disk
+from .._exchange import Exchange
+from . import export, models
+from .earlier import SPARE_BYTES, Entry, KeptModels
+from .probe import Probe
+from .problems import ProblemError
+from .room import NoRoomError
+from .settings import ExchangeSettings, Settings
+
+_CONTENTS = "contents.json"
+_COMING, _GOING = ".rollback-new", ".rollback-old"
+_ORPHAN_S = 5.0
+
+
+@dataclass(frozen=True)
+class Contents:
+    files: dict[str, str]
+    """The digest of each, by its path from the settings' folder. In the archive they are numbered in this order."""
+    generation: int
+    probe: dict[str, Any]
+    """What a function gave with these files. It may also read others, of which the agent does not know."""
+
+
+class TrainedModels(KeptModels):
+    _KIND = "zip"
+
+    def __init__(self, settings: ExchangeSettings, top: Settings | None = None) -> None:
+        super().__init__(settings, settings.model.file, settings.trained_folder)
+        self._others = [x.model for x in top.exchanges if x != settings] if top else []
+        self._journal, self._last = self.folder / "putting-back", self.folder / "put-back"
+        """The first has the model's number and the time while a rollback is under way. It then becomes the second."""
+
+    @contextmanager
+    def only_training(self, starter: str = "an earlier agent") -> Iterator[list[int]]:
+        """Gives what the command is to inherit, so that it holds the lock for as long as it outlives a killed agent.
+
+        A second training beside it could succeed, and the first one's checkpoints would then pass for new models.
+        """
+        if sys.platform == "win32":
+            yield []
+            return
+        import fcntl
+
+        file = self._settings.state / "training.lock"
+        with file.open("ab") as lock:
+            deadline = time.monotonic() + _ORPHAN_S
+            while True:
+                with suppress(BlockingIOError):
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                if time.monotonic() > deadline:
+                    raise ProblemError(
+                        f"A training that {starter} started is still running, and no other training or rollback begins "
+                        f"until it has ended. If it hangs, end it: it is the program that has {file} open."
+                    )
+                time.sleep(0.05)
+            yield [lock.fileno()]
+            fcntl.flock(lock, fcntl.LOCK_UN)  # it has ended by itself, so what it leaves running does not count
+
+    def _exists(self) -> bool:
+        return self._settings.model.exists() or self._journal.exists()
+
+    def is_held(self) -> bool:
+        with suppress(FileNotFoundError):  # the command is replacing a file, so it is not held
+            return self._journal.exists() or (self._may_be_held() and super().is_held())
+        return False
+
+    def release(self) -> None:
+        super().release()
+        self._journal.unlink(missing_ok=True)
+
+    def _files(self) -> dict[str, str]:
+        paths = filter(Path.exists, [*models.files_of(self._settings.model), self._settings.notes_file])
+        return {os.path.relpath(path, self._settings.model.folder): export.digest_of(path) for path in paths}
+
+    def _digest(self) -> str | None:
+        return models.fingerprint(self._files()) if self._settings.model.exists() else None
+
+    def _path(self, name: str) -> Path:
+        return Path(os.path.normpath(self._settings.model.folder / name))
+
+    def _contents(self, entry: Entry) -> Contents | None:
+        try:
+            with zipfile.ZipFile(self.file_of(entry)) as archive:
+                return Contents(**json.loads(archive.read(_CONTENTS)))
+        except (zipfile.BadZipFile, KeyError, ValueError, TypeError):
+            return None
+
+    def last_rollback(self) -> str:
+        """A name for it, which is empty if there has been none."""
+        return self._last.read_text() if self._last.exists() else ""
+
+    def generation(self) -> int | None:
+        """That of the present files, if they are the model that last came into use."""
+        present, notes = self._files(), self._settings.notes_file
+        for contents in filter(None, map(self._contents, self.history()[:1])):
+            if all(present.get(name) == digest for name, digest in contents.files.items() if self._path(name) != notes):
+                return contents.generation
+        return None
+
+    def keep_present(
+        self, *, is_tried: bool, generation: int = 1, probe: Mapping[str, Any] | None = None
+    ) -> Entry | None:
+        """Files are tried once they have a date. Others may be a checkpoint of a training that has not succeeded."""
+        if not self._settings.model.exists():
+            return None
+        stamps = models.stamps(models.files_of(self._settings.model))
+        files = self._files()
+        digest = models.fingerprint(files)
+        entry = self._entry_of(digest)
+        if entry is None or (is_tried and not (entry.is_tried and self._contents(entry))):
+            contents = Contents(files, generation, {key: probe[key] for key in ("items", "logits")} if probe else {})
+            self._make_room(sum(self._path(name).stat().st_size for name in files))
+            number = entry.number if entry else self._next_number()
+            labels = list((read_notes(self._settings.notes_file) or {}).get("versions", {}))
+            own = {name: of for name, of in files.items() if self._path(name) != self._settings.notes_file}
+            # Where the agent knows of no weights, only the notes show that there has been a training.
+            weights = digest if all(name.endswith(".py") for name in own) else models.fingerprint(own)
+            written_at = max(self._path(name).stat().st_mtime for name in files)
+            entry = Entry(number, written_at, digest, weights, labels, is_tried)
+
+            def fill(unfinished: Path) -> None:
+                with _writing(unfinished) as out, zipfile.ZipFile(out, "w", strict_timestamps=False) as archive:
+                    archive.writestr(_CONTENTS, json.dumps(asdict(contents)))
+                    for n, name in enumerate(files):
+                        archive.write(self._path(name), _member(n, name))
+                if stamps != models.stamps(list(stamps)):
+                    raise models.ModelChangedError(f"{self.file} changed while the agent was copying it.")
+
+            disk.replace(self.file_of(entry), b"", fill)
+            self._describe(entry)
+        if entry.is_tried:
+            self._note_use(digest, is_held=self.is_held())
+        return entry
+
+    def _make_room(self, size_bytes: int) -> None:
+        disk.make_folder(self.folder)
+        if shutil.disk_usage(self.folder).free < size_bytes + min(size_bytes, SPARE_BYTES):
+            raise NoRoomError(f"The disk of {self.folder} has no room for a copy of {self.file}. Free some space.")
+
+    def finish_rollback(self, exchange: Exchange) -> None:
+        """A rollback that was killed may have left the files of two models."""
+        if self._journal.exists():
+            for entry in self.entries():
+                if str(entry.number) == self._journal.read_text().partition(" ")[0]:
+                    self.go_back_to(entry, exchange)
+            self._journal.unlink(missing_ok=True)
+
+    def go_back_to(self, entry: Entry, exchange: Exchange) -> None:
+        contents = self._contents(entry)
+        if contents is None:
+            raise self._refusal(entry, "is damaged")
+        if not entry.is_tried:
+            raise self._refusal(entry, "may be unfinished, since the agent had not accepted it yet")
+        wanted = {self._path(name): digest for name, digest in contents.files.items()}
+        paths = [path for path, digest in wanted.items() if not path.exists() or export.digest_of(path) != digest]
+        for shared in {file for other in self._others for file in models.files_of(other)}.intersection(paths):
+            raise self._refusal(entry, f"would replace {shared}, which the model of another exchange uses too")
+
+        def replace(note: Callable[[str], None]) -> None:
+            try:
+                self._unpack(entry, contents, paths)
+                with self._swapped(entry, paths):
+                    self._try(entry, contents)
+                    note(entry.digest)
+                if self._settings.notes_file not in wanted:
+                    self._settings.notes_file.unlink(missing_ok=True)
+            finally:
+                for path in wanted:
+                    _beside(path, _COMING).unlink(missing_ok=True)
+            for path in wanted:
+                _discard(path)
+
+        self._install(replace, hold=True)
+
+    def _unpack(self, entry: Entry, contents: Contents, paths: Sequence[Path]) -> None:
+        try:
+            with zipfile.ZipFile(self.file_of(entry)) as archive:
+                for n, name in enumerate(contents.files):
+                    if (path := self._path(name)) in paths:
+                        path.parent.mkdir(parents=True, exist_ok=True)
+                        member = archive.getinfo(_member(n, name))
+                        with archive.open(member) as source, _writing(_beside(path, _COMING)) as out:
+                            shutil.copyfileobj(source, out)
+                        _beside(path, _COMING).chmod(member.external_attr >> 16 & 0o777)
+        except (zipfile.BadZipFile, KeyError, EOFError) as error:
+            raise self._refusal(entry, "is damaged") from error
+
+    @contextmanager
+    def _swapped(self, entry: Entry, paths: Sequence[Path]) -> Iterator[None]:
+        """A function finds its files by itself, so it can be tried only in its place. A failure undoes the swap."""
+        was_half_done, swapped = self._journal.exists(), []
+        disk.replace(self._journal, f"{entry.number} {time.time()}".encode())
+        try:
+            for path in paths:
+                _discard(path)
+                if path.exists():
+                    with path.open("rb") as source, _writing(_beside(path, _GOING)) as out:
+                        shutil.copymode(path, _beside(path, _GOING))
+                        shutil.copyfileobj(source, out)
+                _beside(path, _COMING).replace(path)
+                swapped.append(path)
+                disk.sync_names(path)
+            yield
+        except Exception:
+            for path in swapped:
+                if _beside(path, _GOING).exists():
+                    _beside(path, _GOING).replace(path)
+                else:
+                    path.unlink(missing_ok=True)
+                disk.sync_names(path)
+            for path in paths:
+                _beside(path, _GOING).unlink(missing_ok=True)
+            if not was_half_done:
+                self._journal.unlink()
+            raise
+        self._journal.replace(self._last)
+        disk.sync_names(self._last)
+
+    def _try(self, entry: Entry, contents: Contents) -> None:
+        x, probe = self._settings, Probe(**contents.probe)
+        try:
+            with closing(models.load(x.model, x.preprocess, 1)) as network:
+                differs = probe.has_items(x.reference) and not probe.still_holds(network, x.reference)
+        except ProblemError as error:
+            raise self._refusal(entry, f"cannot be used ({error})") from error
+        if differs:
+            raise ProblemError(
+                f"With the files of model {entry.number}, {x.model.file} does not give what it gave then, so nothing "
+                "was put back. Its weights are in a file of which the agent does not know. Add that to files under "
+                "[model], so that later models are kept whole."
+            )
+
+
+def read_notes(file: Path) -> dict[str, Any] | None:
+    """Gives None if they are damaged."""
+    try:
+        return dict(json.loads(file.read_bytes()))
+    except FileNotFoundError:
+        return {}
+    except (ValueError, TypeError):
+        return None
+
+
+def _discard(path: Path) -> None:
+    """Deletes what a rollback has replaced there, unless a person may have written it."""
+    replaced = _beside(path, _GOING)
+    if path.suffix == ".py" and replaced.exists():
+        replaced.replace(_beside(path, f".before-rollback-{export.digest_of(replaced)[:8]}"))
+    replaced.unlink(missing_ok=True)
+
+
+def _member(n: int, name: str) -> str:
+    return f"{n}/{Path(name).name}"
+
+
+def _beside(path: Path, ending: str) -> Path:
+    return path.with_name(path.name + ending)
+
+
+@contextmanager
+def _writing(path: Path) -> Iterator[IO[bytes]]:
+    with path.open("wb") as file:
+        yield file
+        file.flush()
+        os.fsync(file.fileno())

@@ -1,0 +1,176 @@
+"""A site's own training command has holds and a rollback, as the built-in learner does."""
+
+import argparse
+import json
+import shutil
+import sys
+from contextlib import nullcontext, suppress
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from test_agent_probe import AT_IMPORT, TRAINING, with_function
+from test_agent_rollback import full_disk
+from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, without_cases
+
+from lab import agents
+from lab.cluster import Cluster
+from logitx._agent import agent, rollback, settings, status
+from logitx._agent.problems import ProblemError
+
+MODEL = "def predict(paths): return [[float(open('c2').read() or 9)] for _ in paths]"
+TRAIN = "sed -n 2p $LOGITX_CONSENSUS | cut -d, -f4 | tr -d '\\r\\n' >c2 && test ! -e fail && cp c2 twin"
+
+
+class Trainer(Network):
+    """Its model is the first item's label of c2, in two files. It uploads only c0."""
+
+    def __init__(self, cluster: Cluster, folder: Path, files: tuple[str, ...] = ("c2", "twin")) -> None:
+        super().__init__(cluster, folder, validated=False)
+        (folder / "model.py").write_text(MODEL)
+        model = f'python = "model.py:predict", classes = ["c0"], gives = "logits", files = {json.dumps(files)}'
+        without_cases(self, "own.json", f"model = {{ {model} }}\nlearn.command = {json.dumps(['sh', '-c', TRAIN])}")
+        self.settings = settings.load(folder / "site.toml")
+
+    def publish(self, lesson: int, teacher: str = HOSPITALS[0]) -> None:
+        self.teach([teacher], fault=lambda logits: np.full_like(logits, lesson / 4 - 3))
+
+    def learn(self, lesson: int, teacher: str = HOSPITALS[0]) -> int | None:
+        self.publish(lesson, teacher)
+        assert agent.run_once(self.settings), self.status()
+        return self.lesson()
+
+    def lesson(self) -> int | None:
+        p = (self.folder / "c2").read_text()
+        assert p == (self.folder / "twin").read_text(), "the files are of two models"
+        return round(4 * (np.log(float(p) / (1 - float(p))) + 3)) if p else None
+
+    def roll_back(self, to: int | None = None, *, resume: bool = False) -> None:
+        rollback.obey(self.settings, argparse.Namespace(exchange=None, list=False, to=to, resume=resume), print)
+
+    def status(self) -> str:
+        [x] = self.settings.exchanges
+        return status.describe(x, status.gather(x, just_ran=True), just_ran=True)
+
+
+@pytest.fixture
+def trainer(cluster: Cluster, tmp_path: Path) -> Trainer:
+    return Trainer(cluster, tmp_path)
+
+
+def test_a_sites_command_is_given_the_hospitals_labels_until_that_is_withdrawn(trainer: Trainer) -> None:
+    trainer.learn(1)
+    trainer.teach(HOSPITALS[:1], away=True)
+    assert [trainer.learn(lesson, CLINICS[0]) for lesson in (2, 3)] == [1, 1]
+    assert "holds back" in trainer.status()
+    trainer.cluster.run("site", "withdraw", HOSPITALS[0], "--exchange", trainer.exchange)
+    assert trainer.learn(4, CLINICS[0]) == 4
+    assert "rollback --list" in trainer.status()
+
+
+def test_a_rollback_that_would_mix_two_models_changes_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    trainer = Trainer(cluster, tmp_path, files=("twin",))
+    trainer.learn(1)
+    trainer.learn(12)
+    with pytest.raises(ProblemError, match="Add that to files"):
+        trainer.roll_back()
+    assert trainer.lesson() == 12
+    assert trainer.learn(3) == 3
+
+
+def test_a_rollback_that_was_killed_is_finished_and_no_source_is_lost(trainer: Trainer) -> None:
+    trainer.learn(1)
+    trainer.learn(2)
+    (trainer.folder / "model.py").write_text(f"{MODEL} # edited")
+    replace = Path.replace
+
+    def die(self: Path, target: Any) -> Path:
+        if Path(target).name == "twin":
+            raise KeyboardInterrupt
+        return replace(self, target)
+
+    with pytest.MonkeyPatch.context() as patch, suppress(KeyboardInterrupt):
+        patch.setattr(Path, "replace", die)
+        trainer.roll_back(1)
+    assert (trainer.folder / "twin").read_text() != (trainer.folder / "c2").read_text()
+    assert trainer.learn(3) == 1
+    assert [file.read_text() for file in trainer.folder.glob("*rollback*")] == [f"{MODEL} # edited"]
+
+
+def test_a_damaged_archive_is_not_put_back(trainer: Trainer) -> None:
+    trainer.learn(1)
+    weights, archive = (trainer.folder / "c2").read_bytes(), trainer.folder / "own.json.models/1.zip"
+    trainer.learn(2)
+    archive.write_bytes(archive.read_bytes().replace(weights, weights[::-1]))
+    with pytest.raises(ProblemError, match="is damaged"):
+        trainer.roll_back()
+    assert trainer.lesson() == 2
+
+
+@pytest.mark.parametrize("bound", [8, 1000])
+def test_a_model_that_is_put_back_is_as_old_as_it_was(cluster: Cluster, tmp_path: Path, bound: int) -> None:
+    clinic = with_function(cluster, tmp_path, AT_IMPORT, "--generation", "1ms", "--staleness-bound", bound)
+    clinic.set(f"learn.command = {json.dumps([sys.executable, '-c', TRAINING])}")
+    clinic.edit("site.toml", "[model]", '[model]\nfiles = ["checkpoints/best weights.bin"]')
+    clinic.once()
+    clinic.pass_generations(10)
+    (tmp_path / "trained").write_text("-3")
+    clinic.once()
+    agents.command(tmp_path, "rollback")
+    if bound < 10:
+        shutil.rmtree(next(tmp_path.glob("*.agent")))
+        assert "is stale" in clinic.once(ok=False)
+    else:
+        clinic.once()
+        assert clinic.version(1).probabilities[0, 0] == pytest.approx(1 / (1 + np.exp(-2)), abs=0.01)
+
+
+STEPS = ["teach"] * 3 + ["round"] * 4 + ["back"] * 2 + ["resume"] * 2 + ["fail", "away", "withdraw", "append"]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_commands_files_follow_a_small_model_of_the_rules(
+    trainer: Trainer, monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
+    monkeypatch.setattr("logitx._agent.earlier._SPANS_S", ())  # or midnight would keep a further model
+    rng, cluster = np.random.default_rng(seed), trainer.cluster
+    in_use = [trainer.learn(1)]
+    published: int | None = 1
+    lessons, struck_out, is_held, is_unfinished = 1, 0, False, False
+    for n, step in enumerate(rng.choice(STEPS, 40)):
+        print(step)
+        if step == "teach":
+            published = lessons = lessons + 1
+            trainer.publish(lessons)
+        elif step == "away":
+            trainer.teach(HOSPITALS[:1], away=True)
+            published = None
+        elif step == "withdraw":
+            for undo in ([], ["--undo"]):
+                cluster.run("site", "withdraw", HOSPITALS[0], "--exchange", trainer.exchange, *undo)
+            published, struck_out = None, lessons
+        elif step == "append":
+            cluster.run("exchange", "set", trainer.exchange, "--add-class", f"new{n}")
+        elif step == "resume":
+            trainer.roll_back(resume=True)
+            is_held = False
+        elif step == "fail":
+            (trainer.folder / "fail").touch()
+            assert agent.run_once(trainer.settings) == is_held
+            (trainer.folder / "fail").unlink()
+            is_unfinished = (trainer.folder / "c2").read_text() != (trainer.folder / "twin").read_text()
+        elif step == "round":
+            assert agent.run_once(trainer.settings), trainer.status()
+            if not is_held:
+                wanted = published or (last if (last := in_use[-1]) and last > struck_out else None)
+                in_use, is_unfinished = [*(model for model in in_use if model != wanted), wanted][-3:], False
+                assert ("holds back" in trainer.status()) == bool(wanted and not published)
+        else:
+            fault, is_done = rng.choice(["", "", "", "twin", "in-use.json"]), False
+            with full_disk(fault) if fault else nullcontext(), suppress(OSError, ProblemError):
+                trainer.roll_back()
+                in_use, is_held, is_unfinished, is_done = in_use if is_unfinished else in_use[:-1], True, False, True
+            assert is_done or fault or len(in_use) == 1
+        assert is_unfinished or trainer.lesson() == in_use[-1]
+        assert ("has been rolled back" in trainer.status()) == is_held
