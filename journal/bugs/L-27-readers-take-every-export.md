@@ -1,6 +1,6 @@
 # L-27. Three readers can take all of a node's exports
 
-State: open.
+State: fixed.
 
 **Found by** a reading of the page on security.
 
@@ -8,6 +8,20 @@ State: open.
 
 **Cause.** A node has three places for exports, and keeps none for the operator. Tokens have no budgets.
 
-**Fix.** None was tried.
+**Fix.** An administrator who has no export gets one beyond the three, and may be slow beside two slow readers. Readers keep all their places.
 
-**Test.** `TestReadersLeaveTheOperatorAPlaceForAnExport` is expected to fail. Requests and bytes have no test.
+A node serves 64 requests of one token at a time. Further ones wait for those, and none is refused for it. A request that sends nothing for a second gives up its turn, so dead connections hold nobody up.
+The scheduler's permits could not do this, since they cover only the making of lists and labels. A budget of requests or bytes a second was rejected: any figure would slow an honest student on a larger machine, and protect nobody on a smaller one.
+
+One token called a node on 800 connections, beside another on 8. These are single runs, on six shared cores.
+
+| route | the small token's answers a second, before and after | the large token's answers | its refusals |
+| --- | --- | --- | --- |
+| the generation | 512; 1,193 | 24,121; 9,589 | 0; 0 |
+| eight shards' labels | 481; 580 | 1,224; 1,885 | 2,093; 0 |
+
+**Cost.** Over 64 connections to one node gain a token nothing, as the first row shows.
+
+**What remains.** Totals are not limited. An answer that fits in its socket's buffer, 128 KiB, ends its turn at once. So on a full link, the share of such answers is bounded only by the port's limit on connections, until receipts are late and tokens are given equal shares.
+
+**Tests.** `TestReadersLeaveTheOperatorAPlaceForAnExport`, `TestSlowReadersLeaveASlowOperatorItsExport`, `TestMoreConnectionsGainATokenNoMoreOfALink` and `TestDeadConnectionsDoNotKeepTheirTokenWaiting`.

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -23,16 +21,47 @@ const (
 
 var errSlow = errors.New("the reader is slow, and the places for slow readers are taken")
 
+// places has one more for an administrator, if others have taken them all.
+type places struct {
+	most int
+
+	mu              sync.Mutex
+	taken, byAdmins int
+}
+
+func (p *places) take(holder Holder) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	isAdmin := holder.Role == string(wire.RoleAdmin)
+	if p.taken >= p.most && (!isAdmin || p.byAdmins > 0) {
+		return false
+	}
+	p.taken++
+	if isAdmin {
+		p.byAdmins++
+	}
+	return true
+}
+
+func (p *places) leave(holder Holder) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.taken--
+	if holder.Role == string(wire.RoleAdmin) {
+		p.byAdmins--
+	}
+}
+
 // Exports bounds the exports that a node serves at once.
 type Exports struct {
-	all, slow *semaphore.Weighted
+	all, slow places
 	// readers has the Holder of each reader that has an export. A reader gets only one, so that it cannot take every place.
 	readers sync.Map
 }
 
 // NewExports starts with none.
 func NewExports() *Exports {
-	return &Exports{all: semaphore.NewWeighted(maxExports), slow: semaphore.NewWeighted(maxSlowExports)}
+	return &Exports{all: places{most: maxExports}, slow: places{most: maxSlowExports}}
 }
 
 // Export is one of them, and the way to its reader.
@@ -53,7 +82,7 @@ func (e *Exports) Open(holder Holder, reader io.Writer, cut func()) (*Export, *w
 			return nil, wire.Refuse(wire.Overloaded, "this node is serving an export to this %s already", holder.Role)
 		}
 	}
-	if !e.all.TryAcquire(1) {
+	if !e.all.take(holder) {
 		e.readers.Delete(holder)
 		return nil, wire.Refuse(wire.Overloaded, "this node is serving %d exports already", maxExports)
 	}
@@ -68,7 +97,7 @@ func (x *Export) Write(b []byte) (int, error) {
 	allowed, began := x.credit+time.Duration(len(b))*time.Second/promptBytesPerS, time.Now()
 	mayGoOn := make(chan bool, 1)
 	late := time.AfterFunc(allowed, func() {
-		ok := x.of.slow.TryAcquire(1)
+		ok := x.of.slow.take(x.holder)
 		if !ok {
 			x.cut()
 		}
@@ -87,8 +116,8 @@ func (x *Export) Write(b []byte) (int, error) {
 // Close gives the export's place back.
 func (x *Export) Close() {
 	if x.slow {
-		x.of.slow.Release(1)
+		x.of.slow.leave(x.holder)
 	}
-	x.of.all.Release(1)
+	x.of.all.leave(x.holder)
 	x.of.readers.Delete(x.holder)
 }

@@ -2,15 +2,12 @@ package admission
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestReadersLeaveTheOperatorAPlaceForAnExport(t *testing.T) {
-	if knownbug.Expect(t, "L-27", "this node is serving 3 exports already") {
-		return
-	}
 	e := NewExports()
 	for reader := (Holder{Role: string(wire.RoleReader)}); reader.ID < maxExports; reader.ID++ {
 		if x, refusal := e.Open(reader, nil, nil); refusal == nil {
@@ -20,4 +17,16 @@ func TestReadersLeaveTheOperatorAPlaceForAnExport(t *testing.T) {
 	if _, refusal := e.Open(Holder{Role: string(wire.RoleAdmin)}, nil, nil); refusal != nil {
 		t.Errorf("the operator's export got %v", refusal)
 	}
+}
+
+func TestSlowReadersLeaveASlowOperatorItsExport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := NewExports()
+		for id, role := range []wire.Role{wire.RoleReader, wire.RoleReader, wire.RoleAdmin} {
+			x, _ := e.Open(Holder{Role: string(role), ID: uint32(id)}, paced(1), func() {})
+			if _, err := x.Write(make([]byte, 100)); err != nil {
+				t.Errorf("the %s's export got %v", role, err)
+			}
+		}
+	})
 }

@@ -28,6 +28,7 @@ type API struct {
 	node    *node.Node
 	gate    *admission.Gate
 	exports *admission.Exports
+	turns   admission.Turns
 	logins  *guard.Logins
 	log     *slog.Logger
 	mux     *http.ServeMux
@@ -47,7 +48,10 @@ type route struct {
 	handle  handler
 }
 
-const statusRoute = "GET /v1/status"
+const (
+	statusRoute  = "GET /v1/status"
+	uploadsRoute = "POST /v1/exchanges/{exchange}/uploads"
+)
 
 func (a *API) routes() []route {
 	const x = "/v1/exchanges/{exchange}"
@@ -75,7 +79,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/receipts/{id}/content", []wire.Role{wire.RoleSite, wire.RoleAdmin, wire.RoleAuditor}, a.content},
 		{"GET " + x + "/lost", []wire.Role{wire.RoleSite, wire.RoleAdmin, wire.RoleAuditor}, a.lost},
 
-		{"POST " + x + "/uploads", site, a.uploads},
+		{uploadsRoute, site, a.uploads},
 		{"POST " + x + "/lookups", site, a.lookups},
 		{"POST " + x + "/assignments", site, a.assignments},
 		{"POST " + x + "/models", site, a.models},
@@ -208,8 +212,15 @@ func advise(w http.ResponseWriter, advisesAll func() bool) {
 func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	answer := &response{ResponseWriter: w, api: a, caller: c, advisesAll: a.node.Health.Slow, memory: a.memory.Reserve(c.Account())}
 	defer answer.memory.Release()
-	if r.Method == http.MethodGet && c.Of != "" {
-		answer.read = r.Context()
+	answer.request = r.Context()
+	answer.isRead = r.Method == http.MethodGet && c.Of != ""
+	// Uploads have the gate, and nobody may keep an administrator waiting, not even a thief with the same token.
+	if c.Role != "" && c.Role != wire.RoleAdmin && rt.pattern != uploadsRoute {
+		answer.turn = a.turns.For(c.Account())
+		defer answer.turn.End()
+	}
+	if answer.holdTurn() != nil {
+		return wire.Refuse(wire.Unavailable, "the request was closed while it waited for others of its token")
 	}
 	return rt.handle(answer, r, c)
 }

@@ -27,19 +27,27 @@ type response struct {
 	memory admission.Reservation
 	// advisesAll may be nil.
 	advisesAll func() bool
-	// read is the request's context if it is a read of an exchange, for which no receipt waits. Otherwise it is nil.
-	read context.Context
+	request    context.Context
+	turn       admission.Turn
+	// isRead is true for a read of an exchange, for which no receipt waits.
+	isRead bool
 }
 
-// giveWay waits until a congested link has room for so many bytes of the answer. It fails once the caller has gone.
+func (w *response) holdTurn() error { return w.turn.Hold(w.request, w.api.node.Contact) }
+
+// giveWay waits until it is the request's turn, and a congested link has room for so many bytes of the answer.
+// It fails once the caller has gone.
 func giveWay(w http.ResponseWriter, bytes int) error {
 	// A site asks for the generation, and the like, before it uploads.
 	const smallBytes = 4 << 10
 	r, routed := w.(*response)
-	if !routed || r.read == nil || bytes < smallBytes {
+	if !routed || bytes < smallBytes {
 		return nil
 	}
-	return r.api.node.Health.GiveWay(r.read, r.caller.Account(), bytes)
+	if err := r.holdTurn(); err != nil || !r.isRead {
+		return err
+	}
+	return r.api.node.Health.GiveWay(r.request, r.caller.Account(), bytes)
 }
 
 // Unwrap is for http.ResponseController.
