@@ -70,6 +70,9 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 			if series, err = backup.BeginInSeries(path, isLocked); err != nil {
 				return err
 			}
+			if series.Leftovers != nil {
+				cmd.PrintErrf("logitx: an unfinished backup still takes room; delete it yourself: %v\n", series.Leftovers)
+			}
 			path = backup.NameInSeries(path, time.Now(), len(recipients) > 0)
 		}
 		show := console.Progress(cmd.ErrOrStderr())

@@ -25,7 +25,11 @@ func NameInSeries(dir string, now time.Time, encrypted bool) string {
 
 // A Series is what a folder had before a backup began. A run deletes nothing else, so of any runs at once,
 // the backup that is finished last stays, with no lock and whatever the clocks say.
-type Series struct{ backups []string }
+type Series struct {
+	backups []string
+	// Leftovers says why some files of killed runs could not be deleted. That is no reason to go without a backup.
+	Leftovers error
+}
 
 // BeginInSeries comes before a backup is saved. It frees the room that killed runs have taken.
 // isLocked says that no other run can be under way.
@@ -38,7 +42,7 @@ func BeginInSeries(dir string, isLocked bool) (s Series, err error) {
 		case match[1] == "":
 			s.backups = append(s.backups, path)
 		case isLocked || isAbandoned(entry):
-			err = errors.Join(err, remove(path))
+			s.Leftovers = errors.Join(s.Leftovers, remove(path))
 		}
 	}
 	return s, err
@@ -52,8 +56,11 @@ func (s Series) Prune(keep int) (err error) {
 	return err
 }
 
+// unlink is replaced by tests, which may run as root.
+var unlink = os.Remove
+
 func remove(path string) error {
-	if err := os.Remove(path); !errors.Is(err, os.ErrNotExist) { // another run may have been quicker
+	if err := unlink(path); !errors.Is(err, os.ErrNotExist) { // another run may have been quicker
 		return err
 	}
 	return nil

@@ -65,6 +65,16 @@ func TestWhatAKilledRunHasLeftGoesBeforeTheNextNeedsItsRoom(t *testing.T) {
 	}
 }
 
+func TestALeftoverThatCannotBeDeletedStopsNoBackup(t *testing.T) {
+	dir := t.TempDir()
+	touch(t, NameInSeries(dir, time.Now(), true)+".partial-1")
+	unlink = func(string) error { return os.ErrPermission }
+	defer func() { unlink = os.Remove }()
+	if series, err := BeginInSeries(dir, true); err != nil || series.Leftovers == nil {
+		t.Errorf("the backup gets the error %v, and the warning %v", err, series.Leftovers)
+	}
+}
+
 func touch(t *testing.T, path string) {
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		t.Fatal(err)
