@@ -49,7 +49,10 @@ refused, and those that were accepted count until they are stale.`,
 	// that has only a vendor's model could then not contribute. Turn it on if the patients or the labels have changed, and those
 	// models have not. See journal/site-agent.md.
 	forbid := f.Bool("forbid-fixed-models", false, "refuse the uploads of fixed models; --forbid-fixed-models=false allows them again")
-	cmd.MarkFlagsOneRequired("staleness-bound", "half-life", "generation", "horizon", "window", "add-class", "shards", "site-quota", "archives", "forbid-fixed-models")
+	f.BoolVar(&change.ConfirmRepeated, "confirm-repeated", false, "after a restore with no list: all lost classes, shards and validation sets are back as they were")
+	f.BoolVar(&change.SettleGeneration, "settle-generation", false, "after a restore with no list: stop waiting for sites that may have seen a later generation")
+	cmd.MarkFlagsOneRequired("staleness-bound", "half-life", "generation", "horizon", "window", "add-class", "shards", "site-quota", "archives", "forbid-fixed-models",
+		"confirm-repeated", "settle-generation")
 	asJSON := jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		zero := firstZero(cmd, map[string]bool{
@@ -79,8 +82,16 @@ refused, and those that were accepted count until they are stale.`,
 		if len(change.AddClasses) > 0 && changed.ValidationSet != "" {
 			cmd.PrintErrln(`logitx: no model is calibrated in a new class until "logitx exchange replace-validation" brings labels for it, and no class is protected until the audit has some too`)
 		}
+		warnOfUnconfirmed(cmd, changed)
 		return printExchange(cmd.OutOrStdout(), changed, *asJSON)
 	})
+}
+
+func warnOfUnconfirmed(cmd *cobra.Command, x wire.Exchange) {
+	if x.UnconfirmedAppends != nil {
+		cmd.PrintErrf("logitx: some sites cannot tell what was appended since the restore from what it may have undone, so their uploads for that wait\n"+
+			"Next: if nothing has taken the place of other classes or items, run \"logitx exchange set %s --confirm-repeated\"\n", x.Name)
+	}
 }
 
 func exchangeDeleteCommand() *cobra.Command {

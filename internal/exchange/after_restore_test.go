@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestWithdrawnUploadsStayEndedAndTheirModelsLaterShardsCount(t *testing.T) {
@@ -264,16 +263,6 @@ func TestAListBringsBackTheGeneration(t *testing.T) {
 	c.send("site-0", 0, 2, 9, "")
 }
 
-func TestAStaleUploadWithNoProofIsRefusedAfterARestoreWithNoList(t *testing.T) {
-	if knownbug.Expect(t, "L-8", `gets "" and not "stale"`) {
-		return
-	}
-	lost := newCluster(t, wire.Level2)
-	backup := lost.backup()
-	lost.pass(8)
-	lost.restore(backup, nil).send("site-0", 0, 1, 1, wire.Stale)
-}
-
 func TestStaleStaysStaleIfTheBoundChangesBeforeTheRecall(t *testing.T) {
 	bounding := func(bound uint32) exchange.AdminOp { return changing(wire.ExchangeChange{StalenessBound: &bound}) }
 	for _, level := range []wire.Level{wire.Level1, wire.Level2} {
@@ -288,6 +277,8 @@ func TestStaleStaysStaleIfTheBoundChangesBeforeTheRecall(t *testing.T) {
 			c.must("x", bounding(20))
 			c.show("site-0", lost.proof())
 			c.send("site-0", 0, 1, 8, wire.Stale)
+			c.call("site-0", lost.proof())
+			c.call("site-1", lost.proof())
 			c.send("site-0", 0, 2, 9, "")
 		}
 	}
@@ -344,16 +335,16 @@ func TestAProofGoesNoFurtherThanTheLostTimeAllows(t *testing.T) {
 	}
 }
 
-// undoQuickPhase restores a backup from before a shorter period, in which each site saw another generation last.
+// undoQuickPhase restores a backup from before a shorter period, in which each site saw so many generations more than the one before.
 // All the sites connect whenever refused is called, which counts those that must wait.
-func undoQuickPhase(t *testing.T) (c *cluster, refused func() int) {
+func undoQuickPhase(t *testing.T, steps ...int) (c *cluster, refused func() int) {
 	lost := newCluster(t, wire.Level2)
 	lost.must("x", changing(wire.ExchangeChange{GenerationPeriod: wire.Duration(time.Hour)}))
 	backup := lost.backup()
 	lost.must("x", changing(wire.ExchangeChange{GenerationPeriod: wire.Duration(time.Second)}))
 	var proofs []wire.Seen
-	for range lost.x().Sites {
-		lost.pass(10)
+	for _, step := range steps {
+		lost.pass(step)
 		proofs = append(proofs, lost.proof())
 	}
 	c = lost.restore(backup, nil)
@@ -371,16 +362,13 @@ func undoQuickPhase(t *testing.T) (c *cluster, refused func() int) {
 }
 
 func TestNoSiteWaitsOnceAllHaveShownTheirProofs(t *testing.T) {
-	if knownbug.Expect(t, "OPS-25", "1 of the sites must wait") {
-		return
-	}
-	if _, refused := undoQuickPhase(t); refused() > 0 {
+	if _, refused := undoQuickPhase(t, 10, 10, 10); refused() > 0 {
 		t.Errorf("%d of the sites must wait", refused())
 	}
 }
 
 func TestSitesThatAwaitBackingAreCountedUntilThePeriodIsRepeated(t *testing.T) {
-	c, refused := undoQuickPhase(t)
+	c, refused := undoQuickPhase(t, 0, 0, 30)
 	want := refused()
 	if sites, highest := c.x().AwaitingBacking(); sites != want || highest != 31 {
 		t.Errorf("%d sites are refused, and %d are said to wait for generation %d", want, sites, highest)

@@ -33,3 +33,10 @@ func (e *Exchange) MayHaveLostSet(name string) bool {
 	return isResumedAtLevel2 && e.Awaited == nil && e.Validation.Serial == e.Resumed.ValidationSerial &&
 		!slices.ContainsFunc(e.TestedValidation().Earlier, func(set NamedLabels) bool { return set.Name == name })
 }
+
+// AwaitUnknownSet is the refusal of such a set, for a client that cannot tell.
+func (e *Exchange) AwaitUnknownSet(name string) *wire.Refusal {
+	refusal := wire.Refuse(wire.Unavailable, "exchange %s has no validation set %.80q, but a restore may have undone it", e.Name, name)
+	refusal.Next = `wait until the operator has repeated "logitx exchange replace-validation", or run "logitx exchange set --confirm-repeated"`
+	return refusal
+}

@@ -112,6 +112,9 @@ type Progress struct {
 	// These are empty below level 2, and until a restore or an override. Awaited is replaced, never modified.
 	GivenBack GivenBack   `json:",omitzero"`
 	Awaited   *AwaitedSet `json:",omitempty"`
+	// These are empty but after a restore with no list from level 2.
+	Unsettled   Unsettled   `json:",omitzero"`
+	Unconfirmed Unconfirmed `json:",omitzero"`
 	// Identity is 0 if the exchange was created at level 0.
 	Identity wire.Mark `json:",omitempty"`
 	// Protected says that the audit protects every class: see reviewProtection.
@@ -137,6 +140,7 @@ func (e *Exchange) Describe() wire.Exchange {
 	return wire.Exchange{
 		Settings: settings, Generation: e.Clock(), Earlier: e.Earlier, Manifest: e.Manifest, ExtendedManifest: e.ExtendedManifest,
 		EarlierManifests: e.earlierManifests(), LengthenedIn: e.LengthenedIn,
+		UnconfirmedAppends: e.UnconfirmedAppends(), ReturnedTo: e.GivenBack.Below,
 		AwaitedValidationSet: cmp.Or(e.Awaited, new(AwaitedSet)).Name,
 		ValidationItems:      uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
 		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,

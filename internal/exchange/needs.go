@@ -13,6 +13,8 @@ func (s *State) CheckLevel(a *AdminOp) *wire.Refusal {
 		return s.Require(wire.Level1, "changing a site's kind or region")
 	case a.Amend != nil && a.Amend.Mute != nil:
 		return s.Require(wire.Level1, "muting a site")
+	case a.Change != nil && (a.Change.SettleGeneration || a.Change.ConfirmRepeated):
+		return s.Require(wire.Level2, "ending a wait after a restore")
 	case a.Change != nil && a.Change.SmallCopy != nil:
 		return s.Require(wire.Level1, "pinning a small copy of the items")
 	case a.Change != nil && changesConfig(a.Change):

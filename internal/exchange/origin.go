@@ -78,36 +78,57 @@ func (e *Exchange) noteFixed(u *Upload) {
 const (
 	flagFixed = 1 << iota
 	flagMarksFollow
+	// The rest is for level 2. A varint follows flagReplaces, before any marks.
+	flagReplaces
+	flagHidesReceipt
 )
 
 const marksBytes = 2 * 8
 
-func appendMadeFor(b []byte, f, before wire.MadeFor) []byte {
-	var flags byte
-	if f.Fixed {
-		flags = flagFixed
+func appendOrigin(b []byte, u *Upload, before wire.MadeFor) []byte {
+	flagsAt := len(b)
+	b = append(b, 0)
+	if u.For.Fixed {
+		b[flagsAt] |= flagFixed
 	}
-	if f.Identity == before.Identity && f.Reference == before.Reference {
-		return append(b, flags)
+	if u.HidesReceipt {
+		b[flagsAt] |= flagHidesReceipt
 	}
-	b = binary.LittleEndian.AppendUint64(append(b, flags|flagMarksFollow), uint64(f.Identity))
-	return binary.LittleEndian.AppendUint64(b, uint64(f.Reference))
+	if u.Replaces != 0 {
+		b[flagsAt] |= flagReplaces
+		b = binary.AppendUvarint(b, u.Replaces)
+	}
+	if u.For.Identity == before.Identity && u.For.Reference == before.Reference {
+		return b
+	}
+	b[flagsAt] |= flagMarksFollow
+	b = binary.LittleEndian.AppendUint64(b, uint64(u.For.Identity))
+	return binary.LittleEndian.AppendUint64(b, uint64(u.For.Reference))
 }
 
-func cutMadeFor(b []byte, before wire.MadeFor) (f wire.MadeFor, rest []byte, ok bool) {
-	if len(b) == 0 || b[0] > flagFixed|flagMarksFollow {
-		return f, nil, false
+func cutOrigin(b []byte, u *Upload, before wire.MadeFor) (rest []byte, ok bool) {
+	if len(b) == 0 || b[0] > flagFixed|flagMarksFollow|flagReplaces|flagHidesReceipt {
+		return nil, false
 	}
 	flags, rest := b[0], b[1:]
-	f = before
-	f.Fixed = flags&flagFixed != 0
+	u.For = before
+	u.For.Fixed = flags&flagFixed != 0
+	u.HidesReceipt = flags&flagHidesReceipt != 0
+	if flags&flagReplaces != 0 {
+		version, size := binary.Uvarint(rest)
+		if size <= 0 {
+			return nil, false
+		}
+		u.Replaces = version
+		rest = rest[size:]
+	}
 	if flags&flagMarksFollow == 0 {
-		return f, rest, true
+		return rest, true
 	}
 	if len(rest) < marksBytes {
-		return f, nil, false
+		return nil, false
 	}
-	f.Identity = wire.Mark(binary.LittleEndian.Uint64(rest))
-	f.Reference = wire.Mark(binary.LittleEndian.Uint64(rest[8:]))
-	return f, rest[marksBytes:], true
+	u.For.Identity = wire.Mark(binary.LittleEndian.Uint64(rest))
+	u.For.Reference = wire.Mark(binary.LittleEndian.Uint64(rest[8:]))
+	return rest[marksBytes:], true
 }

@@ -167,6 +167,7 @@ func describeAll(c *cluster) map[string]any {
 		x := e.Describe()
 		// The labels are secret, and so is the key of the proofs.
 		x.Incarnation, x.Proof, x.ValidationSet, x.ValidationItems, x.AwaitedValidationSet = 0, 0, "", 0, ""
+		x.ReturnedTo = 0 // it tells of the restore itself
 		all[e.Name], all[e.Name+" exclusions"] = x, e.Exclusions()
 		for id, site := range e.Sites {
 			d, line := e.DescribeSite(uint32(id)), e.Weigh(uint32(id), 1)

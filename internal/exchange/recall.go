@@ -19,6 +19,7 @@ import (
 // So every generation is given out with a proof, under a key that a backup has too. One caller that shows a proof takes
 // the exchange straight back to that generation. Whoever has a backup can forge one, so it goes no further than the lost time allows.
 // The period may have been shortened in that time too. So from level 2 a site's proof beyond that is a claim, and the site waits for others.
+// Once enough of them have shown that there was a shorter period, a single proof counts again.
 //
 // A client that keeps no proofs can only claim a generation. Claims move the exchange if enough sites make them, and no
 // further than the time since the backup allows.
@@ -30,6 +31,8 @@ type RecallGeneration struct {
 	Seen wire.Seen
 	// Time is for the audit log, from level 2.
 	Time time.Time `json:",omitzero"`
+	// PeriodWasShorter says that the proposer has found hadShorterPeriod to be true, so that the proof needs no backing.
+	PeriodWasShorter bool `json:",omitempty"`
 }
 
 // Resumed is the point from which an exchange went on at the last restore or override.
@@ -83,6 +86,11 @@ func (s *State) noteResumption(g *Genesis) {
 	}
 	for _, e := range s.Exchanges {
 		e.resume(max(e.Generation, e.mostReached()), atS)
+		if g.LacksRecords && s.Level >= wire.Level2 && !e.Deleted {
+			e.unsettle(g.Incarnation)
+			e.Unconfirmed = cmp.Or(e.Unconfirmed, e.presentCounts())
+			e.saveProgress()
+		}
 	}
 }
 
@@ -112,6 +120,9 @@ func (e *Exchange) needsBacking(seen wire.Seen) bool {
 		seen.Generation <= e.mostReachedAt(quickestGenerationMs) && e.Proves(seen)
 }
 
+// hadShorterPeriod is true once the sites have together taken the exchange further than its known periods allow.
+func (e *Exchange) hadShorterPeriod() bool { return e.GivenBack.Below > e.mostReached() }
+
 // CheckBacked refuses a caller with such a proof, for whom the generation would otherwise fall.
 func (s *State) CheckBacked(by Principal, seen wire.Seen) *wire.Refusal {
 	e := s.recallingExchange(by)
@@ -125,7 +136,7 @@ func (s *State) CheckBacked(by Principal, seen wire.Seen) *wire.Refusal {
 
 // AwaitingBacking counts the sites that CheckBacked refuses, and gives the highest generation that they have proved.
 func (e *Exchange) AwaitingBacking() (sites int, highest uint32) {
-	if e.state.Level < wire.Level2 {
+	if e.state.Level < wire.Level2 || e.hadShorterPeriod() {
 		return 0, 0
 	}
 	explained := max(e.Generation, e.mostReached())
@@ -141,9 +152,12 @@ func (e *Exchange) mostReachedAt(periodMs uint64) uint32 {
 	if e.Resumed.Generation == 0 {
 		return 0
 	}
+	return uint32(min(uint64(e.Resumed.Generation)+1+e.lostMs(e.state.Incarnation)/periodMs, math.MaxUint32))
+}
+
+func (e *Exchange) lostMs(incarnation uint32) uint64 {
 	const roundingS = 1
-	lostMs := 1000 * (uint64(e.state.Incarnation-min(e.state.Incarnation, e.Resumed.AtS)) + roundingS)
-	return uint32(min(uint64(e.Resumed.Generation)+1+lostMs/periodMs, math.MaxUint32))
+	return 1000 * (uint64(incarnation-min(incarnation, e.Resumed.AtS)) + roundingS)
 }
 
 // shortestPeriod is the shortest since the exchange was resumed. Nothing says for how long the lost incarnation had which.
@@ -166,7 +180,7 @@ func (s *State) RecallFor(by Principal, seen wire.Seen, clock func() time.Time) 
 	if e == nil || seen.Generation <= e.Generation {
 		return nil
 	}
-	c := &RecallGeneration{By: by, Seen: seen}
+	c := &RecallGeneration{By: by, Seen: seen, PeriodWasShorter: e.needsBacking(seen) && e.hadShorterPeriod()}
 	if most := e.mostReached(); seen.Generation > most && e.Proves(seen) && !e.needsBacking(seen) {
 		c.Seen = wire.Seen{Generation: most, Proof: e.proofOf(most)}
 	}
@@ -194,6 +208,9 @@ func (s *State) WouldRecall(c *RecallGeneration) bool {
 	if e == nil {
 		return false
 	}
+	if c.PeriodWasShorter {
+		return e.needsBacking(c.Seen)
+	}
 	if !e.isClaim(c.Seen) {
 		return c.Seen.Generation > e.Generation && e.Proves(c.Seen) && (s.Level < wire.Level2 || e.MayHaveReached(c.Seen.Generation))
 	}
@@ -208,7 +225,7 @@ func (s *State) recallGeneration(c *RecallGeneration) {
 		return
 	}
 	e, generation := s.Exchanges[c.By.Exchange], c.Seen.Generation
-	if e.isClaim(c.Seen) {
+	if e.isClaim(c.Seen) && !c.PeriodWasShorter {
 		e.Sites[c.By.ID].ClaimedGeneration = generation
 		e.saveSite(c.By.ID)
 		generation = e.highestBacked(generation)

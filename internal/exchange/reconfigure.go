@@ -74,6 +74,10 @@ func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
 	}
 	if len(next.Classes) > len(e.Classes) {
 		next.ClassCounts = append(slices.Clip(e.ClassCounts), uint32(len(e.Classes)))
+		// The undone classes may have come in other steps, and the sites' uploads have those widths.
+		for count := len(e.Classes) + 1; e.IsUnconfirmed() && count < len(next.Classes); count++ {
+			next.ClassCounts = append(next.ClassCounts, uint32(count))
+		}
 	}
 	next.Appended += uint32(len(next.Classes)-len(e.Classes)) + next.Shards - e.Shards
 	done = e.adopt(next)

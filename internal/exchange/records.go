@@ -33,6 +33,7 @@ type siteRecord struct {
 	// FrozenScores are on validation sets that have been replaced, so the site cannot have them made again.
 	FrozenScores          []listedScore `json:",omitempty"`
 	WithdrawnBelowVersion uint64        `json:",omitempty"`
+	FirstNumbered         FirstNumbered `json:",omitzero"`
 	// InMarks says that the site is withdrawn and the withdrawal marks show it, which they do not of a correction.
 	InMarks bool `json:",omitempty"`
 }
@@ -57,6 +58,7 @@ func (p Progress) withLocal(own Progress) Progress {
 	p.Key = own.Key
 	p.StartedMs = own.StartedMs
 	p.Resumed, p.GivenBack = own.Resumed, own.GivenBack
+	p.Unsettled = own.Unsettled
 	p.FirstBucket, p.NextToFree = own.FirstBucket, own.NextToFree
 	p.CrowdedIn, p.CrowdedFor = own.CrowdedIn, own.CrowdedFor
 	p.QualityRecords, p.LastCalibration = own.QualityRecords, own.LastCalibration
@@ -81,13 +83,14 @@ func (s *Site) record() siteRecord {
 	return siteRecord{
 		Place: Place{s.pool, s.group}, PositivesCap: s.PositivesCap, OwnQuotaBytes: s.OwnQuotaBytes,
 		Mutes: s.Mutes, DroppedClasses: s.DroppedClasses, WithdrawnUploads: s.WithdrawnUploads, InMarks: s.Withdrawn,
-		WithdrawnBelowVersion: s.WithdrawnBelowVersion,
+		WithdrawnBelowVersion: s.WithdrawnBelowVersion, FirstNumbered: s.FirstNumbered,
 	}
 }
 
 // keptIn gives a profile with all that the record has.
 func (r siteRecord) keptIn(p Profile) Profile {
 	p.Place, p.WithdrawnBelowVersion = &r.Place, r.WithdrawnBelowVersion
+	p.FirstNumbered = r.FirstNumbered
 	p.PositivesCap, p.OwnQuotaBytes = r.PositivesCap, r.OwnQuotaBytes
 	p.Mutes, p.DroppedClasses, p.WithdrawnUploads = r.Mutes, r.DroppedClasses, r.WithdrawnUploads
 	return p

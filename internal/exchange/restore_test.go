@@ -111,7 +111,7 @@ func (c *cluster) works(token string) bool {
 	return known && c.state.Recognise(p) == nil
 }
 
-// sendAs sends an upload with a token.
+// sendAs sends an upload with a token, as a node does.
 func (c *cluster) sendAs(token wire.Digest, u exchange.Upload) wire.Reason {
 	p, known := c.state.Principal(token)
 	if !known {
@@ -119,6 +119,9 @@ func (c *cluster) sendAs(token wire.Digest, u exchange.Upload) wire.Reason {
 	}
 	u.Exchange, u.Site, u.Serial = p.Exchange, p.ID, p.Serial
 	u.Digest = digestOf(p.Name, u.Shard, u.Revision)
+	if refusal := c.state.PutOff(&u, false); refusal != nil && c.state.Judge(&u) == (exchange.Verdict{}) {
+		return refusal.Reason
+	}
 	return reasonOf(c.apply(exchange.Command{Record: &exchange.Record{StampMs: c.state.ClockMs, Uploads: []exchange.Upload{u}}}).Verdicts[0].Refusal)
 }
 
@@ -172,6 +175,7 @@ func (c *cluster) restore(b backupOf, list *wire.Revocations) *cluster {
 	next, genesis := c.succeededBy(b, list)
 	genesis.Incarnation--
 	genesis.AdminTokenHash, genesis.Provisional, genesis.Level = digestOf("admin", genesis.Incarnation), true, wire.Level2
+	genesis.LacksRecords = list == nil || list.Level < wire.Level2
 	next.apply(exchange.Command{Genesis: genesis})
 	if list != nil {
 		plan := func(h *harness) {

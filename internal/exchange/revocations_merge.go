@@ -110,6 +110,9 @@ func (m *merge) exchange(x listedExchange) {
 	e = m.Exchanges[e.ID]
 	if x.record != nil {
 		m.progress(e, x.record)
+	} else if x.Settings != nil && e.IsUnconfirmed() {
+		e.Unconfirmed = e.presentCounts()
+		e.saveProgress()
 	}
 	m.members(e, x)
 	switch {
@@ -283,6 +286,9 @@ func (e *Exchange) mergeWithdrawals(id uint32, later wire.Access, r siteRecord, 
 		e.withdraw(id)
 	}
 	site.WithdrawnBelowVersion = max(site.WithdrawnBelowVersion, r.WithdrawnBelowVersion)
+	if r.FirstNumbered.Floor > site.FirstNumbered.Floor {
+		site.FirstNumbered = r.FirstNumbered
+	}
 	if isUnmarked {
 		e.markWithdrawal(id)
 	}

@@ -48,7 +48,25 @@ func (e *Exchange) change(c *wire.ExchangeChange) (string, *wire.Refusal) {
 	if changesConfig(c) {
 		done = append(done, e.changeConfig(c)...)
 	}
+	done = append(done, e.state.Exchanges[e.ID].endWaits(c)...)
 	return strings.Join(done, "; "), nil
+}
+
+// endWaits is the part of a change that follows a restore. It returns words for the audit log.
+func (e *Exchange) endWaits(c *wire.ExchangeChange) (done []string) {
+	if c.SettleGeneration && e.Unsettled.From != 0 {
+		e.settle()
+		done = append(done, fmt.Sprintf("settled the generation at %d", e.Generation))
+	}
+	if c.ConfirmRepeated && e.IsUnconfirmed() {
+		e.Unconfirmed = Unconfirmed{}
+		e.LengthenedIn = 0
+		done = append(done, "confirmed that the changes which a restore had undone have been repeated")
+	}
+	if len(done) > 0 {
+		e.saveProgress()
+	}
+	return done
 }
 
 // quotaUnlessGiven is the quota after a change that names none. A default one grows with the shards and classes, which level 1 overlooks.

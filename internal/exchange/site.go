@@ -68,12 +68,14 @@ type Profile struct {
 	LostReceipts uint64 `json:",omitempty"`
 	// ClaimedGeneration is the latest that it has claimed, with no proof, to have seen before a restore or an override.
 	ClaimedGeneration uint32 `json:",omitempty"`
+	Heard             Heard  `json:",omitzero"`
 	// DroppedClasses are those that it has taught, and of which its slots may have no trace.
 	DroppedClasses []uint16 `json:",omitempty"`
 	// WithdrawnUploads, from level 2, are those that it had at any withdrawal.
 	WithdrawnUploads UploadSet `json:",omitempty"`
 	// WithdrawnBelowVersion is as in wire.Site.
-	WithdrawnBelowVersion uint64 `json:",omitempty"`
+	WithdrawnBelowVersion uint64        `json:",omitempty"`
+	FirstNumbered         FirstNumbered `json:",omitzero"`
 	// ScoresTakenBack counts those of the exchange's GivenBack that it has used.
 	ScoresTakenBack uint64 `json:",omitempty"`
 	// Mutes is by class.

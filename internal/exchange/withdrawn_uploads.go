@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -50,9 +51,41 @@ func (e *Exchange) findWithdrawnUploads() {
 	}
 }
 
+// FirstNumbered is the first revision that a site was given in the incarnation whose versions are above Floor.
+// No upload from that revision on can have had a receipt in an earlier one.
+type FirstNumbered struct{ Floor, Revision uint64 }
+
+func (s *State) noteFirstNumbered(c *RegisterModels, numbered []wire.Numbered) {
+	first := slices.IndexFunc(numbered, func(n wire.Numbered) bool { return !n.Known })
+	if !c.AreNew || first < 0 {
+		return
+	}
+	e := s.Exchanges[c.By.Exchange]
+	site := e.testedSite(c.By.ID)
+	boundsWithdrawal := site.WithdrawnBelowVersion != 0 && site.FirstNumbered.Floor >= site.WithdrawnBelowVersion
+	if site.FirstNumbered.Floor < s.versionFloor() && !boundsWithdrawal {
+		site.FirstNumbered = FirstNumbered{Floor: s.versionFloor(), Revision: numbered[first].Revision}
+		e.saveSite(c.By.ID)
+	}
+}
+
+// hadEndedReceipt is true of an undone upload whose site has been withdrawn since. If the client does not say which
+// uploads had a receipt, the withdrawal ends all those of the models that may have had one.
+func (e *Exchange) hadEndedReceipt(u *Upload) bool {
+	if u.Replaces == 0 && !u.HidesReceipt {
+		return false
+	}
+	site := e.testedSite(u.Site)
+	if u.Replaces != 0 {
+		return u.Replaces < site.WithdrawnBelowVersion
+	}
+	first := site.FirstNumbered
+	return site.WithdrawnBelowVersion != 0 && (first.Floor < site.WithdrawnBelowVersion || u.Revision < first.Revision)
+}
+
 // checkNotWithdrawn gives a reason at which clients of every release drop the upload. At "withdrawn" they would keep it.
 func (e *Exchange) checkNotWithdrawn(u *Upload) *wire.Refusal {
-	if !e.Sites[u.Site].WithdrawnUploads.has(u.Shard, u.Revision) {
+	if !e.Sites[u.Site].WithdrawnUploads.has(u.Shard, u.Revision) && !e.hadEndedReceipt(u) {
 		return nil
 	}
 	refusal := wire.Refuse(wire.Superseded, "a withdrawal of the site had ended revision %d of shard %d before the cluster was restored", u.Revision, u.Shard)

@@ -54,7 +54,7 @@ func (b *batch) detach(uploads []*Upload) {
 
 // copyFor gives an upload that may outlive this one's content. The rules must judge the two alike.
 func (u *Upload) copyFor(sink Sink) *Upload {
-	c := &Upload{record: u.record, madeFor: u.madeFor, stored: slices.Clone(u.stored), contentBytes: u.contentBytes, sink: sink}
+	c := &Upload{record: u.record, origin: u.origin, stored: slices.Clone(u.stored), contentBytes: u.contentBytes, sink: sink}
 	c.record.Positives = slices.Clone(u.record.Positives) // it points into the content
 	return c
 }

@@ -39,7 +39,7 @@ func (r *resender) sendTo(n *testNode) (reason wire.Reason) {
 		answers := make(answerChannel, 1)
 		u := new(node.Upload)
 		u.Init(r.site.Principal, 1, wire.Frame{Revision: r.revision, Content: r.content()}, answers)
-		u.SetMadeFor(r.site.For)
+		u.SetOrigin(&r.site, 0)
 		n.Submit(u)
 		a := <-answers
 		if a.refusal == nil {

@@ -40,6 +40,21 @@ func (n *Node) Recall(c Caller, seen wire.Seen) error {
 	return cmp.Or(err, asError(unbacked))
 }
 
+// Hear notes a site's call while its exchange's generation is unsettled. It follows Recall. hasTold is as in exchange.HearSite.
+func (n *Node) Hear(c Caller, hasTold bool) error {
+	command := exchange.HearSite{By: c.Principal, HasTold: hasTold, Seen: c.Seen}
+	var isNews bool
+	n.Machine.View(func(s *exchange.State) { isNews = s.WouldHear(&command) })
+	if !isNews {
+		return nil
+	}
+	if err := n.Ready(); err != nil {
+		return err
+	}
+	_, err := n.decide(exchange.Command{HearSite: new(command)})
+	return err
+}
+
 // onlyClaims is true of a site that may have no proof which the exchange knows, so that its lookups have to speak for it.
 func (c Caller) onlyClaims(e *exchange.Exchange) bool {
 	return c.For.Identity == 0 || e.HasLostItsKey()

@@ -50,6 +50,15 @@ func (n *Node) restoreNotes() (lines []string) {
 				lines = append(lines, fmt.Sprintf(`A restore has undone the validation set %s of exchange %s, and its models' uploads wait. `+
 					`Give it again with "logitx exchange replace-validation %[2]s --set %[1]s".`, e.Awaited.Name, e.Name))
 			}
+			if highest := e.MayReturnTo(); highest != 0 {
+				lines = append(lines, fmt.Sprintf(`A restore has put exchange %s back to generation %d, and it may have reached %d. Uploads that would be stale by then wait, `+
+					`for at most 11 minutes from the first site's call. If you know that it got no further, run "logitx exchange set %[1]s --settle-generation".`,
+					e.Name, e.Generation, highest))
+			}
+			if e.IsUnconfirmed() {
+				lines = append(lines, fmt.Sprintf(`Exchange %s was restored with no list from level 2, so some sites wait if they use later classes, shards or validation sets. `+
+					`Once you have repeated any such changes exactly, run "logitx exchange set %[1]s --confirm-repeated".`, e.Name))
+			}
 			if sites, highest := e.AwaitingBacking(); sites > 0 {
 				lines = append(lines, fmt.Sprintf(`A restore has put exchange %s back to generation %d, and it refuses %d of its sites, which had seen up to %d. `+
 					`If you had shortened its period since the backup, repeat that with "logitx exchange set %[1]s --generation". You may lengthen it again at once.`,

@@ -49,6 +49,9 @@ func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet
 			refusal = e.CheckValidationSet(name)
 			if refusal != nil && e.MayHaveLostSet(name) {
 				refusal.With("may_be_undone", 1)
+				if c.IsEarlierClient && e.IsUnconfirmed() { // which does not know that number, and would drop the predictions
+					refusal = e.AwaitUnknownSet(name)
+				}
 			}
 		}
 		return asError(refusal)
@@ -57,6 +60,21 @@ func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet
 		err = n.current(read)
 	}
 	return set, shape, earlier, err
+}
+
+// checkScoredClasses is exchange.AwaitConfirmation for a model that is to be scored.
+func (n *Node) checkScoredClasses(c Caller, classes int) error {
+	check := func(s *exchange.State) error {
+		e, refusal := c.enter(s)
+		if refusal == nil {
+			refusal = e.AwaitConfirmation(0, classes)
+		}
+		return asError(refusal)
+	}
+	if c.HasCompared || n.passesLocally(check) {
+		return nil
+	}
+	return n.current(check)
 }
 
 // passesLocally runs f on this node's own state, which may be out of date. So its error is no answer for a caller.
@@ -69,6 +87,9 @@ func (n *Node) passesLocally(f func(*exchange.State) error) bool {
 // The model's uploads wait for the answer, so it passes through the ledger only once. A new score does so by its command.
 // A retry, a refusal, and a model that inherits its site's last score pass a barrier instead, and cost no fit.
 func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f wire.Frame) (wire.SiteStatus, error) {
+	if err := n.checkScoredClasses(c, f.Content.Classes(shape.Items)); err != nil {
+		return wire.SiteStatus{}, err
+	}
 	request := exchange.ScoreRequest{
 		By: c.Principal, ValidationSerial: set.Serial,
 		Revision: f.Revision, Generation: f.Content.Generation(), Digest: f.Content.Digest(),

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -18,8 +20,14 @@ func (n *Node) NumberModels(c Caller, models wire.Models) (wire.Numbering, error
 	if refusal := models.Check(); refusal != nil {
 		return wire.Numbering{}, refusal
 	}
-	n.Machine.View(func(s *exchange.State) { models.AboveIsParent = models.AboveIsParent && s.Level >= wire.Level1 })
-	o, err := n.decideFor(c, exchange.Command{RegisterModels: &exchange.RegisterModels{By: c.Principal, Models: models}})
+	command := &exchange.RegisterModels{By: c.Principal, Models: models}
+	// After a restore, the client of release 0.1 declares its fixed models again in this way.
+	mayBeRepeated := !models.AboveIsParent && models.Above == 0 && slices.ContainsFunc(models.Models, func(m wire.Model) bool { return m.Fixed })
+	n.Machine.View(func(s *exchange.State) {
+		command.Models.AboveIsParent = models.AboveIsParent && s.Level >= wire.Level1
+		command.AreNew = s.Level >= wire.Level2 && s.Incarnation != 0 && !mayBeRepeated
+	})
+	o, err := n.decideFor(c, exchange.Command{RegisterModels: command})
 	if err != nil {
 		return wire.Numbering{}, err
 	}

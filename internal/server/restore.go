@@ -103,8 +103,8 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, later *wire.
 	}
 	s.FoundOnBackup(exchange.Genesis{
 		AdminTokenHash: cfg.AdminTokenHash, Incarnation: cfg.Restore.Incarnation, Time: cfg.Restore.Time, Provisional: true, BackupTime: head.Time,
-		Level: cfg.FoundingLevel,
-		From:  fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.Incarnation, head.Time.Format("2006-01-02 15:04:05 MST")),
+		Level: cfg.FoundingLevel, LacksRecords: later == nil || later.Level < wire.Level2,
+		From: fmt.Sprintf("backup %s, taken in history %d at %s", parts.Checksum, head.Incarnation, head.Time.Format("2006-01-02 15:04:05 MST")),
 	})
 	if later != nil {
 		s.PlanRevocations(later)

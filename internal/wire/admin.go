@@ -45,6 +45,10 @@ type ExchangeChange struct {
 	// Shards is the new total. For an exchange that is pinned, it comes with a Manifest.
 	Shards   uint32             `json:"shards,omitempty"`
 	Manifest *ManifestExtension `json:"manifest,omitempty"`
+
+	// These need level 2, and end the waits that follow a restore with no list.
+	SettleGeneration bool `json:"settle_generation,omitempty"`
+	ConfirmRepeated  bool `json:"confirm_repeated,omitempty"`
 }
 
 // SmallCopy pins a copy of the reference set whose images are smaller. It needs level 1.
@@ -86,6 +90,10 @@ type Exchange struct {
 	EarlierManifests []EarlierManifest `json:"earlier_manifests,omitempty"`
 	// LengthenedIn is the incarnation in which shards were last appended without a manifest, since level 2.
 	LengthenedIn uint32 `json:"lengthened_in,omitempty"`
+	// UnconfirmedAppends are those since a restore with no list, until the operator confirms that they take the place of no others.
+	UnconfirmedAppends *Appends `json:"unconfirmed_appends,omitempty"`
+	// ReturnedTo is the last generation to which the exchange has skipped after a restore or an override, since level 2.
+	ReturnedTo uint32 `json:"returned_to,omitempty"`
 	// AwaitedValidationSet names one that a restore has undone, until the operator gives it again.
 	AwaitedValidationSet string `json:"awaited_validation_set,omitempty"`
 	// ValidationManifest is the digest of the list of the validation set's items, if the operator has pinned one.
@@ -103,6 +111,12 @@ type Exchange struct {
 	Withdrawn *WithdrawnSites `json:"withdrawn,omitempty"`
 	// Exclusions is given from level 2, and only where one exchange is asked for.
 	Exclusions *Exclusions `json:"exclusions,omitempty"`
+}
+
+// Appends are the classes and shards from these on, counted from 0.
+type Appends struct {
+	FromClass uint32 `json:"from_class"`
+	FromShard uint32 `json:"from_shard"`
 }
 
 // Exclusions counts, for each class, how often a site's teaching has been struck out. No count ever falls, so an agent

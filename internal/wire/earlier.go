@@ -44,13 +44,16 @@ type EarlierManifest struct {
 // WholeManifest is the digest of the manifest that lists all of the exchange's shards, if it is pinned.
 func (x *Exchange) WholeManifest() Digest { return cmp.Or(x.ExtendedManifest, x.Manifest) }
 
+// Classes is how many the content has, if it has so many items.
+func (c Content) Classes(items int) int { return (len(c) - generationBytes) / (items + 1) }
+
 // Widened gives the content of an upload that was made before some classes were appended, with an abstention for each of those.
 // Any other content is returned as it is. The digest of an upload is always that of the content as it was sent.
 func (c Content) Widened(to Shape) Content {
 	if len(c) >= to.ContentBytes() {
 		return c
 	}
-	own := Shape{Classes: (len(c) - generationBytes) / (to.Items + 1), Items: to.Items}
+	own := Shape{Classes: c.Classes(to.Items), Items: to.Items}
 	if own.Classes < 1 || own.ContentBytes() != len(c) {
 		return c
 	}

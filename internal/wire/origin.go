@@ -14,6 +14,8 @@ const (
 	ForHeader = "Logitx-For"
 	// HistoryHeader holds the incarnation with whose appended classes and shards the site has compared its model.
 	HistoryHeader = "Logitx-History"
+	// ReplacesHeader holds, for each upload or lookup in turn, the version of the receipt that it once had, or 0.
+	ReplacesHeader = "Logitx-Replaces"
 	// SeenHeader holds the latest Seen that the caller has been given.
 	SeenHeader = "Logitx-Seen"
 )
@@ -84,6 +86,32 @@ func ParseMadeFor(header string) (f MadeFor, err error) {
 		}
 	}
 	return f, nil
+}
+
+// Replaces is the value of ReplacesHeader.
+type Replaces []uint64
+
+// ParseReplaces reads numbers with commas between them.
+func ParseReplaces(header string) (versions Replaces, _ error) {
+	if header == "" {
+		return nil, nil
+	}
+	for field := range strings.SplitSeq(header, ",") {
+		version, err := strconv.ParseUint(strings.TrimSpace(field), 10, 64)
+		if err != nil {
+			return nil, Refuse(Malformed, "%s must be versions with commas between them, unlike %.40q", ReplacesHeader, field)
+		}
+		versions = append(versions, version)
+	}
+	return versions, nil
+}
+
+// At gives the version for the upload with this index in its request. It is 0 past the end of the list.
+func (r Replaces) At(index int) uint64 {
+	if index >= len(r) {
+		return 0
+	}
+	return r[index]
 }
 
 // Seen is a generation, with the proof that the cluster gave beside it.

@@ -183,7 +183,7 @@ def test_uploads_wait_for_the_appending_that_a_restore_has_undone(tmp_path: Path
             for _ in range(2):
                 with pytest.raises(logitx.SetAsideError, match="append"):
                     site.flush(timeout_s=60)
-            cluster.run("exchange", "set", exchange, "--shards", 9, "--add-class", "c3")
+            cluster.run("exchange", "set", exchange, "--shards", 9, "--add-class", "c3", "--confirm-repeated")
             drain(site)
             assert [len(site.version(shard).receipts) for shard in (0, 8)] == [1, 1]
 

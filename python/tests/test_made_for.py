@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +18,6 @@ from test_migration import as_release_0_2
 
 import logitx
 from lab.cluster import Cluster
-from lab.known_bug import known_bug
 from logitx import _reader, _sender
 from logitx._made_for import Fit, Verdict
 
@@ -155,20 +154,20 @@ def test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned(scene: Scene) 
     assert scene.connect() == {0: "receipt", 2: "wrong_exchange"}
 
 
-@known_bug("L-58: without a pin, nothing names a shard's items", symptom="^it counts for the pinned items")
 def test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned_later(scene: Scene) -> None:
     scene.back_up()
     scene.set("--shards", 3)
     scene.upload([2])
     scene.restore()
     scene.set("--shards", 3)
-    scene.connect()
+    with pytest.raises(logitx.SetAsideError, match="--confirm-repeated"):
+        scene.connect()
     scene.pin("abc")
+    assert scene.connect() == {2: "wrong_exchange"}
     with logitx.Reader(scene.file) as reader:
         assert np.isnan(reader.labels([2])).all(), "it counts for the pinned items"
 
 
-@known_bug("L-56: an earlier client does not say what its classes were", symptom="^the fracture counts as a hernia")
 def test_an_earlier_clients_uploads_do_not_go_to_another_class(scene: Scene, monkeypatch: pytest.MonkeyPatch) -> None:
     """Such a client compares nothing, and names no incarnation."""
     monkeypatch.setattr(_sender.Sender, "_compare", lambda _s, _m, shards: ([Verdict(Fit.FITS) for _ in shards], None))
@@ -177,7 +176,36 @@ def test_an_earlier_clients_uploads_do_not_go_to_another_class(scene: Scene, mon
     scene.upload([0])
     scene.restore()
     scene.set("--add-class", "hernia")
-    assert scene.connect() != {0: "receipt"}, "the fracture counts as a hernia"
+    with pytest.raises(logitx.SetAsideError, match="update the client"):
+        scene.connect()
+    monkeypatch.undo()
+    assert scene.connect() == {0: "wrong_exchange"}
+
+
+def test_only_undone_shards_wait_for_the_operators_word(scene: Scene) -> None:
+    scene.set("--shards", 3)
+    scene.back_up()
+    scene.set("--shards", 5)
+    scene.upload([2, 3])
+    scene.restore()
+    scene.set("--shards", 5)
+    assert scene.connect() == {2: "receipt"}
+    with logitx.Site(scene.file) as site:
+        submit(site, 2, [4], site.new_model(site.generation()))
+        assert [type(answer) for answer in site.flush(120)] == [logitx.Receipt]
+    scene.set("--confirm-repeated")
+    scene.pin("abcde")
+    assert scene.connect() == {3: "receipt"}
+
+
+def test_an_undone_shards_uploads_do_not_go_to_one_that_comes_with_a_manifest(scene: Scene) -> None:
+    scene.back_up()
+    scene.set("--shards", 3)
+    scene.upload([2])
+    scene.restore()
+    scene.pin("ab")
+    scene.pin("abx")
+    assert scene.connect() == {2: "wrong_exchange"}
 
 
 def test_a_site_that_opens_no_copy_learns_the_pin_all_the_same(scene: Scene) -> None:
@@ -214,7 +242,6 @@ def test_a_restore_that_undoes_no_shard_costs_nothing_from_before_the_pin(scene:
     assert scene.connect() == {2: "receipt"}
 
 
-@known_bug("LIB-19: the cluster takes only the widths that it has had", symptom="^the upload is still set aside")
 def test_classes_that_were_appended_in_turn_may_come_back_together(scene: Scene) -> None:
     scene.back_up()
     scene.set("--add-class", "tb")
@@ -225,10 +252,7 @@ def test_classes_that_were_appended_in_turn_may_come_back_together(scene: Scene)
         scene.set("--add-class", "tb,covid")
         reader.generation()
         assert reader.dataset(versions=dataset.versions).digest == dataset.digest
-    answers = {}
-    with suppress(logitx.SetAsideError):
-        answers = scene.connect()
-    assert answers == {0: "receipt"}, "the upload is still set aside"
+    assert scene.connect() == {0: "receipt"}
 
 
 @pytest.mark.parametrize(("appended", "answer"), [("fracture", "receipt"), ("hernia", "wrong_exchange")])

@@ -27,6 +27,17 @@ with logitx.Site(sys.argv[1]) as site:
         site.submit(site.new_model(**model), 0, logits=[[1.0, 0.0, -1.0]] * 20)
     site.flush(120)
 """
+VISIT_UNTIL_PUT_OFF = """
+import logging, os, sys
+import logitx
+
+log = logging.getLogger("logitx")
+log.setLevel(logging.DEBUG)
+log.addFilter(lambda record: "a restore may have undone it" in record.getMessage() and os._exit(0))
+with logitx.Site(sys.argv[1]) as site:
+    site.standing()
+    site.flush(120)
+"""
 
 
 class Scene:
@@ -38,9 +49,9 @@ class Scene:
         self.file = cluster.enrol(self.exchange, folder / "clinic.json")
         self._environment = {**os.environ, "PYTHONPATH": releases.unpack("0.2", folder)}
 
-    def connect(self, *models: dict[str, object]) -> None:
+    def connect(self, *models: dict[str, object], visit: str = VISIT) -> None:
         """The site sends what it has, and shard 0 of each model. They are given as the arguments of `new_model`."""
-        program = sys.executable, "-c", VISIT, self.file
+        program = sys.executable, "-c", visit, self.file
         subprocess.run(program, input=json.dumps(models), text=True, env=self._environment, timeout=300, check=True)
 
     def uploads(self) -> list[str]:
@@ -64,7 +75,6 @@ def scene(tmp_path: Path) -> Iterator[Scene]:
 SHIFTED = {"generation": 1, "validation_logits": (TRUTH + 3).tolist()}
 
 
-@known_bug("REST-4: an earlier client does not wait for an undone set", symptom=r"^it returns as \['unscored'\]")
 def test_an_earlier_client_keeps_its_score_on_a_validation_set_that_was_undone(scene: Scene, tmp_path: Path) -> None:
     labels = "--set", "spring", "--validation-labels", tmp_path / "labels.npy"
     scene.cluster.run("backup", scene.backup)
@@ -72,7 +82,7 @@ def test_an_earlier_client_keeps_its_score_on_a_validation_set_that_was_undone(s
     scene.connect({**SHIFTED, "validation_set": "spring"})
     assert scene.uploads() == ["scored"]
     scene.cluster.restore(scene.backup)
-    scene.connect()
+    scene.connect(visit=VISIT_UNTIL_PUT_OFF)
     scene.cluster.run("exchange", "replace-validation", scene.exchange, *labels)
     scene.connect()
     assert (uploads := scene.uploads()) == ["scored"], f"it returns as {uploads}"
@@ -94,7 +104,6 @@ def test_an_earlier_client_keeps_a_score_that_it_inherited_from_a_stale_model(sc
     assert (uploads := scene.uploads()) == ["scored"], f"it returns as {uploads}"
 
 
-@known_bug("REST-14: an earlier client sends erased uploads again", symptom="^the erased upload counts")
 def test_an_earlier_clients_erased_upload_stays_out_once_it_is_admitted(scene: Scene) -> None:
     scene.cluster.run("backup", scene.backup)
     scene.connect({"generation": 1})
@@ -105,3 +114,5 @@ def test_an_earlier_clients_erased_upload_stays_out_once_it_is_admitted(scene: S
     assert not scene.uploads()
     scene.connect()
     assert not scene.uploads(), "the erased upload counts"
+    scene.connect({"generation": 1})
+    assert scene.uploads()

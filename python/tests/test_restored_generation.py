@@ -16,10 +16,11 @@ from test_restore import ClusterWithAWrongClock, alter_spool
 import logitx
 from lab import agents, releases
 from lab.cluster import Cluster, Link, rewrite, wait_for
-from lab.known_bug import known_bug
 
 QUICK = "--generation", "1ms"
 """Each generation ends as soon as enough sites have uploaded in it, and is held up until then."""
+WAIT_IS_OVER = "--settle-generation"
+"""As if the site with the proof came only after the exchange had given up waiting for it."""
 
 
 @pytest.fixture
@@ -202,6 +203,7 @@ def test_an_agent_with_no_proof_gets_its_dates_back_with_the_generation(
     (before,) = [receipt for receipt in clinic.version(1).receipts if receipt.site == "clinic"]
     alter_spool(clinic.credentials, "DELETE FROM notes WHERE name = 'proof'")  # as if it had just been updated
     own.restore(tmp_path / "backup")
+    own.run("exchange", "set", clinic.exchange, WAIT_IS_OVER)
     if has_new_files:
         model = clinic.folder / "triage.py"
         model.write_text(model.read_text() + "\nVERSION = 2\n")
@@ -213,10 +215,6 @@ def test_an_agent_with_no_proof_gets_its_dates_back_with_the_generation(
     assert [receipt.generation for receipt in clinic.version(1).receipts] == [before.generation]
 
 
-@known_bug(
-    "L-44: with no list, the generation returns only with a proof",
-    symptom=r"^the new model is of generation 1, and stale\n",
-)
 def test_a_model_that_is_made_just_after_a_restore_with_no_list_is_fresh(own: Cluster, tmp_path: Path) -> None:
     clinic = make_clinic(own, tmp_path, *QUICK, "--staleness-bound", 6)
     mover = own.enrol(clinic.exchange, tmp_path / "mover.json", "site", "--kind", "hospital")
@@ -224,7 +222,7 @@ def test_a_model_that_is_made_just_after_a_restore_with_no_list_is_fresh(own: Cl
     with logitx.Site(mover) as site:
         reach(site, 9, shard=0)
     own.restore(tmp_path / "backup")
-    own.run("exchange", "set", clinic.exchange, "--generation", "1h")
+    own.run("exchange", "set", clinic.exchange, "--generation", "1h", WAIT_IS_OVER)
     clinic.once()
     with logitx.Site(mover) as site:
         site.standing()
@@ -240,16 +238,8 @@ def _agents_of_level_0(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("PYTHONPATH", releases.unpack("0.1", tmp_path))
 
 
-DATED_BY_THE_BACKUP = known_bug(
-    "SITE-96: it dates its model by the backup for good",
-    symptom=r"^a model of generation \d+ is taken for one of generation 1, and for stale\n",
-)
-
-
 @pytest.mark.usefixtures("_agents_of_level_0")
-@pytest.mark.parametrize(
-    ("is_first", "has_list"), [(False, False), (True, True), pytest.param(True, False, marks=DATED_BY_THE_BACKUP)]
-)
+@pytest.mark.parametrize(("is_first", "has_list"), [(False, False), (True, True), (True, False)])
 def test_an_agent_of_level_0_keeps_its_models_date_after_a_restore(
     own: Cluster, tmp_path: Path, is_first: bool, has_list: bool
 ) -> None:

@@ -11,7 +11,6 @@ from steps import drain, outcomes, submit
 
 import logitx
 from lab.cluster import Cluster, wait_for
-from lab.known_bug import known_bug
 from logitx import _sender
 from logitx._pace import Pace
 
@@ -78,7 +77,7 @@ def test_a_site_that_was_refused_one_erased_upload_drops_the_rest(
 
     def save_and_admit(sender: _sender.Sender, answers: list[Any], *others: Any) -> None:
         save(sender, answers, *others)
-        if any(answer.get("reason") == "withdrawn" for _, answer in answers):
+        if any("reason" in answer for _, answer in answers) and not is_admitted.is_set():
             restored.withdraw("--undo")
             is_admitted.set()
 
@@ -92,7 +91,6 @@ def test_a_site_that_was_refused_one_erased_upload_drops_the_rest(
         assert restored.finish(site) == ENDED
 
 
-@known_bug("OPS-26: the sender's status is from before the withdrawal", symptom=r"an erased upload has a receipt")
 def test_a_site_that_asked_nothing_meanwhile_drops_its_erased_uploads(restored: Restored) -> None:
     with logitx.Site(restored.file) as site:
         restored.look_up(site)

@@ -50,7 +50,7 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 		if c.Admin, err = a.adminBeside(r); err != nil {
 			return node.Caller{}, err
 		}
-		return a.withOrigin(c, r.Header)
+		return a.withOrigin(c, r)
 	}
 	return c, nil
 }

@@ -68,13 +68,14 @@ func (p *pending) settle(version uint64, refusal *wire.Refusal) {
 
 // uploadStream is one request: a goroutine reads its frames, while another writes their answers in order.
 type uploadStream struct {
-	api       *API
-	admitted  *admission.Stream
-	caller    node.Caller
-	userAgent string
-	shape     wire.Shape
-	buffers   *sync.Pool
-	order     chan *pending // nil is the end
+	api        *API
+	admitted   *admission.Stream
+	caller     node.Caller
+	userAgent  string
+	shape      wire.Shape
+	buffers    *sync.Pool
+	order      chan *pending // nil is the end
+	framesRead int
 	// activityKey stays that of the stream's own exchange, even once that is deleted.
 	activityKey string
 	// wake tells the writer of an answer or of the end. An arrival does not wake it, as it would have nothing to write.
@@ -84,6 +85,7 @@ type uploadStream struct {
 
 // owe gives a frame its place among the answers.
 func (s *uploadStream) owe(p *pending) {
+	s.framesRead++
 	s.pulsed.owed.Add(1)
 	s.order <- p
 }
@@ -93,27 +95,6 @@ func (s *uploadStream) wakeWriter() {
 	case s.wake <- struct{}{}:
 	default:
 	}
-}
-
-// withOrigin takes in what a site or reader says of its models and of the generation, before any rule is asked.
-func (a *API) withOrigin(c node.Caller, h http.Header) (_ node.Caller, err error) {
-	if text := h.Get(wire.HistoryHeader); text != "" {
-		incarnation, err := strconv.ParseUint(text, 10, 32)
-		if err != nil {
-			return c, wire.Refuse(wire.Malformed, "%s must be a history's number, unlike %.40q", wire.HistoryHeader, text)
-		}
-		if err := a.node.CheckIncarnation(uint32(incarnation)); err != nil {
-			return c, err
-		}
-	}
-	if c.For, err = wire.ParseMadeFor(h.Get(wire.ForHeader)); err != nil || h.Get(wire.SeenHeader) == "" {
-		return c, err
-	}
-	c.Seen, err = wire.ParseSeen(h.Get(wire.SeenHeader))
-	if err != nil || c.Seen.Proof == 0 {
-		return c, err
-	}
-	return c, a.node.Recall(c, c.Seen)
 }
 
 func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) error {
@@ -296,7 +277,7 @@ func (s *uploadStream) awaitRoom(ctx context.Context, p *pending) (refusal *wire
 
 func (s *uploadStream) submit(frames *wire.FrameReader, p *pending, f wire.Frame) {
 	p.upload.Init(s.caller.Principal, frames.Classes(), f, p)
-	p.upload.SetMadeFor(s.caller.For)
+	p.upload.SetOrigin(&s.caller, s.framesRead-1)
 	s.api.node.Submit(&p.upload)
 }
 

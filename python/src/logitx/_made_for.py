@@ -35,6 +35,11 @@ class Verdict(NamedTuple):
 
 _FITS = Verdict(Fit.FITS)
 _OTHER_ITEMS = Verdict(Fit.NEVER, "wrong_exchange", "it was made for other items than the exchange is pinned to")
+_UNCONFIRMED = Verdict(
+    Fit.NOT_YET,
+    "unknown_shard",
+    "the operator has yet to confirm, with `logitx exchange set --confirm-repeated`, that the shard has the same items",
+)
 
 
 @dataclass(frozen=True)
@@ -52,6 +57,8 @@ class MadeFor:
     """The mark of each manifest that is known to list the items, with how many shards it lists at least."""
     lengthened_in: int = 0
     """The incarnation in which shards were last appended without a manifest."""
+    unconfirmed_from: int | None = None
+    """The first shard that may have taken the place of an undone one, until the operator confirms that none has."""
 
     @classmethod
     def of(cls, credentials: Credentials) -> MadeFor:
@@ -62,7 +69,8 @@ class MadeFor:
         listed += [(earlier["digest"], earlier["shards"]) for earlier in described.get("earlier_manifests", ())]
         listed += [(described.get("extended_manifest") or described.get("manifest"), x.shards)]
         manifests = tuple({mark_of(digest): shards for digest, shards in listed if digest}.items())
-        items = x.shards, first_shards, manifests, described.get("lengthened_in", 0)
+        unconfirmed_from = described.get("unconfirmed_appends", {}).get("from_shard")
+        items = x.shards, first_shards, manifests, described.get("lengthened_in", 0), unconfirmed_from
         return cls(credentials.origin, x.name, described["history"], x.classes, *items)
 
     def part(self, *, classes: int | None = None, shard: int | None = None) -> MadeFor:
@@ -96,11 +104,7 @@ class MadeFor:
         if listing.keys() & dict(now.manifests):
             return _FITS
         if not listing:
-            if self.shards > now.shards:
-                return lacks_shards
-            # Nothing names the items. But a pin that came with an undone shard's return is no pin of the earlier items.
-            may_have_returned = now.lengthened_in > self.incarnation and self.shards > self.first_shards
-            return _OTHER_ITEMS if may_have_returned and now.manifests else _FITS
+            return lacks_shards if self.shards > now.shards else self._compare_unlisted_items(now)
         if not now.manifests:
             return Verdict(Fit.NOT_YET, "unpinned", "the exchange is not pinned to the manifest that it was made for")
         if not self.shares_a_manifest(now):
@@ -108,6 +112,16 @@ class MadeFor:
         if not is_restored:
             return _FITS if self.shards <= now.shards else lacks_shards
         return lacks_shards if max(listing.values()) > now.shards else _OTHER_ITEMS
+
+    def _compare_unlisted_items(self, now: MadeFor) -> Verdict:
+        """Nothing names the items, so only the operator knows whether an undone shard has returned with the same."""
+        if now.unconfirmed_from is None:
+            may_have_returned = now.lengthened_in > self.incarnation and self.shards > self.first_shards
+        else:
+            may_have_returned = now.incarnation != self.incarnation and self.shards > now.unconfirmed_from
+        if may_have_returned and now.manifests:  # a pin that came with its return is no pin of the earlier items
+            return _OTHER_ITEMS
+        return _UNCONFIRMED if may_have_returned and now.unconfirmed_from is not None else _FITS
 
     def shares_a_manifest(self, other: MadeFor) -> bool:
         return not dict(self.manifests).keys().isdisjoint(dict(other.manifests))

@@ -44,11 +44,6 @@ _QUOTA_WARNING_S = 600.0
 """How often a site that stays at its quota is told so."""
 _BUSY_STANDING_S, _IDLE_STANDING_S = 30.0, 600.0
 _ATTENDED_BACKOFF_S, _UNATTENDED_BACKOFF_S = 3.0, 60.0
-_WITHDRAWN = {
-    "reason": "superseded",
-    "detail": "a restore has undone this upload's receipt, and the site has been withdrawn since it was issued",
-    "next": "submit the shard with a new model",
-}
 _NOT_IN_SPOOL = {
     "reason": "not_received",
     "detail": "the cluster does not have this upload, and the spool's copy was damaged or had been replaced",
@@ -196,8 +191,6 @@ class Sender:
     def _save(self, answers: list[Answered], not_received: Sequence[Upload] = ()) -> None:
         self._backlog.save([(upload, answer) for upload, answer in answers if not blocks_shard(answer)], not_received)
         for upload, answer in answers:
-            if answer.get("reason") == "withdrawn" and not self._status["withdrawn"]:
-                self._status_at = -math.inf  # it has changed, and says which receipts have ended
             if answer.get("reason") == "over_quota":
                 self._wait_for_quota(upload.shard, answer)
             elif blocks_shard(answer):
@@ -231,8 +224,6 @@ class Sender:
         # No other answer tells of a first pin, which a new model has to note before a restore can undo it.
         if is_outdated(self._known(), standing) or (unfixed and not self._known().description.get("manifest")):
             self._describe()
-        if standing.get("withdrawn_below_version") not in (None, self._status.get("withdrawn_below_version")):
-            self._backlog.doubt_undone()
         self._status, self._status_at, self.fault = standing, time.monotonic(), None
         self._must_ask_about_losses = False
         told = parse_standing(standing)
@@ -294,8 +285,6 @@ class Sender:
                 answers.append((upload, answer))
             elif answer["reason"] != "not_received":
                 raise UnreachableError(f"a lookup was put off: {answer['reason']}", answer["retry_after_ms"] / 1000)
-            elif self._was_withdrawn(upload):
-                answers.append((upload, dict(_WITHDRAWN)))
             elif not upload.bodiless:
                 not_received.append(upload)
             elif (successor := self._backlog.successor(upload)) is None:
@@ -309,11 +298,6 @@ class Sender:
         self._save(answers, not_received)
         self._saved.set()
         return not_received
-
-    def _was_withdrawn(self, upload: Upload) -> bool:
-        """Only the site knows that an upload had a receipt which a restore has undone."""
-        below: int = self._status.get("withdrawn_below_version", 0)
-        return upload.earlier_receipt is not None and int(upload.earlier_receipt.split(":")[2]) < below
 
     def _judge(self, uploads: list[Upload]) -> list[Verdict]:
         """They are of one model. None is held back or given up by a description that may be out of date."""

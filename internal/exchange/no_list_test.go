@@ -1,0 +1,126 @@
+package exchange_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// call is a site's request with a proof.
+func (c *cluster) call(token string, seen wire.Seen) {
+	c.show(token, seen)
+	p, _ := c.state.Principal(wire.HashToken(token))
+	c.apply(exchange.Command{HearSite: &exchange.HearSite{By: p, HasTold: true, Seen: seen}})
+}
+
+func TestAStaleUploadWithNoProofIsRefusedAfterARestoreWithNoList(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	backup, first := lost.backup(), lost.proof()
+	lost.pass(2)
+	middling := lost.proof()
+	lost.pass(6)
+	c := lost.restore(backup, nil)
+	c.pass(100) // in which no site can reach it
+	c.call("site-0", first)
+	c.send("site-0", 0, 1, 1, wire.Unavailable)
+	c.call("site-1", middling)
+	c.send("site-1", 0, 1, 3, wire.Unavailable)
+	c.reload()
+	c.call("site-2", lost.proof())
+	c.send("site-0", 0, 1, 1, wire.Stale)
+	c.send("site-1", 0, 1, 3, wire.Stale)
+	c.send("site-2", 0, 1, 7, "")
+}
+
+func TestUploadsDoNotWaitForGoodIfTheGenerationHadStoodStill(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	lost.pass(2)
+	backup := lost.backup()
+	lost.now = lost.now.Add(time.Hour)
+	for name, settle := range map[string]func(*cluster){
+		"the other sites": func(c *cluster) {
+			c.call("site-1", lost.proof())
+			c.call("site-2", lost.proof())
+		},
+		"time":         func(c *cluster) { c.pass(1) },
+		"the operator": func(c *cluster) { c.must("x", changing(wire.ExchangeChange{SettleGeneration: true})) },
+	} {
+		t.Log(name)
+		c := lost.restore(backup, nil)
+		c.call("site-0", lost.proof())
+		c.pass(59)
+		c.send("site-0", 0, 1, 1, wire.Unavailable)
+		settle(c)
+		c.send("site-0", 0, 1, 1, "") // exactly the bound
+		if c.pass(2); c.x().Generation != 5 {
+			t.Errorf("two periods after generation 3, it is %d", c.x().Generation)
+		}
+		c.reload()
+	}
+}
+
+func TestNothingWaitsIfThereWasNoTimeForAnotherGeneration(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	lost.must("x", changing(wire.ExchangeChange{GenerationPeriod: wire.Duration(time.Hour), StalenessBound: new(uint32(0))}))
+	backup := lost.backup()
+	lost.pass(30)
+	c := lost.restore(backup, nil)
+	c.send("site-0", 0, 1, 1, "")
+	c.must("x", changing(wire.ExchangeChange{GenerationPeriod: wire.Duration(time.Second)}))
+	c.send("site-0", 0, 1, 1, "") // a retry
+	c.send("site-0", 1, 1, 1, wire.Unavailable)
+}
+
+func TestWhatIsAppendedAfterARestoreWithNoListAwaitsConfirmation(t *testing.T) {
+	lost := newCluster(t, wire.Level1)
+	backup := lost.backup()
+	lost.must("x", changing(wire.ExchangeChange{Shards: 4}))
+	c := lost.restore(backup, lost.list())
+	c.must("x", changing(wire.ExchangeChange{Shards: 5, AddClasses: []string{"c", "d"}, SettleGeneration: true}))
+	c = c.restore(backup, c.list())
+	wide := exchange.Upload{Revision: 1, Generation: 1, Positives: []byte{1, 1, 1}}
+	c.send("site-0", 3, 1, 1, "")
+	for _, want := range []wire.Reason{wire.Leap, ""} {
+		c.send("site-0", 4, 1, 1, want)
+		if got := c.sendAs(wire.HashToken("site-0"), wide); got != want {
+			t.Errorf("an upload with an appended class gets %q, and not %q", got, want)
+		}
+		c.must("x", changing(wire.ExchangeChange{ConfirmRepeated: true}))
+	}
+	if counts := c.x().ClassCounts; !slices.Equal(counts, []uint32{2, 3}) {
+		t.Errorf("the earlier widths are %v", counts)
+	}
+}
+
+func TestARepeatedWithdrawalEndsOnlyWhatMayHaveHadAReceipt(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	c := lost.restore(backup, lost.list())
+	c.amend("site-0", erasure, admission)
+	var shard uint32
+	send := func(u exchange.Upload, want wire.Reason) {
+		t.Helper()
+		u.Shard, u.Generation, u.Positives = shard, 1, []byte{1, 1}
+		if got := c.sendAs(wire.HashToken("site-0"), u); got != want {
+			t.Errorf("%+v gets %q, and not %q", u, got, want)
+		}
+	}
+	number := func(revision uint64) {
+		site, _ := c.state.Principal(wire.HashToken("site-0"))
+		models := wire.Models{Models: []wire.Model{{ID: revision, Revision: revision, Generation: 1}}}
+		c.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: site, Models: models, AreNew: true}})
+	}
+	send(exchange.Upload{Revision: 5, Replaces: 1}, wire.Superseded)
+	send(exchange.Upload{Revision: 5, HidesReceipt: true}, wire.Superseded)
+	send(exchange.Upload{Revision: 5}, "")
+	shard++
+	for _, revision := range []uint64{6, 7} {
+		number(revision)
+		send(exchange.Upload{Revision: 5, HidesReceipt: true}, wire.Superseded)
+		send(exchange.Upload{Revision: 6, HidesReceipt: true}, "")
+		c = c.restore(backup, c.list())
+	}
+}

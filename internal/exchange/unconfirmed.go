@@ -1,0 +1,49 @@
+package exchange
+
+import (
+	"cmp"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A restore with no list may have undone classes, shards and validation sets, and others can then take their places.
+// Where a site cannot tell them apart, only the operator can, so that site waits until the operator has confirmed them.
+
+// Unconfirmed has the numbers of classes and shards that are certain. It is empty once the operator has confirmed the rest.
+type Unconfirmed struct{ Classes, Shards uint32 }
+
+func (e *Exchange) presentCounts() Unconfirmed {
+	return Unconfirmed{Classes: uint32(len(e.Classes)), Shards: e.Shards}
+}
+
+// IsUnconfirmed is true from such a restore until the operator has confirmed that the lost changes have been repeated.
+func (e *Exchange) IsUnconfirmed() bool { return e.Unconfirmed != Unconfirmed{} }
+
+// UnconfirmedAppends is as in wire.Exchange.
+func (e *Exchange) UnconfirmedAppends() *wire.Appends {
+	if !e.IsUnconfirmed() || e.Unconfirmed == e.presentCounts() {
+		return nil
+	}
+	return &wire.Appends{FromClass: e.Unconfirmed.Classes, FromShard: e.Unconfirmed.Shards}
+}
+
+// AwaitConfirmation is for a client that has not compared its classes and items with the exchange's.
+// Leap is the reason that clients of every release wait on.
+func (e *Exchange) AwaitConfirmation(shard uint32, classes int) *wire.Refusal {
+	if !e.IsUnconfirmed() || shard < e.Unconfirmed.Shards && classes <= int(e.Unconfirmed.Classes) {
+		return nil
+	}
+	refusal := wire.Refuse(wire.Leap, "classes or shards have been appended to exchange %s since a restore, and the request does not say whether it means those or undone ones", e.Name)
+	refusal.Next = `keep it; update the client, or ask the operator about "logitx exchange set --confirm-repeated"`
+	return refusal
+}
+
+// PutOff gives the refusal, which is never final, of an upload that Judge accepts and that a restore has left in doubt.
+// A node asks before it proposes the upload. Within an incarnation these doubts only end, so one that lags lets nothing through.
+func (s *State) PutOff(u *Upload, wasCompared bool) *wire.Refusal {
+	e := s.Exchanges[u.Exchange]
+	if wasCompared {
+		return e.awaitSettling(u)
+	}
+	return cmp.Or(e.AwaitConfirmation(u.Shard, len(u.Positives)), e.awaitSettling(u))
+}

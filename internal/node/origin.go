@@ -1,0 +1,36 @@
+package node
+
+import (
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// origin is what an upload's request has said of it. The fields are as in Caller.
+type origin struct {
+	madeFor         wire.MadeFor
+	replaces        uint64
+	hasCompared     bool
+	isEarlierClient bool
+}
+
+// SetOrigin adds what the site has said of the upload with this index in its request. It comes between Init and Submit.
+func (u *Upload) SetOrigin(c *Caller, index int) {
+	u.origin = origin{madeFor: c.For, replaces: c.Replaces.At(index), hasCompared: c.HasCompared, isEarlierClient: c.IsEarlierClient}
+}
+
+// recordOrigin puts as much of it into the record as the level allows.
+func (u *Upload) recordOrigin(s *exchange.State) {
+	u.record.For = s.Heeds(u.madeFor)
+	if s.Level >= wire.Level2 && s.Incarnation != 0 {
+		u.record.Replaces = u.replaces
+		u.record.HidesReceipt = u.isEarlierClient
+	}
+}
+
+// unlessPutOff gives the rules' verdict, unless that accepts an upload which has to wait after a restore.
+func (u *Upload) unlessPutOff(s *exchange.State, v exchange.Verdict) exchange.Verdict {
+	if v == (exchange.Verdict{}) {
+		v.Refusal = s.PutOff(&u.record, u.hasCompared)
+	}
+	return v
+}
