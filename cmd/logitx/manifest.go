@@ -203,6 +203,11 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 		if err != nil {
 			return err
 		}
+		if validation.Items > 0 && validation.Digest != x.ValidationManifest { // the labels came as an array, with no manifest
+			if err := manifest.CheckUnlabelled(args[0], validation.Set, x.Classes, nil); err != nil {
+				return err
+			}
+		}
 		small, err := manifest.DescribeSmall(args[0], validation)
 		if err != nil {
 			return err

@@ -93,6 +93,9 @@ func (v *validationFlags) readTable(cmd *cobra.Command, set string, x wire.Setti
 	if err != nil {
 		return nil, err
 	}
+	if err := manifest.CheckUnlabelled(v.manifest, set, x.Classes, all); err != nil {
+		return nil, err
+	}
 	warnOfIgnoredColumns(cmd, ignored, x.Name)
 	if blanks := bytes.Count(all, []byte{wire.NotLabelled}); blanks > 0 {
 		cmd.PrintErrf("logitx: %d of the %d labels are blank or have no row, and no model is scored on those\n", blanks, len(all))

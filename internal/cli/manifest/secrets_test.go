@@ -1,6 +1,9 @@
 package manifest
 
 import (
+	"archive/zip"
+	"compress/gzip"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,14 +23,19 @@ func array(values string) string {
 
 func TestLabelsAreNeitherListedNorPacked(t *testing.T) {
 	for name, content := range map[string]string{
-		"labels.csv":      "file,nodule\na,1\n",
-		"no-headings.CSV": "a,1\nb,0\n",
-		"other.CSV":       "ecg_id,AF\na,1\nb,0\n",
-		"vector.npy":      strings.Replace(array("\x00\x02\x01\x02"), "(2, 2)", "(4,)  ", 1),
-		"labels.csv~":     "Spring\r\n\r\nImage Index;nodule\r\na;1\r\n",
-		"unicode.txt":     "\xff\xfei\x00t\x00e\x00m\x00\t\x00n\x00\n\x00",
-		"labels.xlsx":     "PK",
-		"labels.npy":      array("\x00\x01\x01\x00"),
+		"table.csv":          "file,nodule\na,1\n",
+		"no-headings.CSV":    "a,1\nb,0\n",
+		"other.CSV":          "ecg_id,AF\na,1\nb,0\n",
+		"vector.npy":         strings.Replace(array("\x00\x02\x01\x02"), "(2, 2)", "(4,)  ", 1),
+		"table.csv~":         "Spring\r\n\r\nImage Index;nodule\r\na;1\r\n",
+		"unicode.txt":        "\xff\xfei\x00t\x00e\x00m\x00\t\x00n\x00\n\x00",
+		"sheet.csv":          "id,finding\na,nodule\nb,No Finding\n",
+		"sheet.json":         `{"a": "nodule", "b": ""}`,
+		"sheet.csv.gz":       gzipped("file,nodule\na,1\n"),
+		"y.npz":              zipped("arr_0.npy", array("\x00\x01\x01\x00")),
+		"val_labels.parquet": "PAR1\x00",
+		"table.xlsx":         "PK",
+		"table.npy":          array("\x00\x01\x01\x00"),
 	} {
 		root := folder(t, "a", "b")
 		put(t, root, name, content)
@@ -81,5 +89,47 @@ func TestAMixedSetBuildsAndAnOddItemCanBeCleared(t *testing.T) {
 	put(t, root, notLabelsName, "d.npy\r\n")
 	if _, err := Build(t.Context(), root, items, 4); err != nil {
 		t.Error(err)
+	}
+}
+
+func gzipped(content string) string {
+	var file strings.Builder
+	w := gzip.NewWriter(&file)
+	fmt.Fprint(w, content)
+	w.Close()
+	return file.String()
+}
+
+func zipped(name, content string) string {
+	var file strings.Builder
+	w := zip.NewWriter(&file)
+	member, _ := w.Create(name)
+	fmt.Fprint(member, content)
+	w.Close()
+	return file.String()
+}
+
+func TestItemsMayNotCarryTheirValidationLabels(t *testing.T) {
+	for _, c := range []struct {
+		path, comment    [2]string // of a negative item and a positive one
+		byLabels, byName bool
+	}{
+		{path: [2]string{"healthy/%d", "Nodule/%d"}, byLabels: true, byName: true},
+		{path: [2]string{"IM-%d", "person%d_virus"}, byLabels: true},
+		{path: [2]string{"%d", "%d"}, comment: [2]string{"# Dx: 426783006", "# Dx: 59118001,164889003"}, byLabels: true},
+		{path: [2]string{"nodule-study/%d", "nodule-study/%d"}, comment: [2]string{"# Age: 61", "# Age: 61"}},
+	} {
+		root, items, secret := t.TempDir(), make([]string, 40), make([]byte, 40)
+		for i := range items {
+			items[i], secret[i] = fmt.Sprintf(c.path[i%2], i)+".hea", byte(i%2)
+			put(t, root, items[i], "r 0 500 10\n"+c.comment[i%2]+"\n")
+		}
+		if _, err := BuildValidation(root, "spring", items); err != nil {
+			t.Fatal(err)
+		}
+		byLabels, byName := CheckUnlabelled(root, "spring", []string{"nodule"}, secret), CheckUnlabelled(root, "spring", []string{"nodule"}, nil)
+		if (byLabels != nil) != c.byLabels || (byName != nil) != c.byName {
+			t.Errorf("%+v: with the labels, %v; without, %v", c, byLabels, byName)
+		}
 	}
 }

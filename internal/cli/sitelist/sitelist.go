@@ -24,7 +24,8 @@ var (
 )
 
 // noValue matches what a program or a person puts where there is no value. Nan is a province, and NaN is not.
-var noValue = regexp.MustCompile(`^[\pP\pZ<]*(NA|na|NaN|nan|(?i:n[\pP\pZ]+a|null|none|unknown))[\pP\pZ>]*$`)
+// In every language, a spreadsheet's errors are "#" and capitals.
+var noValue = regexp.MustCompile(`^(\\N|#[¡¿]?\p{Lu}[\p{Lu}/._0]+[!?]?|[\pP\pZ<]*(NA|na|NaN|nan|(?i:n[\pP\pZ]+[ad]|null|nil|none|unknown|blank|empty|missing|undefined))[\pP\pZ>]*)$`)
 
 // Options say what the table leaves open.
 type Options struct {

@@ -86,7 +86,8 @@ func TestATablePastTheLimitOfSitesIsRefusedBeforeAnythingIsWritten(t *testing.T)
 
 func TestNoRegionIsGuessedOrTakenForAGap(t *testing.T) {
 	mercy := wire.Site{Name: "mercy", Kind: wire.Clinic, Region: "NA"}
-	for _, text := range []string{"name,kind\na,clinic", "name,kind,region\na,clinic,", "name,region\nmercy,#N/A", "name,kind,region\na,clinic,NaN", "name,region\nmercy,[NULL]"} {
+	for _, text := range []string{"name,kind\na,clinic", "name,kind,region\na,clinic,", "name,region\nmercy,#N/A", "name,kind,region\na,clinic,NaN", "name,region\nmercy,[NULL]",
+		"name,region\nmercy,\\N", "name,region\nmercy,#NV", "name,region\nmercy,#¡REF!", "name,region\nmercy,(blank)"} {
 		if got, err := read(t, text, Options{Update: true}, mercy); err == nil || !strings.Contains(err.Error(), "has no region") {
 			t.Errorf("%q gave %q, %v", text, got, err)
 		}
