@@ -70,6 +70,9 @@ func rotateAdmin(ctx context.Context, c *client.Client, path string, next wire.C
 	// Once the operation has taken effect, a repeat of it is refused. Only the new token can tell.
 	refused := c.RotateAdmin(ctx, wire.HashToken(next.Token))
 	if err := tryToken(ctx, pending, c.Revoked()); err != nil {
+		if wire.IsFinal(refused) { // the token has been ended since an earlier attempt, and a repeat needs another
+			discardIfRefused(err, pending)
+		}
 		return next, cmp.Or(refused, err)
 	}
 	return next, os.Rename(pending, path)

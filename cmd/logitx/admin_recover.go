@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -89,8 +90,8 @@ func recoverAdmin(ctx context.Context, signer *config.Signer, path string, revok
 	if err = c.RecoverAdmin(ctx, signer, revokeAdmins); err == nil {
 		_, err = c.Exchanges(ctx)
 	}
-	if err == nil {
-		return hash, os.Rename(pending, path)
+	if err == nil { // which has ended the token of an interrupted rotation too
+		return hash, errors.Join(os.RemoveAll(path+".pending"), os.Rename(pending, path))
 	}
 	if wire.IsFinal(err) && os.Remove(pending) == nil && isRepeat { // that token has been replaced since
 		return recoverAdmin(ctx, signer, path, revokeAdmins)
