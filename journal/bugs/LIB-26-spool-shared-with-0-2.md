@@ -1,18 +1,33 @@
-# LIB-26. A program that copied a spool which release 0.2 had open lost uploads
+# LIB-26. A spool that release 0.2 had open too lost uploads
 
 State: fixed.
 
 **Found by** an independent check of the fixes for sites.
 
-**How it showed.** Runs of three processes lost uploads in 3 of 4 if one was of 0.2, and in none of 4 otherwise. A plain sequence of opening, copying and closing then showed the loss.
+**How it showed.** Runs of three processes lost uploads in 8 of 10 if one was of 0.2, and in none of 10 otherwise. Some of those runs never copied the folder.
 
-**Cause.** The earlier release puts the file back to a write-ahead log. A connection that followed it there rested on POSIX locks again, as in LIB-1.
+**Causes.** The earlier release puts the file back to a write-ahead log, and heeds only SQLite's POSIX locks.
 
-Runs with no copy also lost uploads, in 2 of 4. That second cause was not found.
+1. A program drops those locks when it copies its folder, as in [LIB-1](LIB-1-copied-spool-loses-uploads.md). The other then deleted the log under it, or entered its transaction. That went both ways.
+2. Before each write, the client asked to leave the write-ahead log, which succeeded once the program of 0.2 had ended. SQLite (3.40.1) keeps its cached pages through that step.
+   It then tests them by the file's change counter, which commits to such a log do not raise. So the next commit was built on pages from before the other program's last commits, and undid them or left the file malformed.
 
-**Fix.** In that mode nothing is written, and a connection lasts for one use. A call that would write raises `SpoolError`, which says to end the earlier program.
-Short connections alone passed 11 such runs of 11, but they only narrowed the race with a copy.
+Two bare connections show the second cause every time: one inserts, the other inserts and closes, and the first sets `journal_mode = PERSIST` and inserts. The middle row is gone. A read or `shrink_memory` before the pragma saves it.
+With no copy, the faulty build lost uploads in 2 runs of 3, and with `shrink_memory` added in none of 6.
 
-An earlier release does not heed the new lock. So harm is still possible if it starts just as one thread copies the spool and another commits.
+**Fix.** Each use of the spool has a new connection, so no cached page outlives the lock. Only an earlier release makes a write-ahead log, so the second cause never arose among programs of this one.
+SQLite's locks are turned off. In their place the use holds a lock on the whole file that belongs to the open file, and that conflicts with an earlier release's.
+While such a program has the spool open, each use raises `SpoolError`. One that has lost its own locks is found through `/proc`.
 
-**Test.** `test_nothing_is_spooled_while_an_earlier_release_has_the_spool_open`.
+| also considered | result |
+| --- | --- |
+| A short connection only while there is a write-ahead log | It passed 12 runs of 12, but a copy during a commit still let 0.2 in. |
+| Also refusing to write to such a log | The same gap remained, and a 0.2 that had copied its folder went unseen. |
+| Moving the spool to a name that 0.2 does not know | Not built. A site could not go back to 0.2 with its queued uploads. |
+
+**Cost.** 1,800 submits took 7.4 s in place of 5.1 s (one run each, on three busy cores). Reads now fail too while an earlier release has the spool open.
+Only Linux was tried. On macOS and the BSDs the lock is `flock`, and Windows keeps SQLite's own.
+
+A program of 0.2 that copies its own folder still has LIB-1. If `/proc` hides it, as from another container, it looks just like one that was killed.
+
+**Test.** `test_spool_beside_earlier_release.py` forces each case with the real earlier releases. The first check's mixed runs count a refused `Site` as a failure, so they were judged by their uploads: of 2,753, none was lost or answered twice.

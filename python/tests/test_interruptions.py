@@ -14,7 +14,6 @@ from steps import drain, submit
 
 import logitx
 from lab.cluster import Link
-from lab.known_bug import known_bug
 from logitx import _locks
 
 INTERRUPT_EVERYWHERE = """
@@ -25,7 +24,7 @@ def interrupt_at(step):
     steps = itertools.count()
     def trace(frame, event, _):
         name = frame.f_code.co_filename
-        if not name.endswith(("threading.py", "contextlib.py", "_signal.py", "_database.py")):
+        if not name.endswith(("threading.py", "contextlib.py", "_signal.py", "_database.py", "_durable.py")):
             return None
         if next(steps) == step:
             raise KeyboardInterrupt
@@ -111,7 +110,7 @@ def report(*_):
         errors.add(str(error))
 
 def trace(frame, event, _):
-    if frame.f_code.co_filename.endswith(("_spool.py", "_database.py", "_locks.py")):
+    if frame.f_code.co_filename.endswith(("_spool.py", "_database.py", "_durable.py", "_locks.py")):
         signal.raise_signal(signal.SIGUSR1)
         return trace
 
@@ -231,10 +230,66 @@ with logitx.Site(sys.argv[1]) as site:
 """
 
 
-@known_bug("LIB-24: Ctrl-C can skip the end of a use of the spool", symptom="has interrupted another")
 def test_flush_works_while_ctrl_c_is_being_handled(file: Path) -> None:
     done = subprocess.run([sys.executable, "-c", FLUSH_AFTER_CTRL_C, file], capture_output=True, text=True, timeout=150)
     assert not done.returncode, done.stderr
+
+
+GO_ON_AFTER_CTRL_C = """
+import itertools, sys, threading
+import numpy as np, logitx
+
+def interrupt_at(step):
+    '''Python runs a signal's handler as a function begins or resumes, and after a call into C.'''
+    steps = itertools.count()
+    def profile(frame, event, _):
+        is_watched = frame.f_code.co_filename.endswith(WATCHED) and event in ("call", "c_return")
+        if is_watched and next(steps) == step:
+            raise KeyboardInterrupt
+    sys.setprofile(profile)
+
+WATCHED = ("threading.py", "contextlib.py", "_signal.py", "_database.py", "_durable.py", "_interrupts.py", "_locks.py",
+           "_spool.py", "_cache.py")
+tracebacks = []  # as a notebook keeps them
+with logitx.Site(sys.argv[1]) as site, logitx.Site(sys.argv[1]) as other:
+    model = site.new_model(1)
+    for shard in range(3):
+        site.submit(model, shard, logits=np.zeros((20, 3)))
+    site.flush(120)
+    site.labels()
+    for step in itertools.count():
+        try:
+            interrupt_at(step)
+            CALL
+            sys.setprofile(None)
+            break
+        except KeyboardInterrupt as interrupt:
+            tracebacks.append(interrupt)
+            site.flush(120)
+            site.labels(refresh=False)
+            thread = threading.Thread(target=lambda: (site.pending, site.labels(refresh=False)))
+            thread.start()
+            thread.join()
+            assert other.pending == 0
+    assert step > 5
+    site.submit(model, 7, logits=np.zeros((20, 3)))
+    assert site.flush(120)[-1].shard == 7
+    assert {receipt.version for receipt in other.receipts()} == {1}
+"""
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "site.submit(model, 3, logits=np.zeros((20, 3)))",
+        "site.receipts()",
+        "site.labels(refresh=False)",
+        "site._sender.wait_for_answers(0.001)",
+    ],
+)
+def test_all_goes_on_after_ctrl_c_at_any_step_while_its_traceback_is_kept(file: Path, call: str) -> None:
+    program = GO_ON_AFTER_CTRL_C.replace("CALL", call)
+    subprocess.run([sys.executable, "-c", program, file], check=True, timeout=150)
 
 
 def test_nothing_is_spooled_while_an_earlier_release_has_the_spool_open(file: Path) -> None:

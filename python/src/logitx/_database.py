@@ -5,18 +5,20 @@ import sqlite3
 import threading
 import time
 import weakref
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from functools import cache
 from pathlib import Path
 from typing import BinaryIO
 
-from ._disk import make_folder, sync_names
+from ._disk import make_folder
 from ._errors import SpoolError
+from ._interrupts import safe_contextmanager
 from ._locks import lock
 from ._migration.databases import checksum_notes
 
-_BUSY_S = 60.0
+BUSY_S = 60.0
 SMALL_LOG_BYTES = 600_000
 _SMALL_LOG_PAGES = 128
 _SIGNS_OF_DAMAGE = ("malformed", "not a database", "Could not decode", "unsupported file format")
@@ -38,18 +40,19 @@ class _Connection:
 
     def __init__(self) -> None:
         self._lock = threading.RLock()
-        self._file_lock: BinaryIO | None = None
+        self._file_locks: tuple[BinaryIO, ...] = ()
         with _registry_lock:
             _connections.add(self)
 
     def close(self) -> None:
         with self._lock:
-            self._db.close()
+            if hasattr(self, "_db"):  # it may still have been to open
+                self._db.close()
             self._unlock_file()
 
     def _unlock_file(self) -> None:
-        if self._file_lock:
-            self._file_lock.close()
+        for file in self._file_locks:
+            file.close()
 
 
 _registry_lock = threading.RLock()
@@ -74,7 +77,7 @@ def _after_fork_in_child() -> None:
     """SQLite keeps one record of file locks for a whole process. While the parent's connections were in it, the child's
     own would rely on locks that it does not hold. It must not share the parent's other locks either."""
     for connection in _held_for_fork:
-        with suppress(AttributeError, sqlite3.Error):  # one that was still to be opened has no _db
+        with suppress(sqlite3.Error):
             connection.close()
     _after_fork()
 
@@ -87,40 +90,26 @@ Upgrade = Callable[[sqlite3.Connection], object]
 """Brings a file of an earlier format up to date, and does nothing to any other."""
 
 
-class Database(_Connection):
-    """A `durable` one has a rollback journal, so that its commits rest on no lock between transactions.
+class Database(_Connection, ABC):
+    """Threads use it in turn. A signal handler may read in the midst of its own thread's use."""
 
-    A write-ahead log is deleted by whoever takes itself for the file's last user, and later commits to it are lost.
-    While a program of an earlier release keeps the file in that mode, nothing is written, and no connection kept.
-    """
-
-    def __init__(self, path: Path, schema: str, *, durable: bool, upgrade: Upgrade = checksum_notes) -> None:
+    def __init__(self, path: Path, schema: str, upgrade: Upgrade) -> None:
         super().__init__()
         self._path = path
-        self._durable = durable
         self._is_in_use = False
-        self._process = os.getpid()
         self._is_connected = False
-        self._is_closed = False
+        self._process = os.getpid()
         self._log_bytes = 8_000_000
-        with self._failures():
-            make_folder(path.parent)
-        with self.read() as db:
-            db.executescript(f"BEGIN IMMEDIATE; {schema}")
-            with db:
-                self._check_journal()
+        try:
+            with self._lock, self._failures():
+                make_folder(path.parent)
+                self._open()
+            with self.read() as db, db:
+                db.executescript(f"BEGIN IMMEDIATE; {schema}")
                 upgrade(db)
-            if durable:
-                sync_names(path)
-
-    def close(self) -> None:
-        with self._lock:
-            self._is_closed = True
-            super().close()
-
-    def is_shared_with_earlier_release(self) -> bool:
-        with self.read():
-            return self._has_write_ahead_log()
+        except BaseException:
+            self.close()
+            raise
 
     def keep_log_small(self) -> None:
         """However little the file holds, its log or journal could otherwise grow to megabytes."""
@@ -129,28 +118,27 @@ class Database(_Connection):
             db.execute(f"PRAGMA wal_autocheckpoint = {_SMALL_LOG_PAGES}")
             db.execute(f"PRAGMA journal_size_limit = {SMALL_LOG_BYTES}")
 
-    @contextmanager
+    @safe_contextmanager
     def read(self) -> Iterator[sqlite3.Connection]:
         check_process(self._process)
         with self._lock, self._failures():
-            is_nested = self._is_in_use
+            if self._is_connected:
+                yield self._db
+                return
+            if self._is_in_use:
+                raise SpoolError(INTERRUPTED)
             try:
                 self._is_in_use = True  # first, or a signal handler could wait for the lock that its own thread has
-                with self._lock_file() if self._durable and not is_nested else nullcontext():
-                    if not self._is_connected and not self._is_closed:
-                        if is_nested:
-                            raise SpoolError(INTERRUPTED)
-                        self._connect()
+                with self._use():
                     try:
+                        self._is_connected = True
                         yield self._db
                     finally:
-                        if self._durable and not is_nested and not self._is_closed and self._has_write_ahead_log():
-                            self._is_connected = False
-                            self._db.close()
+                        self._is_connected = False
             finally:
-                self._is_in_use = is_nested
+                self._is_in_use = False
 
-    @contextmanager
+    @safe_contextmanager
     def write(self) -> Iterator[sqlite3.Connection]:
         """One transaction: all of it is on disk when the block ends, or none."""
         with self.read() as db:
@@ -158,7 +146,6 @@ class Database(_Connection):
                 raise SpoolError(INTERRUPTED)
             with db:
                 db.execute("BEGIN IMMEDIATE")
-                self._check_journal()
                 yield db
 
     def is_interrupted(self) -> bool:
@@ -166,54 +153,25 @@ class Database(_Connection):
         with self._lock:
             return self._is_in_use
 
-    def _connect(self) -> None:
-        self._db = sqlite3.connect(self._path, timeout=_BUSY_S, isolation_level=None, check_same_thread=False)
+    @abstractmethod
+    def _open(self) -> None:
+        """Is called once, before the first use."""
+
+    @abstractmethod
+    def _use(self) -> AbstractContextManager[None]:
+        """Within this, `_db` is connected."""
+
+    def _connect(self, options: str = "") -> None:
+        name = f"{self._path.as_uri()}?{options}" if options else self._path
+        self._db = sqlite3.connect(name, BUSY_S, isolation_level=None, check_same_thread=False, uri=bool(options))
         self._db.row_factory = sqlite3.Row
-        if self._durable:
-            self._use_rollback_journal()
-        else:
-            self._use_write_ahead_log()
+
+    def _configure(self, *, synchronous: str) -> None:
         self._db.executescript(f"""
-            PRAGMA synchronous = {"FULL" if self._durable else "NORMAL"};
             PRAGMA fullfsync = ON;
+            PRAGMA synchronous = {synchronous};
             PRAGMA foreign_keys = ON;
             PRAGMA journal_size_limit = {self._log_bytes};""")
-        self._is_connected = True
-
-    def _check_journal(self) -> None:
-        """Only within a transaction can the mode not change."""
-        if self._durable and self._has_write_ahead_log():
-            raise SpoolError(f"a program of an earlier release has {self._path} open; end it, and try again")
-
-    def _has_write_ahead_log(self) -> bool:
-        return bool(self._db.execute("PRAGMA journal_mode").fetchall()[0][0] == "wal")
-
-    def _lock_file(self) -> BinaryIO:
-        self._unlock_file()  # Ctrl-C may have left it locked
-        self._file_lock = lock(self._path, _BUSY_S)
-        if self._file_lock is None:
-            raise SpoolError(f"cannot use {self._path}: another process has had it locked for {_BUSY_S:g} s")
-        return self._file_lock
-
-    def _use_rollback_journal(self) -> None:
-        """An earlier release gives the file a write-ahead log, which stays while another process has it open."""
-        try:
-            self._db.execute("PRAGMA journal_mode = PERSIST")
-        except sqlite3.OperationalError as error:
-            if "locked" not in str(error):
-                raise
-
-    def _use_write_ahead_log(self) -> None:
-        """SQLite does not wait for this lock, which processes that start together compete for."""
-        deadline = time.monotonic() + _BUSY_S
-        while True:
-            try:
-                self._db.execute("PRAGMA journal_mode = WAL")
-                return
-            except sqlite3.OperationalError as error:
-                if "locked" not in str(error) or time.monotonic() > deadline:
-                    raise
-                time.sleep(0.01)
 
     @contextmanager
     def _failures(self) -> Iterator[None]:
@@ -240,7 +198,27 @@ class Disposable(Database):
                 if _definitions(db) != _definitions_of(schema):
                     raise sqlite3.DatabaseError("its schema is malformed")
 
-        super().__init__(path, schema, durable=False, upgrade=upgrade_and_check)
+        super().__init__(path, schema, upgrade_and_check)
+
+    def _open(self) -> None:
+        self._connect()
+        self._use_write_ahead_log()
+        self._configure(synchronous="NORMAL")
+
+    def _use(self) -> AbstractContextManager[None]:
+        return nullcontext()
+
+    def _use_write_ahead_log(self) -> None:
+        """SQLite does not wait for this lock, which processes that start together compete for."""
+        deadline = time.monotonic() + BUSY_S
+        while True:
+            try:
+                self._db.execute("PRAGMA journal_mode = WAL")
+                return
+            except sqlite3.OperationalError as error:
+                if "locked" not in str(error) or time.monotonic() > deadline:
+                    raise
+                time.sleep(0.01)
 
     @contextmanager
     def _failures(self) -> Iterator[None]:
@@ -286,8 +264,8 @@ class Turn(_Connection):
             if self._is_held:
                 return True
             try:
-                self._file_lock = lock(self._path)
-                if self._file_lock:
+                if file := lock(self._path):
+                    self._file_locks = (file,)
                     self._db.execute("PRAGMA journal_mode = OFF")
                     self._db.execute("BEGIN IMMEDIATE")
                     self._is_held = True

@@ -64,7 +64,7 @@ class Sender:
     ) -> None:
         """`known` gives the exchange as it was last described, and `describe` asks the cluster for it."""
         self.wake = Signal()
-        self._saved = threading.Event()
+        self._saved = Signal()
         self._hurry = Signal()
         self._attended_until = 0.0
         self.fault: Exception | None = None
@@ -90,7 +90,6 @@ class Sender:
         self._gathers_until = -math.inf
         """When the next request of uploads may go, if the last one took all that was waiting."""
         self._failures = 0
-        self._was_shared = False
         self._closed = threading.Event()
         self._thread = threading.Thread(target=self._run, name="logitx-sender", daemon=True)
         self._thread.start()
@@ -120,7 +119,7 @@ class Sender:
         while not self._closed.is_set():
             try:
                 self.wake.clear()
-                has_turn = self._may_send() and self._turn.take() and not self._leaves_it_to_earlier_release()
+                has_turn = self._may_send() and self._turn.take()
                 if not has_turn:
                     self._turn.give_up()
                     self._must_ask_about_losses = False  # the sender that has the turn does that
@@ -134,14 +133,6 @@ class Sender:
             except Exception as error:
                 self._must_ask_about_losses = False  # offline, nobody should wait for that
                 self._recover(error)
-
-    def _leaves_it_to_earlier_release(self) -> bool:
-        """That heeds only SQLite's locks, which the program can drop in the midst of this thread's commit."""
-        is_shared = self._spool.database.is_shared_with_earlier_release()
-        if is_shared and not self._was_shared:
-            log.warning("a program of an earlier release has the spool open, and only that one sends until it ends")
-        self._was_shared = is_shared
-        return is_shared
 
     def _step(self) -> bool:
         """Does the next thing that the backlog needs. False if there is nothing to do for now."""
