@@ -133,13 +133,14 @@ which items they are. Muted uploads do not return: those sites count again from 
 }
 
 var auditDoubts = map[wire.AuditDoubt]string{
-	wire.DoubtUnchecked:        `its labels are still being compared with the uploads, and "logitx exchange quality" will have the result`,
+	wire.DoubtUnchecked:        `the uploads have not borne its labels out yet, and "logitx exchange quality" will say when they have`,
 	wire.DoubtFitsNobody:       "its labels fit no site's uploads, so check the order of the table's rows and columns",
 	wire.DoubtValidationLabels: "no model is better than a guess on the validation set, so check the order of that set's labels",
 }
 
 // printProtection says which classes the audit protects, and how to protect the rest.
 func printProtection(w io.Writer, exchange string, q *wire.Quality) {
+	const untested = "They will be relied on once uploads have come, and have borne them out."
 	var protected, others []string
 	labelled := false
 	doubted := map[wire.AuditDoubt][]string{}
@@ -165,12 +166,16 @@ func printProtection(w io.Writer, exchange string, q *wire.Quality) {
 	}
 	switch {
 	case len(others) == 0 && len(doubted) > 0:
+	case len(others) == 0 && q.AuditAwaitsUploads:
+		fmt.Fprintf(w, "The audit has enough labels for every class. %s\n", untested)
 	case len(others) == 0:
 		fmt.Fprintln(w, "The audit protects every class.")
 	case !labelled:
 		fmt.Fprintf(w, "No class is protected by an audit, so only the vote stands against a site that lies. To protect them, %s.\n", steps)
 	default:
-		if len(protected) > 0 {
+		if len(protected) > 0 && q.AuditAwaitsUploads {
+			fmt.Fprintf(w, "The audit has enough labels for %s. %s ", strings.Join(protected, ", "), untested)
+		} else if len(protected) > 0 {
 			fmt.Fprintf(w, "The audit protects %s. ", strings.Join(protected, ", "))
 		}
 		fmt.Fprintf(w, "A class needs %d labelled items to be protected, and these are not: %s. Load more of the drawn items, or %s.\n",

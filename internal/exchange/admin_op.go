@@ -51,6 +51,8 @@ type AdminOp struct {
 	BackedUp       *wire.SavedBackup `json:",omitempty"`
 	// RevokeAdmins, beside AdminTokenHash, also revokes every user who is an administrator. It needs level 2.
 	RevokeAdmins bool `json:",omitempty"`
+	// AwaitsUploads, beside Audit, keeps the trimming until the verdict even if there is no upload yet. It needs level 2.
+	AwaitsUploads bool `json:",omitempty"`
 	// Staged is the digest of an action that has been sent ahead in pieces.
 	Staged *wire.Digest `json:",omitempty"`
 	// Note logs an operation that takes effect elsewhere, such as a change of nodes.
@@ -202,7 +204,7 @@ func (s *State) carryOut(a *AdminOp) (what string, refusal *wire.Refusal) {
 	case a.Validation != nil:
 		return e.replaceValidation(a.Validation)
 	case a.Audit != nil:
-		return e.changeAudit(a.Audit)
+		return e.changeAudit(a.Audit, a.AwaitsUploads)
 	}
 	return "", wire.Refuse(wire.Malformed, "the command asks for nothing")
 }

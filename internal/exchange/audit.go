@@ -78,30 +78,42 @@ func (e *Exchange) auditItemsNeeded() int {
 // reviewProtection must follow any change of the audit set or its verdict, the validation set, the classes or the number of shards.
 func (e *Exchange) reviewProtection() {
 	unprotected := func(s AuditScale) bool { return !s.Protects }
-	if protected := e.DoubtedAudit == nil && !slices.ContainsFunc(e.AuditScales(), unprotected); protected != e.Protected {
+	if protected := !e.AuditVerdict().keepsTrimming() && !slices.ContainsFunc(e.AuditScales(), unprotected); protected != e.Protected {
 		e.Protected = protected
 		e.saveProgress()
 	}
 }
 
-// changeAudit carries out an administrator's change. It returns words for the audit log, which name no item.
-func (e *Exchange) changeAudit(c *wire.AuditChange) (string, *wire.Refusal) {
+// AuditAfter gives the set that a change would lead to, or nil if it would change nothing.
+func (e *Exchange) AuditAfter(c *wire.AuditChange) (*AuditSet, *wire.Refusal) {
 	if refusal := e.checkAuditChange(c); refusal != nil {
-		return "", refusal
+		return nil, refusal
 	}
-	old, set, what := e.TestedAudit(), new(AuditSet), "removed the audit labels"
+	old, set := e.TestedAudit(), new(AuditSet)
 	if !c.Clear {
 		set = old.with(c, len(e.Classes))
-		what = fmt.Sprintf("gave the audit labels for %d items, of which it now has %d", len(c.Items), len(set.Items))
 	}
 	if slices.Equal(set.Items, old.Items) && bytes.Equal(set.Labels, old.Labels) {
-		return "", nil
+		return nil, nil
 	}
 	if refusal := e.checkAuditSet(set); refusal != nil {
+		return nil, refusal
+	}
+	return set, nil
+}
+
+// changeAudit carries out an administrator's change. It returns words for the audit log, which name no item.
+func (e *Exchange) changeAudit(c *wire.AuditChange, awaitsUploads bool) (string, *wire.Refusal) {
+	set, refusal := e.AuditAfter(c)
+	if set == nil {
 		return "", refusal
 	}
+	what := "removed the audit labels"
+	if !c.Clear {
+		what = fmt.Sprintf("gave the audit labels for %d items, of which it now has %d", len(c.Items), len(set.Items))
+	}
 	e.saveAudit(set)
-	e.awaitAuditVerdict()
+	e.awaitAuditVerdict(awaitsUploads && !c.Clear)
 	e.reviewProtection()
 	e.voidQualityReports()
 	if c.Clear {
@@ -189,8 +201,10 @@ type AuditScale struct {
 }
 
 // AuditScales has one for each class.
-func (e *Exchange) AuditScales() []AuditScale {
-	set := e.TestedAudit()
+func (e *Exchange) AuditScales() []AuditScale { return e.AuditScalesOf(e.TestedAudit()) }
+
+// AuditScalesOf is AuditScales for any set.
+func (e *Exchange) AuditScalesOf(set *AuditSet) []AuditScale {
 	e.TestedValidation()
 	scales := make([]AuditScale, len(e.Classes))
 	for class := range scales {
@@ -217,11 +231,12 @@ func (e *Exchange) LossesBehind(site uint32, l *wire.Listed) []uint32 {
 
 func (e *Exchange) describeAudit(q *wire.Quality) {
 	q.AuditItemsNeeded = uint32(e.auditItemsNeeded())
+	q.AuditAwaitsUploads = e.AuditAwaitsUploads()
 	for class, scale := range e.AuditScales() {
 		cases, items := countLabels(e.audit.Of(class))
 		c := &q.Classes[class]
 		c.AuditItems, c.AuditPositives = uint32(items), uint32(cases)
-		c.AuditDoubt = e.auditDoubt(class)
+		c.AuditDoubt = e.auditDoubt(class, q.AuditAwaitsUploads)
 		c.Protected = scale.Protects && c.AuditDoubt == ""
 	}
 	for _, site := range e.Sites {

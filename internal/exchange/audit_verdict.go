@@ -12,11 +12,20 @@ import (
 
 // AuditVerdict is what the leader has made of the audit's labels. It is replaced, never modified.
 type AuditVerdict struct {
-	// Awaited says that labels have come for shards which have uploads, and that the leader has yet to go through those.
+	// Awaited says that labels have come, and that the uploads have yet to bear them out.
 	Awaited bool `json:",omitempty"`
 	// Misfits lists the classes whose labels fit no site, in rising order.
 	Misfits []uint16 `json:",omitempty"`
+	// OnOneWord says that a single site speaks against each of those. It must not be able to bring back the trimming of the other classes.
+	OnOneWord bool `json:",omitempty"`
 }
+
+// Equal says whether two verdicts are the same.
+func (v AuditVerdict) Equal(w AuditVerdict) bool {
+	return v.Awaited == w.Awaited && v.OnOneWord == w.OnOneWord && slices.Equal(v.Misfits, w.Misfits)
+}
+
+func (v AuditVerdict) keepsTrimming() bool { return v.Awaited || len(v.Misfits) > 0 && !v.OnOneWord }
 
 // AuditVerdict is empty if nothing speaks against the labels, as it always is below level 2.
 func (e *Exchange) AuditVerdict() AuditVerdict {
@@ -36,11 +45,19 @@ func (e *Exchange) setAuditVerdict(v AuditVerdict) {
 }
 
 // awaitAuditVerdict follows a change of the audit's labels.
-func (e *Exchange) awaitAuditVerdict() {
+func (e *Exchange) awaitAuditVerdict(evenWithNoUploads bool) {
 	if e.state.Level >= wire.Level2 {
-		isUploaded := func(item uint64) bool { return e.NewestNumber(uint32(item/uint64(e.ItemsPerShard))) != 0 }
-		e.setAuditVerdict(AuditVerdict{Awaited: slices.ContainsFunc(e.audit.Items, isUploaded)})
+		e.setAuditVerdict(AuditVerdict{Awaited: evenWithNoUploads || e.hasAuditedUploads()})
 	}
+}
+
+func (e *Exchange) hasAuditedUploads() bool {
+	return slices.ContainsFunc(e.audit.Items, func(item uint64) bool { return e.NewestNumber(uint32(item/uint64(e.ItemsPerShard))) != 0 })
+}
+
+// AuditAwaitsUploads says that there can be no verdict yet, since no shard with an audit item has had an upload.
+func (e *Exchange) AuditAwaitsUploads() bool {
+	return e.AuditVerdict().Awaited && !e.hasAuditedUploads()
 }
 
 // recordAuditVerdict also ends the mutes that misfitting labels had led to before there were enough uploads to show them up.
@@ -63,16 +80,16 @@ func (e *Exchange) HasAuditMutes(class uint16) bool {
 }
 
 // auditDoubt says what keeps a class from being protected, however many labels it has.
-func (e *Exchange) auditDoubt(class int) wire.AuditDoubt {
+func (e *Exchange) auditDoubt(class int, awaitsUploads bool) wire.AuditDoubt {
 	switch v := e.AuditVerdict(); {
 	case len(e.audit.Of(class)) == 0:
 		return ""
 	case e.suspendsAudit():
 		return wire.DoubtValidationLabels
-	case v.Awaited:
-		return wire.DoubtUnchecked
 	case slices.Contains(v.Misfits, uint16(class)):
 		return wire.DoubtFitsNobody
+	case v.Awaited && !awaitsUploads:
+		return wire.DoubtUnchecked
 	}
 	return ""
 }
@@ -87,6 +104,7 @@ func (e *Exchange) warnOfAuditLabels(q *wire.Quality) {
 	}
 	if len(names) > 0 {
 		warn(q, wire.WarnAuditFitsNobody, "The audit's labels of %s fit no site's uploads, so its rows or columns are probably out of order. "+
-			"Correct the table, run \"logitx exchange audit clear\", and load it again. Meanwhile the audit mutes nobody there, and protects nothing.", listed(names))
+			"Correct the table, run \"logitx exchange audit clear\", and load it again. Meanwhile the audit mutes nobody there, and protects nothing. "+
+			"If the table is right, the uploads of the sites that teach those classes are wrong.", listed(names))
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node/quality"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -32,7 +34,19 @@ const auditVerdictWait = 3 * time.Second
 
 // ChangeAudit is Administer for the audit's labels. It waits a little for the verdict on them, so that the caller can be told of it.
 func (n *Node) ChangeAudit(ctx context.Context, c Caller, change *wire.AuditChange) error {
-	if err := n.Administer(c, exchange.AdminOp{Audit: change}); err != nil {
+	var x *exchange.Exchange
+	var level wire.Level
+	if err := n.Read(c, func(e *exchange.Exchange) error { x, level = e, e.Level(); return nil }); err != nil {
+		return err
+	}
+	if level == wire.Level1 {
+		trial, cancel := context.WithTimeout(ctx, auditVerdictWait)
+		defer cancel()
+		if refusal := quality.TryAuditLabels(trial, inspected{n}, x, change, n.Scheduler.Job(sched.Checks, "quality"), n.Panics); refusal != nil {
+			return refusal
+		}
+	}
+	if err := n.Administer(c, exchange.AdminOp{Audit: change, AwaitsUploads: level >= wire.Level2}); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, auditVerdictWait)
@@ -40,7 +54,7 @@ func (n *Node) ChangeAudit(ctx context.Context, c Caller, change *wire.AuditChan
 	for awaited := true; awaited && pace.Sleep(ctx, watchEvery); {
 		n.Machine.View(func(s *exchange.State) {
 			e, refusal := c.enter(s)
-			awaited = refusal == nil && e.AuditVerdict().Awaited && !e.LabelsFitNobody()
+			awaited = refusal == nil && e.AuditVerdict().Equal(exchange.AuditVerdict{Awaited: true}) && !e.AuditAwaitsUploads() && !e.LabelsFitNobody()
 		})
 	}
 	return nil

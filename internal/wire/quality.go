@@ -22,6 +22,8 @@ type Quality struct {
 	Warnings []string `json:"warnings"`
 	// WarningKinds has the kind of each of the first Warnings. The rest are those of Shortage.
 	WarningKinds []WarningKind `json:"warning_kinds"`
+	// AuditAwaitsUploads says that no upload has come that the audit's labels could be compared with. Clinics are trimmed until some bear them out.
+	AuditAwaitsUploads bool `json:"audit_awaits_uploads,omitempty"`
 	// Shortage has the counts behind the warnings about too few voices. Its sentences are among Warnings too.
 	Shortage Shortage `json:"shortage"`
 	// Sites has every site that is neither withdrawn nor revoked, and any other that has a warning, in order of enrolment.
@@ -63,7 +65,7 @@ type ClassQuality struct {
 type AuditDoubt string
 
 const (
-	// DoubtUnchecked lasts until the leader has compared new labels with the uploads.
+	// DoubtUnchecked lasts from the first upload until the uploads have borne new labels out.
 	DoubtUnchecked AuditDoubt = "unchecked"
 	// DoubtFitsNobody is for labels on which sites fail, while none bears them out.
 	DoubtFitsNobody AuditDoubt = "fits_nobody"

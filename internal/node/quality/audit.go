@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/base/sched"
+	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -46,20 +47,38 @@ type audit struct {
 	sites  []auditedSite
 	// hasGoneRound is true once every shard has been looked at.
 	hasGoneRound bool
+	// misfits are those of the last verdict, which the state lacks below level 2.
+	misfits []uint16
 }
 
 type auditedShard struct {
 	// countedUpTo is a version whose list has been counted whole.
 	countedUpTo uint64
-	// placeOf gives a site's index in receipts, and in entries that of its first class, divided by the classes.
+	// placeOf gives a site's index in receipts, and for keptAt.
 	placeOf map[uint32]int32
 	// receipts has the version of each site's receipt that was read last, or 0 once the site has left the list.
 	receipts []uint64
 	entries  []int32
+	votes    []vote
+	values   []byte
+}
+
+// audited is what the audit keeps of one upload: an entry and a vote for each class, and the calibrated values of the audit items.
+// The zero value abstains from all classes.
+type audited struct {
+	entries []int32
+	votes   []vote
+	values  matrix
+}
+
+func (sh *auditedShard) keptAt(place int32, classes, items int) audited {
+	at := int(place) * classes
+	return audited{sh.entries[at:][:classes], sh.votes[at:][:classes], matrix{sh.values[at*items:][:classes*items], classes}}
 }
 
 type auditedSite struct {
 	balances []int64
+	sums     []classSums
 	// counted is the number of shards on which it has entries.
 	counted uint64
 	// items is the number of audit items on those shards.
@@ -82,9 +101,10 @@ type auditedUpload struct {
 	version     uint64
 	digest      wire.Digest
 	positives   []byte
+	quality     []byte
 	calibration *wire.Calibration
 	losses      []uint32
-	entries     []int32
+	audited
 }
 
 // auditOf gives the audit with which an exchange goes on, or nil if it has no audit labels. The last one may be nil.
@@ -95,10 +115,14 @@ func auditOf(e *exchange.Exchange, last *audit) *audit {
 		if len(set.Items) == 0 {
 			return nil
 		}
-		a = &audit{set: set, validationSerial: e.Validation.Serial, shape: e.Shape(), scales: e.AuditScales()}
+		a = newAudit(e, set)
 	}
 	a.shards = append(a.shards, make([]auditedShard, int(e.Shards)-len(a.shards))...)
 	return a
+}
+
+func newAudit(e *exchange.Exchange, set *exchange.AuditSet) *audit {
+	return &audit{set: set, validationSerial: e.Validation.Serial, shape: e.Shape(), scales: e.AuditScalesOf(set), shards: make([]auditedShard, e.Shards)}
 }
 
 // round reads payloads and takes them off the budget. It gives those who now fail, and the verdict on the labels if that has changed.
@@ -109,6 +133,27 @@ func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, 
 		a.forget(at)
 	}
 
+	hasSeenAll := a.readOn(ctx, source, e, budget, permit, catcher)
+	view(source, e, func(e *exchange.Exchange) {
+		if e.LabelsFitNobody() || e.Shape() != a.shape { // no upload is calibrated, or the audit is about to start again
+			return
+		}
+		before := e.AuditVerdict()
+		if e.Level() < wire.Level2 {
+			before.Misfits = a.misfits
+		}
+		now, byClass := a.judge(e, before)
+		a.misfits = now.Misfits
+		failing = a.failing(e, slices.Concat(now.Misfits, before.Misfits), byClass)
+		if hasSeenAll && e.Level() >= wire.Level2 && !now.Equal(before) {
+			verdict = &now
+		}
+	})
+	return failing, verdict
+}
+
+// readOn counts as many unread uploads as the budget allows. It says whether it has been round the shards, and could read all.
+func (a *audit) readOn(ctx context.Context, source Source, e *exchange.Exchange, budget *int, permit sched.Job, catcher *panics.Catcher) bool {
 	readings := a.plan(source, e, budget)
 	var readers errgroup.Group
 	readers.SetLimit(lookers)
@@ -127,28 +172,18 @@ func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, 
 			continue
 		}
 		for _, u := range r.uploads {
-			a.count(r.shard, u.site, u.version, u.entries)
+			a.count(r.shard, u.site, u.version, u.audited)
 		}
 		a.shards[r.shard].countedUpTo = max(a.shards[r.shard].countedUpTo, r.completes)
 	}
-
-	hasSeenAll := a.hasGoneRound && !slices.ContainsFunc(readings, func(r *reading) bool { return r.failed })
-	view(source, e, func(e *exchange.Exchange) {
-		if e.LabelsFitNobody() { // no upload is calibrated then
-			return
-		}
-		misfits, recorded := a.misfits(e), e.AuditVerdict()
-		failing = a.failing(e, slices.Concat(misfits, recorded.Misfits))
-		if hasSeenAll && e.Level() >= wire.Level2 && (recorded.Awaited || !slices.Equal(misfits, recorded.Misfits)) {
-			verdict = &exchange.AuditVerdict{Misfits: misfits}
-		}
-	})
-	return failing, verdict
+	return a.hasGoneRound && !slices.ContainsFunc(readings, func(r *reading) bool { return r.failed })
 }
 
 func (a *audit) addSites(e *exchange.Exchange) {
 	for len(a.sites) < len(e.Sites) {
-		a.sites = append(a.sites, auditedSite{balances: make([]int64, a.shape.Classes), mutesBegun: make([]uint32, a.shape.Classes)})
+		a.sites = append(a.sites, auditedSite{
+			balances: make([]int64, a.shape.Classes), sums: make([]classSums, a.shape.Classes), mutesBegun: make([]uint32, a.shape.Classes),
+		})
 	}
 }
 
@@ -173,10 +208,12 @@ func (a *audit) forget(at exchange.SiteClass) {
 	}
 	for i := range a.shards {
 		if place, known := a.shards[i].placeOf[at.Site]; known {
-			a.shards[i].entries[int(place)*a.shape.Classes+int(at.Class)] = 0
+			index := int(place)*a.shape.Classes + int(at.Class)
+			a.shards[i].entries[index], a.shards[i].votes[index] = 0, abstains
 		}
 	}
 	a.sites[at.Site].balances[at.Class] = 0
+	a.sites[at.Site].sums[at.Class] = classSums{}
 }
 
 // plan goes on round the shards until the budget is spent. It lets go of the state after each shard that has changed.
@@ -210,7 +247,7 @@ func (a *audit) unread(e *exchange.Exchange, shard uint32, most int) (r *reading
 	a.addSites(e)
 	sh := &a.shards[shard]
 	for _, ended := range e.EndedSince(shard, sh.countedUpTo, nil) {
-		a.count(shard, ended.Place, 0, nil)
+		a.count(shard, ended.Place, 0, audited{})
 	}
 	var v exchange.Version
 	e.ListedSince(shard, sh.countedUpTo, &v)
@@ -227,6 +264,7 @@ func (a *audit) unread(e *exchange.Exchange, shard uint32, most int) (r *reading
 		r.uploads = append(r.uploads, auditedUpload{
 			site: site, version: line.Version, digest: v.Digests[i],
 			positives:   wire.Padded(line.Positives, a.shape.Classes, 0), // the version may be from before a class was appended
+			quality:     wire.Padded(line.Quality, a.shape.Classes, 0),
 			calibration: e.Calibration(line.Calibration), losses: e.LossesBehind(site, line),
 		})
 	}
@@ -254,8 +292,15 @@ func (a *audit) read(ctx context.Context, source Source, r *reading) error {
 	}
 	return source.Contents(ctx, r.shard, digests, func(i int, content wire.Content) {
 		u := &r.uploads[i]
-		u.entries = make([]int32, a.shape.Classes)
-		values := matrix{content.Widened(a.shape).Values(a.shape.Classes), a.shape.Classes}
+		classes := a.shape.Classes
+		all, picked := matrix{content.Widened(a.shape).Values(classes), classes}, make([]byte, 0, classes*(end-first))
+		for class := range classes {
+			for _, item := range a.set.Items[first:end] {
+				picked = append(picked, all.row(class)[item-start])
+			}
+		}
+		u.audited = audited{make([]int32, classes), make([]vote, classes), matrix{make([]byte, len(picked)), classes}}
+		blend.Calibrate(u.values.values, picked, classes, u.calibration)
 		for class, scale := range a.scales {
 			labels := a.set.Of(class)
 			if len(labels) == 0 || !scale.Usable || u.positives[class] == 0 {
@@ -263,12 +308,16 @@ func (a *audit) read(ctx context.Context, source Source, r *reading) error {
 			}
 			entry := scoring.Entry{Guess: scale.Guess}
 			entry.Scale, entry.Offset = u.calibration.Class(class)
+			u.votes[class] = scored
+			if (u.quality[class] == 0 || u.losses == nil) && entry.Scale == wire.IdentityScale && entry.Offset == 0 {
+				u.votes[class] = unscored
+			}
 			if scale.Fitted && class < len(u.losses) {
 				entry.Claim = scoring.Claim(u.losses[class])
 			}
 			for at := first; at < end; at++ {
 				if labels[at] != wire.NotLabelled {
-					entry.Add(int8(values.row(class)[a.set.Items[at]-start]), labels[at] == 1)
+					entry.Add(int8(all.row(class)[a.set.Items[at]-start]), labels[at] == 1)
 				}
 			}
 			u.entries[class] = entry.Total()
@@ -277,9 +326,10 @@ func (a *audit) read(ctx context.Context, source Source, r *reading) error {
 }
 
 // count puts a receipt's entries in place of those that its site had on the shard. Version 0 says that the site has
-// left the list. No entries stand for zeros.
-func (a *audit) count(shard, id uint32, version uint64, entries []int32) {
+// left the list.
+func (a *audit) count(shard, id uint32, version uint64, upload audited) {
 	sh, site := &a.shards[shard], &a.sites[id]
+	first, end := a.itemsOf(shard)
 	place, known := sh.placeOf[id]
 	if !known {
 		if sh.placeOf == nil {
@@ -289,20 +339,33 @@ func (a *audit) count(shard, id uint32, version uint64, entries []int32) {
 		sh.placeOf[id] = place
 		sh.receipts = append(sh.receipts, 0)
 		sh.entries = append(sh.entries, make([]int32, a.shape.Classes)...)
+		sh.votes = append(sh.votes, make([]vote, a.shape.Classes)...)
+		sh.values = append(sh.values, make([]byte, a.shape.Classes*(end-first))...)
 	}
-	first, end := a.itemsOf(shard)
 	joined := min(version, 1) - min(sh.receipts[place], 1) // it wraps round for a site that leaves
 	site.counted += joined
 	site.items += joined * uint64(end-first)
 	sh.receipts[place] = version
-	kept := sh.entries[int(place)*a.shape.Classes:][:a.shape.Classes]
-	for class, before := range kept {
-		kept[class] = 0
-		if entries != nil {
-			kept[class] = entries[class]
+	kept := sh.keptAt(place, a.shape.Classes, end-first)
+	add := func(times int64) {
+		for class, how := range kept.votes {
+			if how != abstains {
+				site.balances[class] += times * int64(kept.entries[class])
+				site.sums[class].addAll(how, kept.values.row(class), a.set.Of(class)[first:end], a.scales[class].Guess, times)
+			}
 		}
-		site.balances[class] += int64(kept[class]) - int64(before)
 	}
+	add(-1)
+	clear(kept.votes)
+	copy(kept.votes, upload.votes)
+	copy(kept.entries, upload.entries)
+	copy(kept.values.values, upload.values.values)
+	add(+1)
+}
+
+// unshifted is a site's balance without what it has lost only for the lack of a score.
+func (s *auditedSite) unshifted(class int) int64 {
+	return s.balances[class] + s.sums[class].lostToShift()
 }
 
 // sharedLoss is what the median hospital loses on a shard in a class, or with too few of those, the median site. It is 0 if that one gains.
@@ -312,7 +375,7 @@ func (a *audit) sharedLoss(e *exchange.Exchange, class int) float64 {
 		if site.counted == 0 || site.balances[class] == 0 { // it abstains, or is muted
 			continue
 		}
-		gain := float64(site.balances[class]) / float64(site.counted)
+		gain := float64(site.unshifted(class)) / float64(site.counted)
 		all = append(all, gain)
 		if e.Sites[id].Kind == wire.Hospital {
 			hospitals = append(hospitals, gain)
@@ -328,7 +391,7 @@ func (a *audit) sharedLoss(e *exchange.Exchange, class int) float64 {
 }
 
 // failing gives the lowest balances first. Those for which the report has no room are in the next.
-func (a *audit) failing(e *exchange.Exchange, misfits []uint16) (failing []exchange.SiteClass) {
+func (a *audit) failing(e *exchange.Exchange, misfits []uint16, byClass []testimony) (failing []exchange.SiteClass) {
 	shared := make([]float64, a.shape.Classes)
 	for class := range shared {
 		shared[class] = a.sharedLoss(e, class)
@@ -339,7 +402,15 @@ func (a *audit) failing(e *exchange.Exchange, misfits []uint16) (failing []excha
 			limit *= partialFailsAt
 		}
 		for class, balance := range site.balances {
-			if balance <= limit-int64(sharedLossAllowed*shared[class]*float64(site.counted)) && live > 0 && !slices.Contains(misfits, uint16(class)) {
+			if !byClass[class].bearsOut() || !site.sums[class].showsNoSkill() { // or any constant would pass for a shifted guess
+				balance = site.unshifted(class)
+			}
+			if balance > limit-int64(sharedLossAllowed*shared[class]*float64(site.counted)) || live == 0 || slices.Contains(misfits, uint16(class)) {
+				continue
+			}
+			// The loss of a model that knows next to nothing carries no verdict, but wrong labels can cause it all the same.
+			isBlind := slices.Contains(e.BlindClasses(uint32(id), wire.MaxRevision), uint16(class))
+			if !isBlind || byClass[class].supporting > 0 || !a.wrongLabelsExplain(e, id, class, byClass) {
 				failing = append(failing, exchange.SiteClass{Site: uint32(id), Class: uint16(class)})
 			}
 		}

@@ -27,6 +27,14 @@ type testimony struct {
 	rest int64
 	// failingSites counts the sites that fail, of which lastFailing is the last.
 	failingSites, lastFailing int
+
+	// The rest is kept only for single classes. The witnesses are the sites that are not blind there, and do not fail.
+	witnesses   int
+	ofWitnesses int64
+	// These are the most audit items of a site that fails, and of a witness.
+	failedOn, passedOn uint64
+	// crude counts the sites that lose more than any labels explain.
+	crude int
 }
 
 // add takes the balances in order of site. Unearned is the part of one that takes no knowledge of any item.
@@ -48,11 +56,18 @@ func (t *testimony) add(site int, balance, unearned int64) {
 	}
 }
 
-// isAgainst is false once one balance is beyond the luck of them all, so that no number of liars can discredit labels which a sound site bears out.
-func (t *testimony) isAgainst() bool {
-	beyondLuck := supportingBalance + int64(nat*math.Log(float64(max(t.balances, 1))))
-	return t.best < beyondLuck && t.failing > failuresPerSupport*t.supporting
+// bearsOut is true once one balance is beyond the luck of them all.
+func (t *testimony) bearsOut() bool {
+	return t.best >= supportingBalance+int64(nat*math.Log(float64(max(t.balances, 1))))
 }
+
+// isAgainst lets no number of liars discredit labels which a sound site bears out.
+func (t *testimony) isAgainst() bool {
+	return !t.bearsOut() && t.failing > failuresPerSupport*t.supporting
+}
+
+// hasLikeWitness says whether a site has passed on about as many items as another has failed on.
+func (t *testimony) hasLikeWitness() bool { return 2*t.passedOn >= t.failedOn }
 
 // gainOfAConstant is what a model gains for each audit item by knowing only the share of cases among the audit's labels.
 func (a *audit) gainOfAConstant(s exchange.AuditScale) float64 {
@@ -75,51 +90,113 @@ func mostLostToOrder(s exchange.AuditScale) float64 {
 	return certainAndWrong * max(2*cases*(1-cases), leastShare)
 }
 
-// misfits lists the classes whose labels fit no site.
-//
-// Rows that are out of order show in all classes together. A wrong column takes two sites to show,
-// since one site that fails in one class is just what the audit is there to find.
-func (a *audit) misfits(e *exchange.Exchange) (classes []uint16) {
-	var all testimony
-	byClass := make([]testimony, a.shape.Classes)
-	// For each class, these are the most audit items of a site that is not blind there, and that fails or passes.
-	failedOn, passedOn := make([]uint64, a.shape.Classes), make([]uint64, a.shape.Classes)
+// isCrude says whether a site loses more than any labels explain.
+func (a *audit) isCrude(id, class int) bool {
+	return float64(-a.sites[id].unshifted(class)) > mostLostToOrder(a.scales[class])*float64(a.sites[id].items)
+}
+
+// hear gathers the testimony of all classes together, and that of each.
+func (a *audit) hear(e *exchange.Exchange) (all testimony, byClass []testimony) {
+	byClass = make([]testimony, a.shape.Classes)
 	constants := make([]float64, a.shape.Classes)
 	for class, scale := range a.scales {
 		constants[class] = a.gainOfAConstant(scale)
 	}
 	for id, site := range a.sites {
 		blind := e.BlindClasses(uint32(id), wire.MaxRevision)
-		for class, balance := range site.balances {
-			// A site that abstains or is muted has 0. A loss says nothing of the labels if the model is blind, or if no labels explain it.
-			tooLow := float64(-balance) > mostLostToOrder(a.scales[class])*float64(site.items)
-			isBlind := slices.Contains(blind, uint16(class))
-			if balance == 0 || tooLow || balance < 0 && isBlind {
+		for class := range site.balances {
+			t, balance := &byClass[class], site.unshifted(class)
+			if a.isCrude(id, class) {
+				t.crude++
 				continue
 			}
-			if balance <= scoring.FailingBalance {
-				failedOn[class] = max(failedOn[class], site.items)
-			} else if !isBlind {
-				passedOn[class] = max(passedOn[class], site.items)
+			// A site that abstains or is muted has 0. A blind model's loss says nothing of the labels.
+			isBlind := slices.Contains(blind, uint16(class))
+			if balance == 0 || balance < 0 && isBlind {
+				continue
 			}
 			unearned := int64(constants[class] * float64(site.items))
+			if balance <= scoring.FailingBalance {
+				t.failedOn = max(t.failedOn, site.items)
+			} else if !isBlind {
+				t.passedOn = max(t.passedOn, site.items)
+				t.witnesses++
+				t.ofWitnesses += balance - unearned
+			}
 			all.add(id, balance, unearned)
-			byClass[class].add(id, balance, unearned)
+			t.add(id, balance, unearned)
 		}
 	}
+	return all, byClass
+}
+
+// judge gives the verdict on the labels. Rows that are out of order show in all classes together, and a wrong column in its own.
+func (a *audit) judge(e *exchange.Exchange, before exchange.AuditVerdict) (now exchange.AuditVerdict, byClass []testimony) {
+	all, byClass := a.hear(e)
 	canBeBorneOut := slices.ContainsFunc(a.scales, func(s exchange.AuditScale) bool { return s.Cases >= scoring.FewestCases })
 	// One site is believed only if there is no other balance, or if it fails in several classes while the others lose too.
 	isBelieved := all.failingSites > 1 || all.balances == 1 || all.failing > 1 && all.rest <= 0
-	rowsAreWrong, before := canBeBorneOut && all.isAgainst() && isBelieved, e.AuditVerdict().Misfits
+	rowsAreWrong := canBeBorneOut && all.isAgainst() && isBelieved
+	onOneWord := !rowsAreWrong && a.hasSeveralSites()
 	for class, t := range byClass {
-		// A mute takes a site's balance away. So one failure is enough after another, unless a site has passed a like test.
-		stood := slices.Contains(before, uint16(class))
-		nobodyPasses := 2*passedOn[class] < failedOn[class] && t.best < nat
-		columnIsWrong := t.isAgainst() && (t.failingSites > 1 || nobodyPasses && (stood || e.HasAuditMutes(uint16(class))))
 		// It is no acquittal that the uploads which spoke against the labels have gone.
-		if a.scales[class].Labelled > 0 && (rowsAreWrong || columnIsWrong || stood && all.supporting == 0) {
-			classes = append(classes, uint16(class))
+		stood := slices.Contains(before.Misfits, uint16(class))
+		if a.scales[class].Labelled > 0 && (rowsAreWrong || a.columnIsWrong(e, class, stood, byClass) || stood && all.supporting == 0) {
+			now.Misfits = append(now.Misfits, uint16(class))
+			onOneWord = onOneWord && t.failingSites == 1 && t.crude == 0 && t.ofWitnesses > -supportingBalance
 		}
 	}
-	return classes
+	now.OnOneWord = onOneWord && len(now.Misfits) > 0
+	now.Awaited = before.Awaited && !a.isTested(&all, byClass, now.Misfits)
+	return now, byClass
+}
+
+// columnIsWrong judges one class by itself. Stood says that the last verdict was against it.
+func (a *audit) columnIsWrong(e *exchange.Exchange, class int, stood bool, byClass []testimony) bool {
+	t := &byClass[class]
+	switch {
+	case !t.isAgainst():
+		return false
+	case t.failingSites > 1:
+		return true
+	case (stood || e.HasAuditMutes(uint16(class))) && !t.hasLikeWitness() && t.best < nat: // a mute has taken the first failure away
+		return true
+	case t.ofWitnesses >= nat || t.ofWitnesses > 0 && t.hasLikeWitness():
+		return false
+	}
+	return a.scales[class].Cases >= scoring.FewestCases && a.wrongLabelsExplain(e, t.lastFailing, class, byClass)
+}
+
+func (a *audit) hasSeveralSites() bool {
+	hasUploads := func(s auditedSite) bool { return s.items > 0 }
+	first := slices.IndexFunc(a.sites, hasUploads)
+	return slices.ContainsFunc(a.sites[first+1:], hasUploads)
+}
+
+// testedItems is how many audit items the uploads must cover, if they leave some class in doubt. Half of the items are enough too.
+const testedItems = 200
+
+// isTested says whether the uploads have shown that the rows are in order, and have had the chance to show up a wrong column.
+func (a *audit) isTested(all *testimony, byClass []testimony, misfits []uint16) bool {
+	if !all.bearsOut() && (all.supporting == 0 || all.rest <= 0) && !a.hasReversedSite() {
+		return false
+	}
+	inDoubt := false
+	for class, t := range byClass {
+		inDoubt = inDoubt || a.scales[class].Labelled > 0 && !t.bearsOut() && !slices.Contains(misfits, uint16(class))
+	}
+	covered := 0
+	for shard := range a.shards {
+		if len(a.shards[shard].receipts) > 0 {
+			first, end := a.itemsOf(uint32(shard))
+			covered += end - first
+		}
+	}
+	return !inDoubt || covered >= min(testedItems, len(a.set.Items)/2)
+}
+
+// hasReversedSite is true if some values go against the labels beyond all luck. Labels of other items would not show that.
+func (a *audit) hasReversedSite() bool {
+	isReversed := func(s classSums) bool { return s.cases >= casesToShowSkill && s.errors() <= -beyondLuckErrors }
+	return slices.ContainsFunc(a.sites, func(s auditedSite) bool { return slices.ContainsFunc(s.sums, isReversed) })
 }

@@ -188,13 +188,11 @@ func TestALiarThatUploadsFirstIsMutedOnceASoundSitePasses(t *testing.T) {
 }
 
 func TestSwappedAuditColumnsDoNotMuteALoneSite(t *testing.T) {
-	if knownbug.Expect(t, "L-13", "[h0/class0 h0/class1] are muted") {
-		return
-	}
 	n := newNetwork(t, auditedTask(0))
 	n.publishHonest(1, 0)
 	n.administer(exchange.AdminOp{Audit: firstColumnsSwapped(n.Audit(80))})
 	n.wantMuted()
+	n.wantProtected(false, false, true)
 }
 
 func TestSwappedValidationColumnsFlattenNobody(t *testing.T) {

@@ -45,6 +45,14 @@ func labelsAUROC(labels, consensus []byte) exchange.AUROC {
 	return encodeAUROC(aurocOf(labels, distinctLabels, func(item int) int { return int(consensus[2*item]) | int(consensus[2*item+1])<<8 }))
 }
 
+// errorsOf says by how many standard errors an AUROC is above that of a guess.
+func errorsOf(auroc exchange.AUROC, cases, items int64) float64 {
+	if auroc == exchange.NoAUROC {
+		return 0
+	}
+	return (float64(auroc)/exchange.PerfectAUROC - 0.5) * math.Sqrt(float64(12*cases*(items-cases))/float64(items+1))
+}
+
 func encodeAUROC(auroc float64) exchange.AUROC {
 	if math.IsNaN(auroc) {
 		return exchange.NoAUROC

@@ -1,19 +1,32 @@
 package quality
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestAnHonestShiftedModelIsNotMutedBeforeItsFirstScore(t *testing.T) {
-	if knownbug.Expect(t, "L-14", "[h-unscored/class0 h-unscored/class1 h-unscored/class2] are muted") {
-		return
-	}
 	n := auditedNetwork(t)
 	shifted := qualitytest.Shifted(n.Honest(9, 0.6), 3)
 	n.publish("h-scored", shifted)
 	n.inherit("h-unscored", shifted)
 	n.wantMuted()
+	n.score("h-unscored", shifted)
+	n.upload("h-unscored", shifted, 0, n.Shards/2)
+	n.wantMuted()
+}
+
+func TestTheLackOfAScoreExcusesNoLie(t *testing.T) {
+	n := auditedNetwork(t)
+	shifted := qualitytest.Shifted(n.Honest(9, 0.6), 3)
+	for i := range uint64(5) { // they are the median, and must not pass for a loss that all share
+		n.inherit(fmt.Sprint("h-shifted", i), qualitytest.Shifted(n.Honest(20+i, 0.6), 3))
+	}
+	n.inherit("shuffled", n.InFirstClass(n.Shuffled(shifted), shifted))
+	n.inherit("constant", n.InFirstClass(qualitytest.Mapped(shifted, func(float64) float64 { return 1 }), shifted))
+	n.inherit("by-shard", n.InFirstClass(func(shard int) []byte { return qualitytest.Shifted(shifted, float64(-6*(shard%2)))(shard) }, shifted))
+	n.publish("scored", qualitytest.OnShards(n.Honest(9, 0.6), n.InFirstClass(shifted, n.Honest(9, 0.6))))
+	n.wantMuted("shuffled/class0", "constant/class0", "by-shard/class0", "scored/class0")
 }

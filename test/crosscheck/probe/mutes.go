@@ -12,6 +12,7 @@ import (
 const spareShards = 400
 
 // protect gives audit labels to the spare shards that follow those in use, so that nobody is muted by them.
+// A site that knows those items then bears the labels out.
 func (t *trial) protect(inUse int) {
 	var numbers []int
 	for i := range spareShards * items {
@@ -24,6 +25,22 @@ func (t *trial) protect(inUse int) {
 		}
 	}
 	t.want("giving audit labels", t.ask(t.admin, "PATCH", "/audit", api.Object{"items": numbers, "labels": labels}, nil), "yes")
+	var bodies [][]byte
+	for spare := range spareShards {
+		f := api.Frame{Shard: inUse + spare, Revision: 1, Generation: 1, Positives: []byte{4, 4, 4}}
+		for class := range slices.Chunk(labels, len(numbers)) {
+			for _, label := range class[spare*items:][:items] {
+				f.Values = append(f.Values, 40*label-20)
+			}
+		}
+		bodies = append(bodies, f.Plain())
+	}
+	t.post(t.a, bodies...)
+	t.await("the protection of every class", func() bool {
+		var quality struct{ Classes []struct{ Protected bool } }
+		t.ask(t.admin, "GET", "/quality", nil, &quality)
+		return len(quality.Classes) == classes && !slices.Contains(quality.Classes, struct{ Protected bool }{})
+	})
 }
 
 func (t *trial) earlier(shard, number int) (v api.Version) {

@@ -1,0 +1,148 @@
+package quality
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/base/sched"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+func firstColumnARowOff(labels *wire.AuditChange) *wire.AuditChange {
+	copy(labels.Labels, labels.Labels[1:len(labels.Items)])
+	return labels
+}
+
+// turnedRound has a model's own spread and mean.
+func turnedRound(m qualitytest.Model) qualitytest.Model {
+	return qualitytest.Mapped(m, func(logit float64) float64 { return -6 - logit })
+}
+
+func TestAWrongAuditColumnNeverMutesSitesThatUploadSideBySide(t *testing.T) {
+	for seed := range uint64(8) {
+		n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 20, Items: 20, ValidationItems: 1000, Spread: 2, Seed: seed})
+		n.administer(exchange.AdminOp{Audit: firstColumnARowOff(n.Audit(20))})
+		for i := range uint64(2) {
+			n.score(fmt.Sprint("h", i), n.Honest(i, 0.5))
+		}
+		for shard := range n.Shards {
+			for i := range uint64(2) {
+				n.upload(fmt.Sprint("h", i), n.Honest(i, 0.5), shard, shard+1)
+			}
+			n.wantMuted()
+		}
+		n.wantProtected(false, true, true)
+	}
+}
+
+func TestLabelsThatComeBeforeAnyUploadEndNoTrimmingUntilTheyAreBorneOut(t *testing.T) {
+	for _, right := range []bool{false, true} {
+		n := newNetwork(t, auditedTask(0))
+		labels := n.Audit(80)
+		if !right {
+			aRowOff(labels)
+		}
+		n.administer(exchange.AdminOp{Audit: labels})
+		n.wait(promised)
+		if !n.exchange().DescribeQuality().AuditAwaitsUploads {
+			t.Error("nothing says that the labels are untested")
+		}
+		n.publishHonest(0, 3)
+		n.wantProtected(false, false, false)
+		for r := range n.exchange().LiveRows(0) {
+			if r.Rule != wire.RuleUnaudited {
+				t.Errorf("an upload has rule %d before the labels were compared with any", r.Rule)
+			}
+		}
+		n.wantMuted()
+		n.wantProtected(right, right, right)
+	}
+}
+
+func TestLabelsThatNoSiteIsGoodEnoughToFailProtectNothing(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	n.publish("c0", n.Honest(0, 8))
+	n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(80))})
+	n.wantMuted()
+	n.wantProtected(false, false, false)
+}
+
+func TestTheOnlyTeacherOfAClassCannotSwitchTheAuditOff(t *testing.T) {
+	begin := func() (*network, qualitytest.Model) {
+		n := newNetwork(t, auditedTask(0))
+		n.abstention = true
+		n.publishHonest(2, 0)
+		n.abstention = false
+		n.administer(exchange.AdminOp{Audit: n.Audit(80)})
+		return n, n.Honest(9, 0.5)
+	}
+	t.Run("by a lie that no wrong column explains", func(*testing.T) {
+		for lie := range 3 {
+			n, sound := begin()
+			tripled := qualitytest.Mapped(n.Shuffled(sound), func(logit float64) float64 { return 3*logit + 6 })
+			lies := []qualitytest.Model{turnedRound(sound), tripled, qualitytest.Shifted(n.Shuffled(sound), 3)}
+			n.publish("h-liar", qualitytest.OnShards(sound, n.InFirstClass(lies[lie], sound)))
+			n.wantMuted("h-liar/class0")
+			n.wantProtected(true, true, true)
+		}
+	})
+	t.Run("in other classes, by one that it does", func(t *testing.T) {
+		n, sound := begin()
+		n.publish("h-liar", qualitytest.OnShards(sound, n.Shuffled(sound)))
+		n.wantMuted("h-liar/class1", "h-liar/class2")
+		if q := n.exchange().DescribeQuality(); q.Classes[0].Protected || !q.Classes[1].Protected || n.exchange().Rule() != wire.RuleAudited {
+			t.Errorf("under rule %d, the classes are %+v", n.exchange().Rule(), q.Classes)
+		}
+		n.publish("h-second", n.Honest(8, 0.5))
+		n.wantMuted("h-liar/class0", "h-liar/class1", "h-liar/class2")
+		n.wantProtected(true, true, true)
+	})
+}
+
+func TestSwappedColumnsOfOppositeClassesDoNotMuteALoneSite(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	labels := n.Audit(80)
+	for i := range labels.Items {
+		labels.Labels[i], labels.Labels[len(labels.Items)+i] = byte(i%2), byte(1-i%2)
+	}
+	validation := n.Labels()
+	for i := range n.ValidationItems {
+		validation[i], validation[n.ValidationItems+i] = byte(i%2), byte(1-i%2)
+	}
+	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "opposites", Labels: validation}})
+	n.publish("h0", func(shard int) []byte {
+		values := matrix{n.Honest(0, 0.5)(shard), n.Classes}
+		for i := range values.items() {
+			values.row(0)[i], values.row(1)[i] = byte(32*(i%2)-16), byte(16-32*(i%2))
+		}
+		return values.values
+	})
+	n.administer(exchange.AdminOp{Audit: firstColumnsSwapped(labels)})
+	n.wantMuted()
+	n.wantProtected(false, false, true)
+}
+
+func TestAtLevel1AuditLabelsAreTriedBeforeTheyAreTaken(t *testing.T) {
+	n := newNetworkAt(t, auditedTask(0), wire.Level1)
+	want := func(what string, labels *wire.AuditChange, reason wire.Reason) {
+		t.Helper()
+		refusal := TryAuditLabels(t.Context(), n, n.exchange(), labels, sched.Unlimited, nil)
+		if (refusal == nil) != (reason == "") || refusal != nil && refusal.Reason != reason {
+			t.Errorf("%s: got %v, want %q", what, refusal, reason)
+		}
+	}
+	want("before any upload", n.Audit(80), wire.NeedsUpgrade)
+	want("too few to end the trimming", n.Audit(20), "")
+	n.publishHonest(2, 0)
+	n.publish("liar", n.crude(n.Honest(9, 0.5)))
+	want("a row off", aRowOff(n.Audit(80)), wire.Malformed)
+	want("one wrong column", firstColumnARowOff(n.Audit(80)), wire.Malformed)
+	want("right, beside a liar", n.Audit(80), "")
+	want("clearing", &wire.AuditChange{Clear: true}, "")
+	if slices.ContainsFunc(n.exchange().AuditScales(), func(s exchange.AuditScale) bool { return s.Labelled > 0 }) {
+		t.Error("a trial has changed the audit")
+	}
+}
