@@ -98,6 +98,14 @@ func ShowsSkill(losses []uint32) bool {
 	return slices.ContainsFunc(losses, func(loss uint32) bool { return loss <= beyondLuck })
 }
 
+// AnyShowsSkill is ShowsSkill for all judges together.
+func AnyShowsSkill(classes []Judges) bool {
+	return slices.ContainsFunc(classes, func(j Judges) bool { return j.sites.total > 0 && j.sites.sorted(0) <= beyondLuck })
+}
+
+// Count is the number of sites that have a loss.
+func (j *Judges) Count() int { return j.sites.total }
+
 // ReferenceLoss returns the loss that models are measured against. Given two judges or more it is never the lowest loss,
 // so a site that has learned the validation labels cannot make everybody else look bad.
 func (j *Judges) ReferenceLoss() uint32 {

@@ -3,6 +3,8 @@ package scoring
 const (
 	// FullQuality is the highest quality weight. Every upload has it in an exchange with no validation set.
 	FullQuality = 1 << maxDoublings
+	// WeakestSkill is the highest loss that can earn a quality weight.
+	WeakestSkill = (GuessLoss + weakestReferenceLossForSkill) / 2
 
 	maxDoublings = 7
 	// lossPerDoubling is how much better a model must be to earn twice the weight.

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func auditedTask(seed uint64) *qualitytest.Task {
@@ -196,9 +195,6 @@ func TestSwappedAuditColumnsDoNotMuteALoneSite(t *testing.T) {
 }
 
 func TestSwappedValidationColumnsFlattenNobody(t *testing.T) {
-	if knownbug.Expect(t, "L-47", "the first class is flattened") {
-		return
-	}
 	n := newNetwork(t, auditedTask(0))
 	labels, items := n.Labels(), n.ValidationItems
 	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "swapped", Labels: slices.Concat(labels[items:2*items], labels[:items], labels[2*items:])}})

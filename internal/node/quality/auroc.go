@@ -1,7 +1,7 @@
 // Package quality measures how good an exchange's consensus is, and finds the sites that need attention.
 // docs/guides/quality.md says what an operator sees, and journal/quality.md why the thresholds are what they are.
 //
-// Nothing here changes a label or a weight. The package uses floating point and random samples, so it runs outside
+// The package uses floating point and random samples, so it runs outside
 // the rules: the leader's Inspector does the work, and the ledger records the integers that come out.
 package quality
 

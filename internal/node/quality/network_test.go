@@ -133,12 +133,16 @@ func (n *network) score(name string, m qualitytest.Model) {
 	n.revisions[name]++
 	e, by, content := n.exchange(), n.site(name), n.content(n.exchange().Generation, m(qualitytest.Validation))
 	fit := scoring.Fit(n.fitLevel, e.Validation.Labels, content.Values(n.Classes), content.Positives(n.Classes))
+	doubted := DoubtColumns(n, by, e.Validation, content, &fit)
+	if n.state.Level < wire.Level2 {
+		doubted = nil
+	}
 	n.apply(exchange.Command{RecordScore: &exchange.RecordScore{
 		ScoreRequest: exchange.ScoreRequest{
 			By: by, ValidationSerial: e.Validation.Serial, Revision: n.revisions[name], Generation: e.Generation, Digest: content.Digest(),
 		},
 		Declined: e.Sites[by.ID].Declined,
-		Scale:    fit.Calibration.Scale, Offset: fit.Calibration.Offset, Losses: fit.Losses, Blind: fit.Blind,
+		Scale:    fit.Calibration.Scale, Offset: fit.Calibration.Offset, Losses: fit.Losses, Blind: fit.Blind, Doubted: doubted,
 		Predictions: Summarise(n.revisions[name], content, e.Validation.Labels, &fit.Calibration, e.KeptItems(by.ID)),
 	}})
 }
