@@ -114,6 +114,9 @@ func BuildValidation(root, set string, items []string, with ...string) (Validati
 	if err != nil {
 		return Validation{}, err
 	}
+	if err := refuseShardItems(root, part); err != nil {
+		return Validation{}, err
+	}
 	written, err := write(root, validationName(set), part)
 	return Validation{set, written.digest, len(items)}, err
 }

@@ -1,0 +1,66 @@
+package manifest
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// copiesAllowedOneIn leaves room for the few duplicates that real collections have.
+const copiesAllowedOneIn = 20
+
+// refuseShardItems refuses a validation set whose items are also in shards. The consensus on those is published and trained on,
+// so a site could send it back in place of a model's predictions, and every learner would be scored on its own training items.
+func refuseShardItems(root string, part []line) error {
+	top, err := hash(root, indexName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	index, err := read(root, top)
+	if err != nil {
+		return err
+	}
+	paths, contents := map[string]bool{}, map[wire.Digest]string{}
+	for _, item := range wholeItems(part) {
+		paths[item.path], contents[item.digest] = true, item.path
+	}
+	const why = "sites train on the labels of the shards, so scores on those items would be too good\nNext: choose items that are in no shard"
+	copies, example := 0, ""
+	for shard, listing := range index {
+		files, err := read(root, listing)
+		if err != nil {
+			return err
+		}
+		for _, item := range wholeItems(files) {
+			if paths[item.path] {
+				return fmt.Errorf("the validation item %q is also in shard %d; %s", item.path, shard, why)
+			}
+			if copied, found := contents[item.digest]; found {
+				delete(contents, item.digest)
+				copies++
+				example = fmt.Sprintf("%q of %q", copied, item.path)
+			}
+		}
+	}
+	if copies > max(len(paths)/copiesAllowedOneIn, 1) {
+		return fmt.Errorf("%d of the %d validation items are copies of items in shards, such as %s; %s", copies, len(paths), example, why)
+	}
+	return nil
+}
+
+// wholeItems gives a line for each item of a part, whose digest covers the item's further files too.
+func wholeItems(part []line) (items []line) {
+	for _, l := range part {
+		if last := len(items) - 1; l.further && last >= 0 {
+			items[last].digest = sha256.Sum256(append(items[last].digest[:], l.digest[:]...))
+		} else {
+			items = append(items, l)
+		}
+	}
+	return items
+}

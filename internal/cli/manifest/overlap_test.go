@@ -1,0 +1,34 @@
+package manifest
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAValidationSetCannotHaveTheItemsOfShards(t *testing.T) {
+	root := folder(t, "r/a.png", "r/b.png", "v/c.png", "v/d.png")
+	if _, err := Build(t.Context(), root, []string{"r/a.png", "r/b.png"}, 1); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.CopyFS(filepath.Join(root, "copied"), os.DirFS(filepath.Join(root, "r"))); err != nil {
+		t.Fatal(err)
+	}
+	for items, want := range map[string]string{
+		"v/c.png r/b.png":                   `"r/b.png" is also in shard 1`,
+		"v/c.png copied/a.png copied/b.png": "2 of the 3 validation items are copies",
+	} {
+		if _, err := BuildValidation(root, "spring", strings.Fields(items)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %v", items, err)
+		}
+		if _, err := DescribeValidation(root, "spring"); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%s has left a part behind: %v", items, err)
+		}
+	}
+	if _, err := BuildValidation(root, "spring", []string{"v/c.png", "v/d.png", "copied/a.png"}); err != nil {
+		t.Errorf("one stray duplicate gave %v", err)
+	}
+}
