@@ -202,11 +202,13 @@ func (b *Batch) open(record []byte) (content wire.Content, sum batchChecksum, ok
 	whole := batchChecksum{record[markBytes+checksumBytes:], le.Uint32(record[markBytes:])}
 	content, sum = record[headerBytes:], whole
 	if isPacked(content) {
+		// The checksum comes from a second unpacking, in other memory. One of the content itself would cover a bit that had already flipped.
+		err := Unpack(content, func(again []byte) { sum.checksum = crc32c.Update(0, again) })
 		content, ok = unpackInto(b.take, content)
-		if !ok {
-			return nil, sum, false
+		if err != nil || !ok {
+			return nil, whole, false
 		}
-		sum = batchChecksum{content, crc32c.Update(0, content)}
+		sum.covered = content
 	}
 	return content, sum, !whole.broken()
 }

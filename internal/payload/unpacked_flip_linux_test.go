@@ -12,7 +12,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/crc32c"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // crossedMemory is bad memory: whatever is written to its third page also appears in its second.
@@ -34,9 +33,6 @@ func crossedMemory(t *testing.T, pages int) []byte {
 
 // The content's second and third pages differ in one bit. So unpacking the third flips that bit in the second, before there is a checksum.
 func TestABitThatFlipsJustAfterItWasUnpackedIsFound(t *testing.T) {
-	if knownbug.Expect(t, "L-50", "a content with a flipped bit passes for intact") {
-		return
-	}
 	const classes = 32
 	page := os.Getpagesize()
 	want := wire.NewContent(1, bytes.Repeat([]byte{1}, classes), bytes.Repeat([]byte{7}, 4*page))
