@@ -29,6 +29,7 @@ type Batch struct {
 	// Seeks counts the payloads that had to wait for the disk.
 	Seeks int
 
+	digests []wire.Digest
 	// contents is nil at each payload that has not been obtained yet.
 	contents  []wire.Content
 	checksums []batchChecksum
@@ -60,6 +61,7 @@ func newBatch(count int) *Batch {
 // What has been preloaded, if anything, must be for the same digests. The caller must release the batch.
 func (s *Store) ReadBatch(digests []wire.Digest, preloaded Preloaded) (b *Batch, lacking []int) {
 	b = newBatch(len(digests))
+	b.digests = digests
 	b.entries = s.table.appendAll(b.entries[:0], digests)
 	survivesFaults(func() { s.readMapped(b, digests) })
 	for _, r := range preloaded.records {
@@ -76,12 +78,15 @@ func (s *Store) ReadBatch(digests []wire.Digest, preloaded Preloaded) (b *Batch,
 	return b, lacking
 }
 
-// Set copies a content that has been checked.
+// Set copies a content. It tests the digest once more, since a bit may have flipped between its unpacking and its checksum.
 func (b *Batch) Set(i int, content []byte) {
 	own := b.take(len(content))
 	b.checksums[i] = batchChecksum{own, crc32c.Update(0, content)}
 	copy(own, content)
 	b.contents[i] = own
+	if b.contents[i].Digest() != b.digests[i] {
+		b.checksums[i] = batchChecksum{checksum: 1} // always broken
+	}
 }
 
 // Use is for a batch that lacks nothing. The contents are valid only during the call of use, and must not be changed.
@@ -103,6 +108,7 @@ func (b *Batch) Release() {
 	clear(b.records)
 	clear(b.contents)
 	clear(b.checksums)
+	b.digests = nil
 	b.Seeks = 0
 	b.loans = b.loans[:0]
 	b.memory = b.memory[:0]

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternway/logitx/internal/base/crc32c"
@@ -29,6 +30,17 @@ func crossedMemory(t *testing.T, pages int) []byte {
 		must(t, err)
 	}
 	return memory
+}
+
+func TestAContentThatChangesOnItsWayIntoABatchIsFound(t *testing.T) {
+	content := wire.NewContent(1, []byte{1}, make([]byte, 100))
+	b, _ := openStill(t, vfs.NewMem()).ReadBatch([]wire.Digest{content.Digest()}, Preloaded{})
+	defer b.Release()
+	content[50] ^= 1
+	b.Set(0, content)
+	if b.Use(func([]wire.Content) {}) {
+		t.Error("a content with a flipped bit passes for intact")
+	}
 }
 
 // The content's second and third pages differ in one bit. So unpacking the third flips that bit in the second, before there is a checksum.
