@@ -11,15 +11,39 @@ A balance is about the log-likelihood ratio of "these labels belong to these ite
 | The median site does worse than a guess | A class that only two specialists know has a blind median. |
 | Any site that does well clears the labels | Among 634 sites and 14 classes, some do by luck. |
 | More sites fail than do well | Five liars could switch off the audit of a class that one site knows. |
-| Correlations of values and labels | They need several more sums for each upload and class, and say little more. |
+| Correlations of values and labels | They say little more of the labels. They are now used to judge a site that fails alone. |
 | **Chosen: four failures outweigh one success, unless a success is beyond the luck of all** | |
 
-All classes together show rows that are out of order, even with one site. One class by itself needs two sites that fail: one that fails in one class cannot be told from a liar.
-So with two columns swapped, a lone specialist is muted, and so is the first site to come after the labels, until a second fails. Always counting earlier mutes [let one liar discredit right labels](bugs/CORE-9-a-liar-discredits-right-labels.md), and never counting them [muted every site in turn](bugs/CORE-13-muted-in-turn.md). They count while no site passes. Two quiet liars in a class that nobody else knows discredit its labels; the trimming then returns, and the operator is warned.
+All classes together show rows that are out of order, even with one site. In one class by itself, two sites that fail are enough, and [sometimes one](#one-site-that-fails-alone).
+Always counting earlier mutes [let one liar discredit right labels](bugs/CORE-9-a-liar-discredits-right-labels.md), and never counting them [muted every site in turn](bugs/CORE-13-muted-in-turn.md). They count while no site passes. Two quiet liars in a class that nobody else knows discredit its labels; the trimming then returns, and the operator is warned.
 
 A first form took every failure as evidence, so a crude liar went free wherever nobody bore the labels out. A balance is now left out if it is lower than a perfect, certain model's would be on shuffled labels.
 
+## One site that fails alone
+
+We had held that such a site cannot be told from a liar. That is true only of a liar that uploads sound values of other items. Wrong labels do not change a site's values, so those must have the mean and spread of its validation predictions, and must not go against the labels.
+If they pass, and the other sites do not gain on the labels either, nobody is muted and the class is called unprotected. A liar can have that only where nobody else knows the class. Its word alone does not bring back the trimming.
+
+A site had also counted as passing while it lost under 6 nats. So of two sound sites that uploaded side by side, the first to reach the limit was muted.
+
+Each figure is of 80 simulated runs with weak models (AUROC 0.77) and 400 audit items. In half of them the labels came first, and the sites uploaded side by side.
+
+| case | what is counted | before | after |
+| --- | --- | --- | --- |
+| one wrong column; one hospital | runs with a sound site muted | 76 | 1 |
+| one wrong column; two hospitals | the same | 28 | 0 |
+| one wrong column; a hospital and four very weak clinics | the same | 54 | 6 |
+| right labels; those five sites | the same | 4 | 4 |
+| all rows off; one hospital | the same | 32 | 1 |
+| a hospital reverses a class beside those five | runs with the liar muted | 80 | 79 |
+| it shuffles the class | the same | 76 | 75 |
+
+A fixed limit of three standard errors took one sound site in 600 for reversed, so the limit now rises with the site's score. A blind model could also be muted by wrong labels, without carrying a verdict. Both were mended after these runs.
+
 ## Until there is a verdict
 
-A shard keeps the rule of its last upload. If new labels protected at once, the uploads of the next moments would stay untrimmed. If they never protected before a verdict, then right labels
-that come before any upload would leave the first uploads trimmed, and with them a lone specialist's. So labels wait for a verdict only if their shards have uploads. The request waits up to 3 s for it.
+A shard keeps the rule of its last upload. If new labels protected at once, the uploads of the next moments would stay untrimmed. At first, labels that came before any upload were trusted, so that a lone specialist's first uploads would not be trimmed.
+Now all labels wait until uploads bear them out, which no liar can prevent. A new version for each shard at the verdict would serve both ends, but would change what a version is. The request waits up to 3 s for the verdict.
+While there is no upload at all, the report's `protected` still goes by the number of labels, as scripts of release 0.2 expect. `audit_awaits_uploads` says so, and the command claims no protection.
+
+Level 1 has no verdict. A leader that cleared wrong labels would destroy days of work, so the node tries labels before it proposes them.

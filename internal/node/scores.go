@@ -181,9 +181,11 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	}
 
 	var fit scoring.Score
+	var doubted []uint16
 	var predictions *exchange.Predictions
 	err := n.fit(ctx, c, func() {
 		fit = scoring.Fit(level, set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
+		doubted = quality.DoubtColumns(inspected{n}, c.Principal, set, content, &fit)
 		predictions = quality.Summarise(request.Revision, content, set.Labels, &fit.Calibration, keptItems)
 	})
 	if err != nil {
@@ -194,6 +196,9 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	record := &exchange.RecordScore{
 		ScoreRequest: request, Declined: declined, Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset,
 		Losses: fit.Losses, Blind: fit.Blind, Predictions: predictions, Level: level,
+	}
+	if level >= wire.Level2 {
+		record.Doubted = doubted
 	}
 	return n.command(exchange.Command{RecordScore: record})
 }

@@ -10,6 +10,6 @@ State: fixed at level 2.
 
 **Fix.** A failure beside an earlier mute is enough for a verdict, if no site passes in that class. The verdict ends that mute.
 
-**Cost.** The first site's uploads abstain from those classes until it uploads again.
+**Cost.** The first site's uploads abstained from those classes until it uploaded again. Since the rest of [L-13](L-13-audit-labels-of-other-items.md) was fixed, it is not muted.
 
 **Test.** `TestSitesThatFailOneAfterAnotherShowThatAuditColumnsAreSwapped`.

@@ -1,17 +1,21 @@
 # L-13. Audit labels of other items muted sound sites and ended the trimming
 
-State: fixed at level 2.
+State: fixed.
 
 **Found by** an independent check of the known issues.
 
 **How it showed.** With labels one row off, both sound sites of one class were muted, a faulty clinic lowered another from 0.98 to 0.80, and the command said "The audit protects every class".
+After a first fix, one wrong column still muted a lone site or the first of several, labels that came before any upload ended the trimming at once, and so did any labels at level 1.
 
-**Cause.** Protection followed from the number of labels alone, and the allowance for a shared loss needed three sites.
+**Cause.** Protection followed from the number of labels alone, and one site that failed was always taken for a liar.
 
-**Fix.** The leader [judges the labels](../judging-audit-labels.md) by the balances. At any level it mutes nobody in a class whose labels fit no site. At level 2 its verdict enters the state: such a class is not protected, and new labels protect nothing until they have been compared with the uploads that are there.
+**Fix.** The leader [judges the labels](../judging-audit-labels.md) by the balances, and a site that fails alone by its own values. At any level it mutes nobody in a class whose labels fit no site.
+At level 2 such a class is not protected, and new labels end no trimming until uploads have borne them out. At level 1 a node tries the labels on the uploads first, and refuses them.
 
-**Cost.** Each load brings the trimming back until the leader has gone round the shards once. Labels that come before any upload are trusted until uploads speak against them, and a shard keeps the rule of its last upload.
+**Cost.** Right labels that come before the uploads leave the first of those trimmed, until their shards get another. At level 1 a full set cannot be loaded before the uploads.
+The only teacher of a class is not muted if it uploads sound values of other items; the class is then called unprotected. The leader keeps a byte for each upload, class and audit item.
 
-**Test.** `TestAuditLabelsOfOtherItemsMuteNobodyAndProtectNothing`, and the others in its file.
+**Test.** `TestAuditLabelsOfOtherItemsMuteNobodyAndProtectNothing`, `TestSwappedAuditColumnsDoNotMuteALoneSite`, and those of `wrong_column_test.go`.
 
-**What remains.** A wrong column among right ones mutes a lone site, which looks just like a liar. `TestSwappedAuditColumnsDoNotMuteALoneSite` is expected to fail.
+**What no fix can reach.** A lone site beside a column whose 0 and 1 are swapped gives the same bytes as a lone site that reverses its values, which must be muted. The test of prevalence refuses such a column unless a quarter to three quarters are cases.
+Wrong labels that release 0.2 has already taken are called a protection until the upgrade is finalized, since level 1 has no place for a verdict.

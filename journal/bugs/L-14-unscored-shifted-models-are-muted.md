@@ -1,13 +1,18 @@
 # L-14. Honest shifted models with no score yet are muted
 
-State: open.
+State: fixed.
 
 **Found by** a reading of the known issues.
 
-**How it showed.** Of two hospitals with the same shifted model, the audit mutes the one that has no score.
+**How it showed.** Of two hospitals with the same shifted model, the audit muted the one that had no score. And seven blind hospitals that uploaded before a specialist was scored outvoted it.
 
-**Cause.** Only a score gives the calibration that undoes a shift, and a receipt keeps the one that it was issued with.
+**Cause.** A receipt keeps its calibration and its weights. Only a score undoes a shift. And a blind model's loss was drawn towards that of its other classes, so it counted as skilled until a better one was known.
 
-**Fix.** None was tried. A site's first score could lift its mutes.
+**Fix.** The audit forgives a site's unscored uploads one common shift. An honest model that was shifted by 3 logits had been muted in 640 simulated runs of 640, and now is in none.
+Lifting the mute at the first score would not bring the muted uploads back. A shift for each upload would let a liar rank whole shards. The loss that all sites share is now measured after the shift, or five shifted sites would cover for a liar.
 
-**Test.** `TestAnHonestShiftedModelIsNotMutedBeforeItsFirstScore` is expected to fail. It does not cover blind hospitals that upload before a specialist is scored.
+From level 2, a blind model that gains under 2 nats on 20 cases or more has a guess's loss, and so no weight, whoever comes later. Muting its receipts afterwards would have made versions that no request explains.
+
+**Cost.** Where nobody is scored, a shifted model now counts, and shifts the labels. With under 20 validation cases a blind model cannot be told from a sound and unlucky one, and keeps its weight until it uploads again.
+
+**Test.** `TestAnHonestShiftedModelIsNotMutedBeforeItsFirstScore`, `TestTheLackOfAScoreExcusesNoLie` and `TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialist`.

@@ -1,17 +1,21 @@
 # L-47. Validation labels of other items flattened the first two sites
 
-State: fixed at level 2.
+State: fixed.
 
 **Found by** a reading of the journal.
 
 **How it showed.** With the labels in the wrong order, the first two sites' receipts kept calibrations that turn a model into a constant. An audit also still ended the trimming, though it could mute nobody.
+One wrong column among right ones flattened its class in every model.
 
-**Cause.** The test for labels that fit nobody needs the median of three judges.
+**Cause.** The test for labels that fit nobody needs the median of three judges, and takes all classes together.
 
-**Fix.** While no class has three judges and none shows skill, a score that shows none lends the identity. Using the median of one or two judges would miss those that score under 1000 by luck. Once three judges speak against the validation labels, no class is protected.
+**Fix.** At level 2, while no class has three judges and none shows skill, a score that shows none lends the identity. Using the median of one or two judges would miss those that score under 1000 by luck. Once three judges speak against the validation labels, no class is protected.
 
-**Cost.** If the first two models really know nothing, their first uploads are not calibrated either.
+By the losses, a wrong column is a class that nobody knows. But models that know a class agree with each other, and blind ones do not. So the node that makes a fit [leaves such a class uncalibrated](../../docs/reference/consensus.md#one-wrong-column), which needs no level.
+It gives all models that agree the same standing. A search for the column that a model does fit was dropped, since it finds only swaps.
 
-**Test.** `TestValidationLabelsOfOtherItemsFlattenNobodyAndEndNoTrimming`.
+**Cost.** If the first two models really know nothing, their first uploads are not calibrated either. Nor is the first model that is sure of a class which it does not know, until its next score. It has the least weight.
 
-**What remains.** A wrong column among right ones looks like a class that nobody knows, and is flattened. `TestSwappedValidationColumnsFlattenNobody` is expected to fail.
+**Test.** `TestValidationLabelsOfOtherItemsFlattenNobodyAndEndNoTrimming`, `TestSwappedValidationColumnsFlattenNobody`, and those of `columns_test.go`.
+
+**What no fix can reach.** Below level 2 the very first site is flattened by a set that is wrong as a whole, until it uploads beside three judges. It looks just like a broken model, and those rules cannot put the decision off.
