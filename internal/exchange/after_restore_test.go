@@ -367,6 +367,19 @@ func TestNoSiteWaitsOnceAllHaveShownTheirProofs(t *testing.T) {
 	}
 }
 
+func TestOneSiteCanAtMostDoubleTheGenerationsThatOthersBack(t *testing.T) {
+	c, refused := undoQuickPhase(t, 10, 0, 0)
+	refused()
+	forger := newCluster(t, wire.Level2) // which has the same key
+	for range 60 {
+		forger.pass(1)
+		c.show("site-2", forger.proof())
+	}
+	if c.x().Generation != 21 {
+		t.Errorf("ten generations were undone, and the forger has led to generation %d", c.x().Generation)
+	}
+}
+
 func TestSitesThatAwaitBackingAreCountedUntilThePeriodIsRepeated(t *testing.T) {
 	c, refused := undoQuickPhase(t, 0, 0, 30)
 	want := refused()
@@ -407,6 +420,48 @@ func TestAWithdrawalFromBeforeTheUpgradeIsRepeatedThoughItsSlotsAreReplaced(t *t
 	lost.raise(wire.Level2)
 	if bad, good := lost.restore(before, lost.list()).x().Sites[0].Live, lost.restore(after, lost.list()).x().Sites[0].Live; bad != 0 || good != 1 {
 		t.Errorf("%d withdrawn uploads are live, and %d later ones", bad, good)
+	}
+}
+
+func TestNoScoreIsGivenBackWithoutAValidationSet(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	lost.must("y", creating("y"), enrolling(wire.RoleSite, "late", "late"))
+	lost.pass(2)
+	c := lost.restore(backup, lost.list())
+	site, _ := c.state.Principal(wire.HashToken("late"))
+	request := exchange.ScoreRequest{By: site, Revision: 1, Generation: 1}
+	c.apply(exchange.Command{RecordScore: &exchange.RecordScore{ScoreRequest: request, Scale: []uint8{9, 9}, Offset: []int8{1, 1}, Losses: []uint32{500, 500}}})
+	if scores := c.state.Exchanges[1].Sites[0].Scores; len(scores) > 0 {
+		t.Errorf("the site has the scores %+v", scores)
+	}
+}
+
+func TestAnOverrideKeepsTheEndOfItsLogUnlessThatMayContradictTheList(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	survivor, unchanged := lost.load(lost.backup()), lost.list()
+	lost.amend("site-0", erasure)
+	lost.pass(5)
+	list, undated := lost.list(), lost.list()
+	list.LastActAt = noon
+	act := func(after time.Duration) exchange.Command {
+		return exchange.Command{AdminOp: &exchange.AdminOp{Time: noon.Add(after)}}
+	}
+	for name, c := range map[string]struct {
+		list *wire.Revocations
+		tail []exchange.Command
+		want bool
+	}{
+		"only uploads":                    {list, []exchange.Command{{Record: new(exchange.Record)}}, false},
+		"the list's last act and a later": {list, []exchange.Command{act(0), act(time.Hour)}, false},
+		"all of the list is applied":      {unchanged, []exchange.Command{act(-time.Hour)}, false},
+		"another act, by a wrong clock":   {list, []exchange.Command{act(time.Hour)}, true},
+		"an act before an undated list":   {undated, []exchange.Command{act(0)}, true},
+		"an act after an undated list":    {undated, []exchange.Command{act(0), act(time.Hour)}, false},
+	} {
+		if got := survivor.state.MayHaveBranched(c.list, c.tail); got != c.want {
+			t.Errorf("%s: it is given up: %t", name, got)
+		}
 	}
 }
 

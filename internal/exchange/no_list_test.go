@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // call is a site's request with a proof.
@@ -33,6 +34,19 @@ func TestAStaleUploadWithNoProofIsRefusedAfterARestoreWithNoList(t *testing.T) {
 	c.send("site-0", 0, 1, 1, wire.Stale)
 	c.send("site-1", 0, 1, 3, wire.Stale)
 	c.send("site-2", 0, 1, 7, "")
+}
+
+func TestAStaleUploadIsRefusedThoughOnlyALateSiteKnowsTheGeneration(t *testing.T) {
+	if knownbug.Expect(t, "L-8", `gets "" and not "stale"`) {
+		return
+	}
+	lost := newCluster(t, wire.Level2)
+	backup, first := lost.backup(), lost.proof()
+	lost.pass(8)
+	c := lost.restore(backup, nil)
+	c.call("site-0", first)
+	c.pass(60)
+	c.send("site-0", 0, 1, 1, wire.Stale)
 }
 
 func TestUploadsDoNotWaitForGoodIfTheGenerationHadStoodStill(t *testing.T) {

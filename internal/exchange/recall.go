@@ -19,7 +19,7 @@ import (
 // So every generation is given out with a proof, under a key that a backup has too. One caller that shows a proof takes
 // the exchange straight back to that generation. Whoever has a backup can forge one, so it goes no further than the lost time allows.
 // The period may have been shortened in that time too. So from level 2 a site's proof beyond that is a claim, and the site waits for others.
-// Once enough of them have shown that there was a shorter period, a single proof counts again.
+// They seldom saw the same last generation, so it is enough that they back the proof halfway.
 //
 // A client that keeps no proofs can only claim a generation. Claims move the exchange if enough sites make them, and no
 // further than the time since the backup allows.
@@ -31,8 +31,8 @@ type RecallGeneration struct {
 	Seen wire.Seen
 	// Time is for the audit log, from level 2.
 	Time time.Time `json:",omitzero"`
-	// PeriodWasShorter says that the proposer has found hadShorterPeriod to be true, so that the proof needs no backing.
-	PeriodWasShorter bool `json:",omitempty"`
+	// HalfwaySuffices lets a proof count once isBackedHalfway. It is set only at level 2.
+	HalfwaySuffices bool `json:",omitempty"`
 }
 
 // Resumed is the point from which an exchange went on at the last restore or override.
@@ -120,8 +120,15 @@ func (e *Exchange) needsBacking(seen wire.Seen) bool {
 		seen.Generation <= e.mostReachedAt(quickestGenerationMs) && e.Proves(seen)
 }
 
-// hadShorterPeriod is true once the sites have together taken the exchange further than its known periods allow.
-func (e *Exchange) hadShorterPeriod() bool { return e.GivenBack.Below > e.mostReached() }
+// isBackedHalfway is true if enough sites have shown that there was a shorter period, and half of the way to a generation.
+// Only their claims count, so one forger can at most double the generations that were undone, however often it tries.
+func (e *Exchange) isBackedHalfway(c *RecallGeneration) bool {
+	if !c.HalfwaySuffices || !e.needsBacking(c.Seen) {
+		return false
+	}
+	halfway := c.Seen.Generation - (c.Seen.Generation-e.Resumed.Generation)/2
+	return e.isBacked(max(halfway, e.mostReached()+1))
+}
 
 // CheckBacked refuses a caller with such a proof, for whom the generation would otherwise fall.
 func (s *State) CheckBacked(by Principal, seen wire.Seen) *wire.Refusal {
@@ -136,7 +143,7 @@ func (s *State) CheckBacked(by Principal, seen wire.Seen) *wire.Refusal {
 
 // AwaitingBacking counts the sites that CheckBacked refuses, and gives the highest generation that they have proved.
 func (e *Exchange) AwaitingBacking() (sites int, highest uint32) {
-	if e.state.Level < wire.Level2 || e.hadShorterPeriod() {
+	if e.state.Level < wire.Level2 {
 		return 0, 0
 	}
 	explained := max(e.Generation, e.mostReached())
@@ -180,7 +187,7 @@ func (s *State) RecallFor(by Principal, seen wire.Seen, clock func() time.Time) 
 	if e == nil || seen.Generation <= e.Generation {
 		return nil
 	}
-	c := &RecallGeneration{By: by, Seen: seen, PeriodWasShorter: e.needsBacking(seen) && e.hadShorterPeriod()}
+	c := &RecallGeneration{By: by, Seen: seen, HalfwaySuffices: e.needsBacking(seen)}
 	if most := e.mostReached(); seen.Generation > most && e.Proves(seen) && !e.needsBacking(seen) {
 		c.Seen = wire.Seen{Generation: most, Proof: e.proofOf(most)}
 	}
@@ -208,8 +215,8 @@ func (s *State) WouldRecall(c *RecallGeneration) bool {
 	if e == nil {
 		return false
 	}
-	if c.PeriodWasShorter {
-		return e.needsBacking(c.Seen)
+	if e.isBackedHalfway(c) {
+		return true
 	}
 	if !e.isClaim(c.Seen) {
 		return c.Seen.Generation > e.Generation && e.Proves(c.Seen) && (s.Level < wire.Level2 || e.MayHaveReached(c.Seen.Generation))
@@ -225,9 +232,12 @@ func (s *State) recallGeneration(c *RecallGeneration) {
 		return
 	}
 	e, generation := s.Exchanges[c.By.Exchange], c.Seen.Generation
-	if e.isClaim(c.Seen) && !c.PeriodWasShorter {
+	isClaim := e.isClaim(c.Seen)
+	if isClaim && c.By.Role == wire.RoleSite {
 		e.Sites[c.By.ID].ClaimedGeneration = generation
 		e.saveSite(c.By.ID)
+	}
+	if isClaim && !e.isBackedHalfway(c) {
 		generation = e.highestBacked(generation)
 	}
 	if generation <= e.Generation {
@@ -265,13 +275,16 @@ func (e *Exchange) keepStale(below uint32) {
 	next.followConfig(e)
 }
 
-// highestBacked is the highest generation, up to limit, that enough sites claim to have seen or passed.
-// That takes those that could end a generation, and besides three sites or most of them, whatever the settings say.
+// highestBacked is the highest generation, up to limit, that is backed.
 func (e *Exchange) highestBacked(limit uint32) uint32 {
 	e.testSites()
-	backed := sort.Search(int(limit-e.Generation), func(steps int) bool {
-		t := e.turnoutOf(func(s *Site) bool { return s.ClaimedGeneration > e.Generation+uint32(steps) })
-		return !e.suffices(t) || t.uploaded < fewestToAgeOthers && 2*t.uploaded <= t.sites
-	})
+	backed := sort.Search(int(limit-e.Generation), func(steps int) bool { return !e.isBacked(e.Generation + uint32(steps) + 1) })
 	return e.Generation + uint32(backed)
+}
+
+// isBacked says whether enough sites claim to have seen or passed a generation.
+// That takes those that could end a generation, and besides three sites or most of them, whatever the settings say.
+func (e *Exchange) isBacked(generation uint32) bool {
+	t := e.turnoutOf(func(s *Site) bool { return s.ClaimedGeneration >= generation })
+	return e.suffices(t) && (t.uploaded >= fewestToAgeOthers || 2*t.uploaded > t.sites)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/lanternway/logitx/internal/base/strictjson"
 	"github.com/lanternway/logitx/internal/wire"
@@ -42,6 +43,27 @@ func (s *State) IsPast(list *wire.Revocations) bool {
 	s.testUsers()
 	own := wire.Revocations{AuditPoint: s.auditPoint(), Ancestors: s.Ancestors}
 	return own.Follows(list.AuditPoint) && own.AuditPoint != list.AuditPoint
+}
+
+// MayHaveBranched is for a list that has passed CheckRevocations, and the commands that a survivor has yet to apply.
+// It is true if those have acts that the list's cluster may never have had. The list would then not fit the state that they lead to.
+func (s *State) MayHaveBranched(list *wire.Revocations, unapplied []Command) bool {
+	var acts []time.Time
+	for _, c := range unapplied {
+		switch {
+		case c.AdminOp != nil:
+			acts = append(acts, c.AdminOp.Time)
+		case c.SetLevel != nil:
+			acts = append(acts, c.SetLevel.Time)
+		case c.RecallGeneration != nil:
+			acts = append(acts, c.RecallGeneration.Time)
+		}
+	}
+	reachesList := list.LastActAt.Equal
+	if list.LastActAt.IsZero() { // only the clocks can tell
+		reachesList = list.Time.Before
+	}
+	return len(acts) > 0 && s.auditPoint() != list.AuditPoint && !slices.ContainsFunc(acts, reachesList)
 }
 
 // CheckKinship is for a list that no authority ties to the backup. At level 0 no fingerprint does either, so a token must.

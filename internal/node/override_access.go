@@ -61,6 +61,17 @@ func (n *Node) planList(s *exchange.State, next *exchange.Genesis, list *wire.Re
 	return detail, nil
 }
 
+// givesUpTail says whether an override that applies a list must do without the commands that are in doubt.
+// It keeps all or none, since each may rest on those before it.
+func (n *Node) givesUpTail(next *exchange.Genesis, list *wire.Revocations) (givesUp bool, _ error) {
+	if next.Revocations == nil {
+		return false, nil
+	}
+	commands, err := n.unapplied()
+	n.Machine.View(func(s *exchange.State) { givesUp = s.MayHaveBranched(list, commands) })
+	return givesUp, err
+}
+
 func refuseList(why string) error {
 	refusal := wire.Refuse(wire.Malformed, "%s", why)
 	refusal.Next = "give another list, or leave out --revocations"

@@ -28,11 +28,17 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 	n.Machine.View(func(s *exchange.State) {
 		hasWithdrawals = list.Level >= wire.Level2 && slices.ContainsFunc(s.Existing(), func(e *exchange.Exchange) bool { return e.WithdrawalMarks != nil })
 	})
-	if err != nil || !lacksAncestors && !hasWithdrawals {
+	if err != nil || !lacksAncestors && list.Level < wire.Level2 {
 		return list, err
 	}
 	log, err := n.Machine.AuditEntries()
+	if err != nil && !lacksAncestors && !hasWithdrawals {
+		return list, nil // which can do without LastActAt
+	}
 	log = log[:min(uint64(len(log)), list.AuditEntries)]
+	if list.Level >= wire.Level2 && len(log) > 0 {
+		list.LastActAt = log[len(log)-1].Time
+	}
 	if lacksAncestors {
 		list.Ancestors = exchange.AncestorsIn(log)
 	}

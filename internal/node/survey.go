@@ -136,15 +136,27 @@ func (s *survey) noteCopies(claimants []*ledger.Member, needed ledger.Partitions
 	}
 }
 
+// unapplied gives the commands that this node has logged and not applied.
+func (n *Node) unapplied() (commands []exchange.Command, _ error) {
+	for _, encoded := range n.Ledger.Unapplied() {
+		command, err := exchange.Decode(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("reading the end of the ledger: %w", err)
+		}
+		commands = append(commands, command)
+	}
+	return commands, nil
+}
+
 // keptByOverride lists the payload of each receipt that would be live after an override. An override commits the entries
 // that this node has logged and not applied, so their uploads count too. recorded rises with each upload in the ledger.
 func (n *Node) keptByOverride() (needed []payload.Item, recorded uint64, err error) {
 	var logged []exchange.Upload
-	for _, encoded := range n.Ledger.Unapplied() {
-		command, err := exchange.Decode(encoded)
-		if err != nil {
-			return nil, 0, fmt.Errorf("reading the end of the ledger: %w", err)
-		}
+	commands, err := n.unapplied()
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, command := range commands {
 		if command.Record != nil {
 			logged = append(logged, command.Record.Uploads...)
 		}

@@ -23,6 +23,8 @@ type Revocations struct {
 	Authority Digest    `json:"authority"`
 	Time      time.Time `json:"time"`
 	AuditPoint
+	// LastActAt is the time in the last of those lines, from level 2. It tells that act from others of its number, which never counted.
+	LastActAt time.Time `json:"last_act_at,omitzero"`
 	// Ancestors says how much of each earlier incarnation this one goes on from.
 	Ancestors []AuditPoint `json:"ancestors,omitempty"`
 	Users     []UserAccess `json:"users,omitempty"`

@@ -8,9 +8,8 @@ State: fixed at level 2.
 
 **Cause.** The generation returned only with a proof.
 
-**Fix.** The restored exchange begins at the list's generation.
+**Fix.** The restored exchange begins at the list's generation. Besides, the description says to which generation the exchange has last skipped. That one had begun before the restore, so the agent moves the date of files that it first saw afterwards up to it, however late the proof comes.
 
-**Cost and limits.** With no list from level 2 it remains, for the reason given in [L-8](L-8-stale-upload-with-no-list.md).
+**Cost and limits.** A field in the description, and one in the agent's record. A model that has learnt from the backup's labels keeps their date. A program that dates its own models gets the backup's generation until the return, as it would offline. Earlier agents [wait](SITE-96-old-agent-dates-its-model-by-the-backup.md).
 
-**Test.** `TestAListBringsBackTheGeneration`.
-What remains with no list is shown by `test_a_model_that_is_made_just_after_a_restore_with_no_list_is_fresh`, which is expected to fail.
+**Test.** `TestAListBringsBackTheGeneration` and `test_a_model_that_is_made_just_after_a_restore_with_no_list_is_fresh`.

@@ -1,6 +1,6 @@
 # L-58. An undone shard's predictions counted for a new one that was pinned to other items
 
-State: open.
+State: fixed at level 2.
 
 **Found by** a reading of the code, and then shown by an independent check of restores.
 
@@ -8,8 +8,8 @@ State: open.
 
 **Cause.** A model with no manifest fitted any.
 
-**Fix, in part.** Predictions for an appended shard that were made with no pin get `wrong_exchange` if the site next finds the exchange pinned, and shards appended since a restore. That also refuses those whose items were the same, since nothing shows it.
+**Fix.** Nothing can tell which items an unpinned model saw. So after a restore with no list, the client sets aside its earlier predictions for a shard that has been appended since, until the operator confirms that it is the same. If a pin comes first, they get `wrong_exchange`. The first fix had only that last rule, which a site escaped by connecting before the pin.
 
-Nothing can tell which items an unpinned model saw. If the site connects while the shard is back and there is still no pin, the shard is taken to be the same, as the guide tells the operator to make it.
+**Cost.** The operator must run `exchange set --confirm-repeated`, as the append and `status` say. [The design](../waiting-after-a-restore.md) has the other option.
 
-**Test.** `test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned`. The one whose name ends in `_later` is expected to fail.
+**Test.** The three whose names begin with `test_an_undone_shards_uploads`, and `test_only_undone_shards_wait_for_the_operators_word`.

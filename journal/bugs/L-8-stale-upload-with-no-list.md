@@ -1,6 +1,6 @@
 # L-8. After a restore with no list, a stale upload can count until the generation is back
 
-State: open.
+State: fixed at level 2.
 
 **Found by.** A reading of the known issues.
 
@@ -8,6 +8,9 @@ State: open.
 
 **Cause.** The cluster has only the backup's generation.
 
-**Fix.** A list from level 2 mends it, up to the list's age ([REST-6](REST-6-stale-upload-after-a-restore.md)). With no list, a cluster that had stood still and one that had moved on give the same backup and the same requests, so no rule can answer both rightly. It could only wait. To hold back every upload that would be stale at the highest possible generation was weighed: a night's backup allows 48 generations and the default bound is 16, so if the generation had stood still, no upload would be taken and no proof would ever end the wait.
+**Fix.** A list from level 2 mends it, up to the list's age ([REST-6](REST-6-stale-upload-after-a-restore.md)). With no list, a cluster that had stood still and one that had moved on give the same backup and the same requests, so no rule can answer both rightly. So an upload that may be stale now waits until the sites have been heard, for at most 11 minutes. [The design](../waiting-after-a-restore.md) has the options and the cost.
 
-**Test.** `TestAStaleUploadWithNoProofIsRefusedAfterARestoreWithNoList` is expected to fail.
+**What remains.** A site that alone knows of later generations may come after any wait that ends. An override begins no wait.
+
+**Test.** `TestAStaleUploadWithNoProofIsRefusedAfterARestoreWithNoList`, `TestUploadsDoNotWaitForGoodIfTheGenerationHadStoodStill` and `TestNothingWaitsIfThereWasNoTimeForAnotherGeneration`.
+`TestAStaleUploadIsRefusedThoughOnlyALateSiteKnowsTheGeneration` shows what remains, and is expected to fail.

@@ -1,6 +1,6 @@
 # LIB-19. Uploads stay set aside if classes that were appended in turn come back in one command
 
-State: open.
+State: fixed at level 2.
 
 **Found by** an independent check of the fixes for sites.
 
@@ -8,6 +8,6 @@ State: open.
 
 **Cause.** The cluster takes only the numbers of classes that the exchange has had, and the reader did the same.
 
-**Fix.** Only the reader is mended. To widen an upload would change its digest, and so what it is known by. The uploads wait until they are replaced or stale, and the site's next model counts. Repeat appends one by one, or restore with the list of revocations.
+**Fix.** From a restore with no list until the operator confirms the repeated changes, classes that are appended together count as appended one by one. The reader takes any first classes. To widen an upload would have changed its digest, and to take any width at all times would let a wrong one through.
 
-**Test.** `test_classes_that_were_appended_in_turn_may_come_back_together` is expected to fail, at the upload.
+**Test.** `test_classes_that_were_appended_in_turn_may_come_back_together`.

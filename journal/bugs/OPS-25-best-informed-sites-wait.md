@@ -1,6 +1,6 @@
 # OPS-25. After a restore, the sites that saw the latest generations stay locked out
 
-State: open.
+State: fixed at level 2.
 
 **Found by.** An independent check of the fix of [REST-17](REST-17-true-proof-cut-down.md), which caused it. Release 0.2 believed any proof.
 
@@ -8,12 +8,11 @@ State: open.
 
 **Cause.** A proof that the known periods cannot explain is a claim, and the exchange goes only to the highest generation that three sites back.
 
-**Why it is open.** Nothing tells those two proofs from the forged one of [ADM-4](ADM-4-forged-proof.md). Three ways were weighed, and none was built:
+**Fix.** Once the sites have backed a generation that the known periods cannot explain, a proof counts if they back half of the way to it. Two other ways were rejected:
 
 - To serve those sites at 11 is REST-17 again: their generation falls, and stale uploads count.
-- To believe any proof once three sites have shown a shorter period lets one forger make all work stale.
-- To believe up to twice the backed distance limits that harm without ending it, and still leaves out a site that is further ahead.
+- To believe any proof from then on was built first. It let the one forger of [ADM-4](ADM-4-forged-proof.md) add ten generations for each lost second.
 
-So they wait. `status` now counts them and gives the remedy, as the guide does: repeat the shorter period, which may be lengthened again at once.
+**Cost and limits.** After such a restore, a forger can double the number of undone generations. A site that alone has seen more than that, or one of fewer than three that saw the shorter period, shows what a forger would. It waits for other sites, for its generation, or until the operator repeats the shorter period, as `status` says.
 
-**Test.** `TestNoSiteWaitsOnceAllHaveShownTheirProofs` is expected to fail. `TestSitesThatAwaitBackingAreCountedUntilThePeriodIsRepeated` shows the remedy.
+**Test.** `TestNoSiteWaitsOnceAllHaveShownTheirProofs`, `TestOneSiteCanAtMostDoubleTheGenerationsThatOthersBack` and `TestSitesThatAwaitBackingAreCountedUntilThePeriodIsRepeated`.

@@ -1,6 +1,6 @@
 # OPS-26. Erased uploads returned after a restore, if the site had begun to send them again
 
-State: open.
+State: fixed at level 2.
 
 **Found by.** An independent check of the fix of REST-14.
 
@@ -8,8 +8,10 @@ State: open.
 
 **Cause.** The client compared an upload's old receipt with `withdrawn_below_version` only after a lookup. What it had looked up before the withdrawal went unchecked.
 
-**Fix.** The case above is fixed at level 2. When a sender first sees that number, or sees it change, it looks up again every pending upload that once had a receipt. A refusal as `withdrawn` makes it ask for its status at once.
+**Fix.** Uploads and lookups name their old receipts in the header `Logitx-Replaces`, which earlier nodes ignore. The number goes into the record, and the ledger compares it. The client's own comparison is gone.
 
-**What is open.** A running sender goes by a status that may be 30 s old. If the withdrawal and its `--undo` both fall into that time, and none of its requests falls between them, it still sends those uploads. To ask before each request would only narrow that gap. To close it, an upload would have to name its old receipt, so that the ledger could judge it; that change of protocol was not tried. So after a restore, leave a minute between the two commands.
+The first fix had the sender look its uploads up again when that number changed. It went by a status that could be 30 s old, so it missed a withdrawal that was undone within that time.
 
-**Test.** `test_a_site_that_was_away_meanwhile_drops_its_erased_uploads` and `test_a_site_that_was_refused_one_erased_upload_drops_the_rest`. `test_a_site_that_asked_nothing_meanwhile_drops_its_erased_uploads` is expected to fail.
+**Cost.** About 17 bytes in the request, and 8 in the record, for each upload that is sent again.
+
+**Test.** Those of `test_withdrawal_after_restore.py`, and `TestARepeatedWithdrawalEndsOnlyWhatMayHaveHadAReceipt`.

@@ -8,9 +8,9 @@ State: fixed at level 2.
 
 **Cause.** Such a withdrawal cannot name the uploads that the restore has undone. To the cluster they look like uploads that never had a receipt, which should count after `--undo`.
 
-**Fix.** A withdrawal after a restore ends every receipt of an earlier incarnation. The site's status says so in `withdrawn_below_version`, and the client drops those uploads.
+**Fix.** A withdrawal after a restore ends every receipt of an earlier incarnation. The present client [names its old receipts](OPS-26-erased-uploads-return-if-the-site-was-quicker.md). Those of 0.1 and 0.2 do not, but they have each model numbered before they send it. So the ledger notes a site's first revision since the restore, and refuses their uploads below it.
 
-**Cost and limits.** Clients of earlier releases still send them, unless the list has the withdrawal in its record.
+**Cost and limits.** With such a client, that includes shards of those models which had never been sent. Their requests are the same as those of the erased ones. The client is known by its `User-Agent`; any other must send `Logitx-Replaces`.
 
 **Test.** `test_a_withdrawal_after_a_restore_ends_the_uploads_that_were_undone`.
-What remains with the client of release 0.2 is shown by `test_an_earlier_clients_erased_upload_stays_out_once_it_is_admitted`, which is expected to fail.
+`test_an_earlier_clients_erased_upload_stays_out_once_it_is_admitted` runs the client of release 0.2.

@@ -8,9 +8,9 @@ State: fixed at level 2.
 
 **Cause.** A set that the restore had undone got the same final refusal as an older one, and the client let the uploads go unscored.
 
-**Fix.** The list names the set, and its scores get `unavailable` until it is back or another has replaced it. `status` says so. With no list the refusal says that the set may have been undone, and the present client waits if it has ever seen that set.
+**Fix.** The list names the set, and its scores get `unavailable` until it is back or another has replaced it. `status` says so. With no list the refusal says that the set may have been undone, and the present client waits if it has ever seen that set. The clients of 0.1 and 0.2 cannot tell, so they get `unavailable` for any unknown set, until the operator gives one or confirms that all has been repeated.
 
-**Cost and limits.** Such a site sends nothing until the operator acts. With no list, clients of earlier releases still drop the score.
+**Cost and limits.** Such a site sends nothing until the operator acts. So does one with an earlier client and a misspelt name.
 
 **Test.** `TestScoresWaitForAValidationSetThatWasUndone` and `test_a_model_waits_for_the_validation_set_that_a_restore_has_undone`.
-What remains with the client of release 0.2 is shown by `test_an_earlier_client_keeps_its_score_on_a_validation_set_that_was_undone`, which is expected to fail.
+`test_an_earlier_client_keeps_its_score_on_a_validation_set_that_was_undone` runs the client of release 0.2.
