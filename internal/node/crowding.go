@@ -62,7 +62,7 @@ func (n *Node) heldShardsLackRoom(ctx context.Context) bool {
 	membership := n.Ledger.Membership()
 	var haveRoom []uint64
 	var atFull ledger.Partitions
-	for i, polled := range n.statuses.askAll(ctx, membership.Members, struct{}{}) {
+	for i, polled := range n.statuses.askAll(ctx, membership.Members, statusQuestion{}) {
 		member := membership.Members[i]
 		if polled.err == nil && polled.answer.ShortBytes == 0 {
 			haveRoom = append(haveRoom, member.Replica)
@@ -121,7 +121,7 @@ func (n *Node) wedged(ctx context.Context) bool {
 	}
 	membership := n.Ledger.Membership()
 	var mayTakeUploads []uint64
-	for i, polled := range n.statuses.askAll(ctx, membership.Members, struct{}{}) {
+	for i, polled := range n.statuses.askAll(ctx, membership.Members, statusQuestion{}) {
 		// Ageing can cost labels, so a node that does not answer is given the benefit of the doubt.
 		if polled.err != nil || !polled.answer.DiskFull && polled.answer.State == wire.NodeHealthy {
 			mayTakeUploads = append(mayTakeUploads, membership.Members[i].Replica)
@@ -176,7 +176,7 @@ func (n *Node) expiryCanMakeRoom(ctx context.Context, crowdedAt map[uint32]time.
 
 	membership := n.Ledger.Membership()
 	var haveRoom, wouldHaveRoom []uint64
-	for i, polled := range n.statuses.askAll(ctx, membership.Members, struct{}{}) {
+	for i, polled := range n.statuses.askAll(ctx, membership.Members, statusQuestion{}) {
 		status, replica := polled.answer, membership.Members[i].Replica
 		if polled.err != nil {
 			continue

@@ -88,9 +88,6 @@ func TestListsDoNotShowWhichSiteWasWithdrawn(t *testing.T) {
 }
 
 func TestANodeThatHasMissedARotationShowsTheOldTokenNoStatus(t *testing.T) {
-	if knownbug.Expect(t, "L-26", "the old token gets the status") {
-		return
-	}
 	nodes := startNodes(t, 3, node.ListThresholds{})
 	nodes[1].principal(adminToken)
 	nodes[1].applying.shut()

@@ -12,7 +12,7 @@ import (
 
 // Upgrade says which release each member runs, and what the operator can do next.
 func (n *Node) Upgrade(ctx context.Context, c Caller) (wire.Upgrade, error) {
-	nodes := n.askStatuses(ctx, n.Ledger.Membership().Members)
+	nodes, _ := n.askStatuses(ctx, n.Ledger.Membership().Members, statusQuestion{})
 	var level, logged wire.Level
 	err := n.ReadCluster(c, func(s *exchange.State) { level, logged = s.Level, s.LoggedLevel() })
 	return DescribeUpgrade(level, logged, nodes), err
@@ -32,7 +32,7 @@ func (n *Node) Finalize(c Caller, to wire.Level) error {
 	}
 	membership := n.Ledger.Membership()
 	set.Epoch = membership.Epoch
-	nodes := n.askStatuses(ctx, membership.Members)
+	nodes, _ := n.askStatuses(ctx, membership.Members, statusQuestion{})
 	if obstacles := obstaclesTo(to, nodes); len(obstacles) > 0 {
 		return wire.Refuse(wire.Unsafe, "the cluster cannot rise to level %d: %s", to, strings.Join(obstacles, "; "))
 	}

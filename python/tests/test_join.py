@@ -133,6 +133,21 @@ def test_mistakes_spend_no_code_and_replace_no_other_file(cluster: Cluster, exch
     assert (files(), other.read_text()) == (["ann.json", f"{exchange}-ann.json"], before)
 
 
+def test_a_code_of_another_authority_does_not_take_a_site_over(cluster: Cluster, exchange: str) -> None:
+    code = invite(cluster, exchange, "ann")["ann"]
+    file = Path("ann.json")
+    join(code, file, print)
+    file.write_text(before := json.dumps(json.loads(file.read_text()) | {"ca": "the site's own cluster's"}))
+    code = cluster.run("site", "invite", "ann", "--exchange", exchange)
+    with pytest.raises(ProblemError, match="another authority"):
+        join(code, file, print)
+    assert (files(), file.read_text()) == (["ann.json"], before)
+
+    file.rename("ann.old")
+    join(code, file, print)
+    assert files() == ["ann.json", "ann.old"]
+
+
 def test_an_interrupted_join_can_be_repeated_after_another_has_taken_its_name(
     cluster: Cluster, exchange: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/dashboard/overview"
@@ -13,9 +15,14 @@ import (
 )
 
 func (a *API) status(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
-	status := a.node.Status(r.Context())
+	status, _, err := a.statusFor(r)
 	status.Cluster = a.node.Cluster
-	return reply(w, status, nil)
+	return reply(w, status, err)
+}
+
+// statusFor is how the routes that need no majority check their caller's token.
+func (a *API) statusFor(r *http.Request) (_ wire.Status, confirmed bool, _ error) {
+	return a.node.StatusFor(r.Context(), wire.HashToken(bearerToken(r)))
 }
 
 func (a *API) activity(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
@@ -24,7 +31,21 @@ func (a *API) activity(w http.ResponseWriter, r *http.Request, _ node.Caller) er
 	if resolution < 0 {
 		return wire.Refuse(wire.Malformed, "span=%.40q; use minutes, hour or day", params.Get("span"))
 	}
-	return reply(w, a.node.Activity(r.Context(), resolution, params.Get("exchange")), nil)
+	// Both wait for a silent node, so they do that side by side.
+	var confirmed bool
+	var checking errgroup.Group
+	checking.Go(func() error {
+		return a.node.Panics.Try("the check of a token", func() (err error) {
+			_, confirmed, err = a.statusFor(r)
+			return err
+		})
+	})
+	activity := a.node.Activity(r.Context(), resolution, params.Get("exchange"))
+	err := checking.Wait()
+	if !confirmed {
+		activity.Points, activity.Sites = []wire.Point{}, map[string]wire.Contact{}
+	}
+	return reply(w, activity, err)
 }
 
 func (a *API) coverage(w http.ResponseWriter, _ *http.Request, c node.Caller) error {

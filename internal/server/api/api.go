@@ -127,7 +127,7 @@ func (a *API) routes() []route {
 
 		{"GET /healthz", nil, a.alive},
 		{"GET /readyz", nil, a.ready},
-		{metricsRoute, viewers, a.scrape},
+		{metricsRoute, viewers, a.scrapeWithToken},
 	}
 }
 

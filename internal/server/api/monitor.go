@@ -45,6 +45,18 @@ func (a *API) scrape(w http.ResponseWriter, r *http.Request, _ node.Caller) erro
 	return nil
 }
 
+func (a *API) scrapeWithToken(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	_, confirmed, err := a.statusFor(r)
+	if err != nil {
+		return err
+	}
+	if confirmed {
+		return a.scrape(w, r, c)
+	}
+	a.Metrics.ServeWithoutExchanges(w, r)
+	return nil
+}
+
 func (a *API) reportPanics(r metrics.Report) {
 	count, _ := a.node.Panics.Caught()
 	r.Counter("panics_total", "The times that a bug has ended a request or some background work. The node has gone on.", float64(count))

@@ -135,6 +135,8 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, c node.Caller) er
 			return refusal
 		}
 		guard.Vouch(r.Context(), wire.HashToken(bearerToken(r))) // the count may take long, and only the file may know this token
+	} else if _, _, err := a.statusFor(r); err != nil {
+		return err
 	}
 	if _, err := a.node.Consents(signed, r.Header); err != nil && o.Confirm {
 		return err

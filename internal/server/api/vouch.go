@@ -27,6 +27,8 @@ func (a *API) vouch(w http.ResponseWriter, r *http.Request, c node.Caller) error
 			refusal.Next = `copy /etc/logitx/node.json from that node's host, and give it to "logitx node vouch" with --config`
 			return refusal
 		}
+	} else if _, _, err := a.statusFor(r); err != nil {
+		return err
 	}
 	if len(v.Stopped) > mostStopped {
 		return wire.Refuse(wire.Malformed, "stopped may name at most %d nodes", mostStopped)

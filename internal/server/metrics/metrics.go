@@ -73,14 +73,19 @@ func New() *Metrics {
 
 // ServeHTTP answers a scrape. The scrape has its place only while it is worked out and not while it is sent,
 // so that callers who do not read cannot take every place.
-func (m *Metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (m *Metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) { m.serve(w, r, true) }
+
+// ServeWithoutExchanges leaves out the metrics that name an exchange.
+func (m *Metrics) ServeWithoutExchanges(w http.ResponseWriter, r *http.Request) { m.serve(w, r, false) }
+
+func (m *Metrics) serve(w http.ResponseWriter, r *http.Request, withExchanges bool) {
 	select {
 	case m.scrapes <- struct{}{}:
 	case <-r.Context().Done():
 		http.Error(w, "the request has ended", http.StatusServiceUnavailable)
 		return
 	}
-	text, err := m.text()
+	text, err := m.text(withExchanges)
 	<-m.scrapes
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -90,14 +95,21 @@ func (m *Metrics) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(text) // a caller that has gone will ask again
 }
 
-// text gives every metric in Prometheus's text format.
-func (m *Metrics) text() ([]byte, error) {
+// text gives the metrics in Prometheus's text format.
+func (m *Metrics) text(withExchanges bool) ([]byte, error) {
 	families, err := m.registry.Gather()
 	if err != nil {
 		return nil, err
 	}
 	var text bytes.Buffer
 	for _, family := range families {
+		namesExchange := false
+		for _, label := range family.GetMetric()[0].GetLabel() { // Gather gives no empty family
+			namesExchange = namesExchange || label.GetName() == "exchange"
+		}
+		if namesExchange && !withExchanges {
+			continue
+		}
 		if _, err := expfmt.MetricFamilyToText(&text, family); err != nil {
 			return nil, err
 		}

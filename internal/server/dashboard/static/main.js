@@ -61,6 +61,8 @@ async function load(learnt, isCurrent) {
   const status = await get("status").finally(() => clearTimeout(late));
   if (!isCurrent()) return;
   learnt.status = status;
+  // A node with no majority names no exchange, and the figures that are on the page should stay.
+  if (!status.readable && status.exchanges.length === 0 && lastStatus) status.exchanges = lastStatus.exchanges;
   lastStatus = status;
   showLogin(false);
   showCluster(status);
@@ -68,10 +70,10 @@ async function load(learnt, isCurrent) {
   // A node that cannot serve may not know of the exchanges that there are.
   byId("no-exchange").hidden = Boolean(exchange) || !status.serving;
 
-  // Like the status, this needs no majority, so it is shown before anything that does.
+  // A node with no majority gives no points, and the charts then stay as they are.
   const activity = await get(`activity?span=${byId("span").value}`);
   if (!isCurrent()) return;
-  showTraffic(activity);
+  if (activity.points.length > 0) showTraffic(activity);
   if (!exchange) return;
 
   const overview = await get(`exchanges/${exchange.name}/overview?${pageQuery()}`);

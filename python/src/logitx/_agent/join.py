@@ -70,6 +70,12 @@ def join(code: str, file: Path | None, say: Callable[[str], None]) -> None:
     is_new = not file.exists()
     if not is_new and not invitation.is_for(file, of_any_authority=True):
         raise ProblemError(f"{file} is not for {invitation.name} in {invitation.exchange}. Name another file.")
+    if not is_new and not invitation.is_for(file):
+        raise ProblemError(
+            f"This code trusts another authority than {file} does, so it may be a stranger's, who would then get your "
+            "predictions. Ask the operator, and not by the way that the code came. If it is theirs, rename that file "
+            "and run this again."
+        )
 
     # The token is on the disk before the cluster hears of it, so a lost answer or a power cut cannot spend the code.
     ending = f".joining-{_hash(invitation.secret)[:8]}"
