@@ -93,7 +93,7 @@ func (s *Store) write(g *segment, taken []*chunk) error {
 		return s.fail(fmt.Errorf("syncing %s: %w", s.path(g.mark, segmentKind), err))
 	}
 	g.syncedBytes.Store(new(g.end)) // before the test for a failure, so that noteSyncedBytes misses nothing that passes it
-	if err := s.markerUpdater.call(); err != nil {
+	if err := errors.Join(s.updateRunningNote(g), s.markerUpdater.call()); err != nil {
 		return s.fail(fmt.Errorf("witnessing a sync of payloads: %w", err))
 	}
 	if err := s.failed(); err != nil {

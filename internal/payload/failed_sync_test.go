@@ -7,19 +7,24 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lanternway/logitx/internal/disk/integrity"
-	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/memdisk"
 )
 
 // afterFailedSync gives a disk that is well again, with one payload whose sync succeeded and one whose sync failed.
 func afterFailedSync(t *testing.T) (fs *memdisk.PageCache, synced, failed Item) {
+	return afterFailedSyncWith(t, testOptions())
+}
+
+func afterFailedSyncWith(t *testing.T, options Options) (fs *memdisk.PageCache, synced, failed Item) {
 	fs = memdisk.NewPageCache()
 	synced = newItem(100)
 	failed = newItem(3 * pageBytes)
-	s := openStill(t, fs)
+	s, err := open(fs, testDir, options)
+	must(t, err)
 	must(t, s.Put([]Item{synced}, 1))
 	fs.FailSyncs(testDir, syscall.ENOSPC)
 	if s.Put([]Item{failed}, 1) == nil {
@@ -71,12 +76,11 @@ func TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache(t *testing.T) {
 	}
 }
 
-// A process that is killed before it sees the error leaves no note of what it had synced.
+// A process that is killed before it sees the error leaves no note on the disk.
 func TestAStoreThatWasKilledOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache(t *testing.T) {
-	if knownbug.Expect(t, "LEDGER-20", "a file cannot be read") {
-		return
-	}
-	fs, synced, _ := afterFailedSync(t)
+	options := testOptions()
+	options.MemoryFS, options.MemoryDir = vfs.NewMem(), "/"
+	fs, synced, _ := afterFailedSyncWith(t, options)
 	names, _ := fs.List(testDir)
 	for _, name := range names {
 		if strings.Contains(name, "synced") {
@@ -84,19 +88,29 @@ func TestAStoreThatWasKilledOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache(t *te
 		}
 	}
 	fs.Evict()
-	requireHas(t, openStill(t, fs), true, synced)
+	if _, err := open(errorfs.Wrap(fs, badStart), testDir, options); !errors.Is(err, integrity.ErrUnreadable) {
+		t.Fatalf("with synced bytes that cannot be read, it gave %v", err)
+	}
+	s, err := open(fs, testDir, options)
+	must(t, err)
+	defer s.Close()
+	requireHas(t, s, true, synced)
+	if left, _ := options.MemoryFS.List("/"); len(left) > 0 {
+		t.Errorf("%v are left in memory", left)
+	}
 }
+
+var badStart = errorfs.InjectorFunc(func(op errorfs.Op) error {
+	if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 {
+		return syscall.EIO
+	}
+	return nil
+})
 
 // The note excuses only what follows the last sync.
 func TestAStoreDoesNotOpenWithoutBytesThatWereSyncedBeforeAFailure(t *testing.T) {
 	fs, _, _ := afterFailedSync(t)
 	fs.Evict()
-	badStart := errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && op.Offset == 0 {
-			return syscall.EIO
-		}
-		return nil
-	})
 	if _, err := open(errorfs.Wrap(fs, badStart), testDir, testOptions()); !errors.Is(err, integrity.ErrUnreadable) {
 		t.Fatalf("got %v", err)
 	}

@@ -29,6 +29,8 @@ type segment struct {
 	damaged, damageReported, readFailed atomic.Bool
 	// outdated is set if the next start could prefer a bad copy here to the good one that has replaced it.
 	outdated atomic.Bool
+	// runningNote, if any, is open for as long as writer is.
+	runningNote vfs.File
 	// syncedBytes is where the last sync ended, from when this process creates the file until its index is on the disk. Otherwise it is nil.
 	syncedBytes atomic.Pointer[int64]
 	// faulty counts the copies here that are marked in part.faulty.

@@ -71,6 +71,9 @@ func (s *Store) forgetSyncedBytes(mark uint64) error {
 	if !noted {
 		return nil
 	}
+	if err := s.removeRunningNote(mark); err != nil {
+		return err
+	}
 	if err := s.fs.Remove(s.syncedPath(mark, bytes)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return integrity.Unreadable(err)
 	}
