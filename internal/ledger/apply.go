@@ -14,8 +14,12 @@ import (
 // maxApplyEntries bounds one call of Apply, so that a long backlog shows progress.
 const maxApplyEntries = 512
 
-// leastCheckpointGap bounds what checkpoints cost a busy node: its store rewrites the whole state after every sixteen.
-const leastCheckpointGap = 10 * time.Second
+// A store rewrites the whole state after every sixteen checkpoints. So each waits a second for so many bytes of it, up to
+// longestCheckpointGap. A state that is large enough for that to matter also takes seconds to load.
+const (
+	stateBytesPerSecondOfGap = 64 << 20
+	longestCheckpointGap     = 10 * time.Second
+)
 
 // job is committed entries, or something else that must not be concurrent with Apply.
 type job struct {
@@ -102,11 +106,18 @@ func (a *applier) apply(batch []*pb.Entry) {
 // The log's length, by which it is also saved, says little of how long a start would take to apply it again.
 func (a *applier) boundReplay(took time.Duration) {
 	a.unsaved += took
-	if a.unsaved >= timing.Replay && time.Since(a.savedAt) >= leastCheckpointGap && a.l.Follows() {
+	if a.unsaved >= timing.Replay && time.Since(a.savedAt) >= a.checkpointGap() && a.l.Follows() {
 		a.unsaved = 0
 		a.savedAt = time.Now()
 		a.l.checkpoints.push(struct{}{})
 	}
+}
+
+func (a *applier) checkpointGap() time.Duration {
+	if a.l.cfg.Archive == nil {
+		return 0
+	}
+	return min(time.Duration(a.l.cfg.Archive.SnapshotBytes()/stateBytesPerSecondOfGap)*time.Second, longestCheckpointGap)
 }
 
 func (a *applier) findReplayEnd() {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +28,9 @@ type machine struct {
 	// damaged says that its files are bad, until it is restored. forked makes its snapshots seem to be of another log.
 	damaged, forked atomic.Bool
 	snapshots       atomic.Int32
+	// applyTime is what each command takes, and saved the index of the last checkpoint.
+	applyTime atomic.Int64
+	saved     atomic.Uint64
 
 	mu    sync.Mutex
 	state machineState
@@ -61,6 +65,7 @@ func (m *machine) ReplayEndsAt(last uint64) { m.replayEnd.Store(last) }
 func (m *machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	m.stall.Lock()
 	defer m.stall.Unlock()
+	time.Sleep(time.Duration(m.applyTime.Load() * int64(len(entries))))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i, e := range entries {
@@ -87,6 +92,7 @@ func (m *machine) receipts() map[string]uint64 {
 func (m *machine) Checkpoint() (uint64, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.saved.Store(m.state.Mark.Index)
 	return m.state.Mark.Index, m.save()
 }
 
