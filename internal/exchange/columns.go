@@ -44,7 +44,7 @@ func (e *Exchange) Opinions(class int, except uint32, most int) (opinions []Opin
 	return opinions
 }
 
-// warnOfDoubtedColumns names the classes that at least half of their scored models have left uncalibrated.
+// warnOfDoubtedColumns names the classes that at least half of their scored models have left unscaled.
 func (e *Exchange) warnOfDoubtedColumns(q *wire.Quality) {
 	doubting := map[uint16]int{}
 	for id := range e.Sites {
@@ -62,6 +62,6 @@ func (e *Exchange) warnOfDoubtedColumns(q *wire.Quality) {
 	}
 	if len(names) > 0 {
 		warn(q, wire.WarnLabelsFitNobody, "No model is better than a guess on the validation labels of %s, so check those columns, and give the right ones to "+
-			"\"logitx exchange replace-validation\". Meanwhile uploads count there as they are, without calibration.", listed(names))
+			"\"logitx exchange replace-validation\". Meanwhile uploads are only shifted there, and not scaled.", listed(names))
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lanternway/logitx/internal/disk/integrity"
+	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/memdisk"
 )
 
@@ -81,13 +82,7 @@ func TestAStoreThatWasKilledOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache(t *te
 	options := testOptions()
 	options.MemoryFS, options.MemoryDir = vfs.NewMem(), "/"
 	fs, synced, _ := afterFailedSyncWith(t, options)
-	names, _ := fs.List(testDir)
-	for _, name := range names {
-		if strings.Contains(name, "synced") {
-			must(t, fs.Remove(fs.PathJoin(testDir, name)))
-		}
-	}
-	fs.Evict()
+	evictAfterAKill(t, fs)
 	if _, err := open(errorfs.Wrap(fs, badStart), testDir, options); !errors.Is(err, integrity.ErrUnreadable) {
 		t.Fatalf("with synced bytes that cannot be read, it gave %v", err)
 	}
@@ -98,6 +93,25 @@ func TestAStoreThatWasKilledOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache(t *te
 	if left, _ := options.MemoryFS.List("/"); len(left) > 0 {
 		t.Errorf("%v are left in memory", left)
 	}
+}
+
+func TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill(t *testing.T) {
+	if knownbug.Expect(t, "LEDGER-20", "a file cannot be read") {
+		return
+	}
+	fs, synced, _ := afterFailedSync(t)
+	evictAfterAKill(t, fs)
+	requireHas(t, openStill(t, fs), true, synced)
+}
+
+func evictAfterAKill(t *testing.T, fs *memdisk.PageCache) {
+	names, _ := fs.List(testDir)
+	for _, name := range names {
+		if strings.Contains(name, "synced") {
+			must(t, fs.Remove(fs.PathJoin(testDir, name)))
+		}
+	}
+	fs.Evict()
 }
 
 var badStart = errorfs.InjectorFunc(func(op errorfs.Op) error {

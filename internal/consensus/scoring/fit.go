@@ -43,9 +43,7 @@ type classFit struct {
 
 var unfitted = classFit{scale: wire.IdentityScale}
 
-func fitClass(level wire.Level, labels, values []byte) classFit {
-	var negatives, positives histogram
-	var cases, others uint64
+func countCases(labels, values []byte) (negatives, positives histogram, others, cases uint64) {
 	for i, value := range values {
 		switch labels[i] {
 		case 0:
@@ -56,6 +54,17 @@ func fitClass(level wire.Level, labels, values []byte) classFit {
 			cases++
 		}
 	}
+	return negatives, positives, others, cases
+}
+
+// OffsetAlone brings one class's values to the labels' share of cases, without scaling them.
+func OffsetAlone(labels, values []byte) int8 {
+	negatives, positives, _, _ := countCases(labels, values)
+	return bestOffset(&negatives, &positives)
+}
+
+func fitClass(level wire.Level, labels, values []byte) classFit {
+	negatives, positives, others, cases := countCases(labels, values)
 	switch rarer := min(cases, others); {
 	case rarer == 0 && level == wire.Level0:
 		return unfitted

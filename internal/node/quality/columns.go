@@ -17,11 +17,13 @@ const (
 	flatScale, flatScaleAlone = 7, 4
 	// These are in standard errors. A model fails a column below the first, and bears it out or agrees with another from the second.
 	failedBelowErrors, bearsOutAtErrors = 2, 3.5
+	// With fewer cases, sound models often fail a right column by bad luck.
+	fewestDoubtedCases = 10
 	// mostCompared is how many other sites' predictions a model is compared with.
 	mostCompared = 16
 )
 
-// DoubtColumns gives the identity to the classes of a fit whose labels, and not the model, look wrong. It returns those classes.
+// DoubtColumns gives an offset alone to the classes of a fit whose labels, and not the model, look wrong. It returns those classes.
 func DoubtColumns(source Source, by exchange.Principal, set *exchange.ValidationSet, content wire.Content, fit *scoring.Score) (doubted []uint16) {
 	classes := len(fit.Losses)
 	values, labels := matrix{content.Values(classes), classes}, matrix{set.Labels, classes}
@@ -31,7 +33,7 @@ func DoubtColumns(source Source, by exchange.Principal, set *exchange.Validation
 			continue
 		}
 		own := associationOf(values.row(class), labels.row(class))
-		if own.errors() >= failedBelowErrors {
+		if own.errors() >= failedBelowErrors || min(own.cases, own.items-own.cases) < fewestDoubtedCases {
 			continue
 		}
 		var others []exchange.Opinion
@@ -63,7 +65,7 @@ func DoubtColumns(source Source, by exchange.Principal, set *exchange.Validation
 		default:
 			continue
 		}
-		fit.Calibration.Scale[class], fit.Calibration.Offset[class] = wire.IdentityScale, 0
+		fit.Calibration.Scale[class], fit.Calibration.Offset[class] = wire.IdentityScale, scoring.OffsetAlone(labels.row(class), values.row(class))
 		doubted = append(doubted, uint16(class))
 	}
 	return doubted

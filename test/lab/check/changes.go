@@ -122,7 +122,7 @@ func (f fitted) withClasses(classes int) fitted {
 		copy(wide[classes:], calibration[own:])
 		return wide
 	}
-	f.calibration, f.atLevel0 = widen(f.calibration), widen(f.atLevel0)
+	f.calibration, f.atLevel0, f.doubted = widen(f.calibration), widen(f.atLevel0), widen(f.doubted)
 	for range classes - own {
 		f.losses, f.blind = append(f.losses, guessLoss), append(f.blind, false)
 	}

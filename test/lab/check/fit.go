@@ -40,15 +40,22 @@ type cases struct {
 	all, positive int64
 }
 
+// luckyGain is the gain under which a blind class borrows no skill from the others.
+const luckyGain = 131072
+
 // fitted is a model's score.
 type fitted struct {
 	// calibration has the scales and then the offsets.
 	calibration []byte
 	// atLevel0 is the same with no offset in a class that has no case of one kind.
 	atLevel0 []byte
+	// doubted is the same with an offset alone wherever mayBeDoubted allows it.
+	doubted []byte
 	// losses has that of a guess where the model abstains, which is how such a clinic counts in the clinics' median.
 	losses []int64
-	blind  []bool
+	// lowered has, by class, how much less the loss is below level 2, or can be in a doubted class.
+	lowered map[int]int64
+	blind   []bool
 }
 
 func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
@@ -57,6 +64,7 @@ func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
 	own, positiveCases := make([]int64, shape.Classes), make([]int64, shape.Classes)
 	var allFits, allGuesses int64
 	var oneSided []int
+	offsetsAlone, gains := map[int]int{}, make([]int64, shape.Classes)
 	for c, code := range codes {
 		labels := truth[c*shape.Items:][:shape.Items]
 		positives := bytes.Count(labels, []byte{1})
@@ -74,17 +82,25 @@ func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
 		scale, offset := fitClass(counts)
 		f.calibration[c] = byte(scale)
 		f.calibration[shape.Classes+c] = byte(offset)
+		if mayBeDoubted(counts, scale) {
+			offsetsAlone[c] = fitOffset(counts)
+		}
 
 		positiveCases[c] = int64(positives)
 		cost := costOf(counts, scale, offset)
 		guess := bestGuess(int64(shape.Items), positiveCases[c])
 		own[c] = guessLoss * cost / max(guess, 1)
+		gains[c] = guess - cost
 		allFits += cost
 		allGuesses += guess
 	}
 	f.atLevel0 = bytes.Clone(f.calibration)
 	for _, c := range oneSided {
 		f.atLevel0[shape.Classes+c] = 0
+	}
+	f.doubted, f.lowered = bytes.Clone(f.calibration), map[int]int64{}
+	for c, offset := range offsetsAlone {
+		f.doubted[c], f.doubted[shape.Classes+c] = identityScale, byte(offset)
 	}
 	overall := int64(guessLoss)
 	if allGuesses > 0 {
@@ -95,15 +111,32 @@ func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
 		if code == 0 {
 			loss = guessLoss
 		}
+		least := loss
+		if own[c] > blindAbove && overall <= blindAbove && positiveCases[c] >= overallCases && gains[c] < luckyGain {
+			loss = max(loss, guessLoss)
+		}
+		if _, doubted := offsetsAlone[c]; doubted {
+			least = min(least, leastDoubtedLoss)
+		}
+		f.lowered[c] = loss - least
 		f.losses = append(f.losses, loss)
 		f.blind = append(f.blind, own[c] > blindAbove)
 	}
 	return f
 }
 
+// mostLoss allows for a doubted class.
+func (f fitted) mostLoss(c int) int64 {
+	if f.doubted != nil && f.doubted[c] != f.calibration[c] {
+		return max(f.losses[c], guessLoss)
+	}
+	return f.losses[c]
+}
+
 // gives says whether a score has a calibration, at a level that the run has had.
 func (c *run) gives(f fitted, calibration []byte) bool {
-	return c.hadLevel[0] && bytes.Equal(f.atLevel0, calibration) || (c.hadLevel[1] || !c.hadLevel[0]) && bytes.Equal(f.calibration, calibration)
+	return c.hadLevel[0] && fitsOrIsDoubted(calibration, f.atLevel0, f.doubted) ||
+		(c.hadLevel[1] || !c.hadLevel[0]) && fitsOrIsDoubted(calibration, f.calibration, f.doubted)
 }
 
 // costOf is the log loss of some values, once they are calibrated.

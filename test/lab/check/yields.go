@@ -33,7 +33,7 @@ func (s *shard) mayHaveYielded(u *upload, line *history.Listed, capped, positive
 	return slices.ContainsFunc(models, func(m *scoredModel) bool {
 		score := m.fit()
 		for _, c := range yielded {
-			if !score.blind[c] || !s.medianMayBeBelow(score.losses[c]-yieldMargin, c, u) {
+			if !score.blind[c] || !s.medianMayBeBelow(score.mostLoss(c)-yieldMargin, c, u) {
 				return false
 			}
 		}
@@ -57,7 +57,7 @@ func (s *shard) medianMayBeBelow(limit int64, class int, u *upload) bool {
 		if slices.ContainsFunc(models, mayBeLive) {
 			scored++
 		}
-		if slices.ContainsFunc(models, func(m *scoredModel) bool { return mayBeLive(m) && m.fit().losses[class] < limit }) {
+		if slices.ContainsFunc(models, func(m *scoredModel) bool { return mayBeLive(m) && m.fit().losses[class]-m.fit().lowered[class] < limit }) {
 			below++
 		}
 		if scored >= fewestScoredClinics && below > fewestScoredClinics/2 {
