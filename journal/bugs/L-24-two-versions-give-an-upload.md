@@ -8,6 +8,7 @@ State: open.
 
 **Cause.** Labels are exact, and consecutive versions differ by one upload.
 
-**Fix.** None was tried. Noise, or publishing in batches, would change the design.
+**No fix is possible within the promises.** One site online is enough for a version, each version lists its receipts, and its labels are an exact function of those uploads. So the labels of a version with one receipt are that upload.
+Noise would end the exact function, and batches would make one site wait for others.
 
 **Test.** `TestTwoVersionsDoNotGiveASitesUploadAway` is expected to fail.

@@ -8,6 +8,7 @@ State: open.
 
 **Cause.** Each score [says something about the labels](../protecting-validation-labels.md), and only the rate of scores is limited.
 
-**Fix.** None was tried. A limit on a site's scores from one set would bound the leak.
+**No fix is possible, only a bound.** A weight that is of any use depends on the labels, and a site can see its own effect on the published labels. So each score tells it something.
+A limit on a site's scores from one set would bound that. But an honest site that trains in every generation asks a third as often as the attack does, so it would soon go unscored. Replace the set instead.
 
 **Test.** `TestASiteCannotReadTheValidationLabelsFromItsWeights` is expected to fail.

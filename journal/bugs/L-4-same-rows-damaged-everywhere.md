@@ -8,6 +8,7 @@ State: open.
 
 **Cause.** Every copy is gone.
 
-**Fix.** None was tried. A backup could fill the gap.
+**No fix is possible within the cluster.** The state has only a sum of the rows' hashes, from which no row can be made again. Damage to every copy is beyond the minority that the first promise covers, and the nodes refuse and do not guess.
+A backup that is later than the rows has them, but only a whole restore reads one. No command to fill a gap from a backup was built.
 
 **Test.** `TestAReplacedReceiptOutlivesDamageToItsRowOnEveryStoreThatHasIt` is expected to fail.

@@ -21,3 +21,4 @@ It also found that hospitals which shift only in a model that inherits its score
 **An independent check** shifted three, four and five hospitals of eight, and got the warning each time. Of the offset it only reran the test.
 
 **Since [the blind audit](../blind-audit.md).** From level 1 a class with no validation case gets an offset too, which mends it: the case with 60 validation items. What remains is the case with no validation set, whose test is still expected to fail.
+With no labels at all, nothing says which of two equal camps is the shifted one. Adding the shift to the one, or taking it from the other, gives the same uploads.

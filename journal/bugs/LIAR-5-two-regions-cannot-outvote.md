@@ -43,3 +43,4 @@ Old versions would get other labels, so the state has format 6, the log format 4
 Three old tests of kept sums used skilled clinics of one pool, which are now trimmed. `TestRunningFetchesOnlyWhatChanged` and `TestBecomingAListFetchesOnlyWhatChanged` now give those clinics no quality weight, and expect the same counts. `TestBecomingAnyListAgreesWithNaiveTwinOverManyGenerations` still compares the labels of its two such networks, and requires kept sums of unskilled copies of them.
 
 **Since [the blind audit](../blind-audit.md).** With audit labels the liar is muted, also beside an unscored clinic: `test_an_audit_stops_a_clinic_beside_an_unscored_one`. What remains is the case with no audit, whose test is still expected to fail.
+There an expert and a liar give the rule the same inputs, as [LIAR-1](LIAR-1-class-that-one-voice-knows.md) and [LIAR-10](LIAR-10-trimming-holds-back-a-specialist.md) show.

@@ -82,6 +82,7 @@ The command has `TestACommandWithOldCredentialsGivesARemovedMachineNoToken` and 
 
 **What remains** is a node or a client that has had no word, and an operator's own certificate. `TestANodeThatHasHadNoWordOfARemovalRefusesTheRemovedNode` shows the first, and is expected to fail.
 If the nodes' files are not copied out, another administrator's `logitx` gets no word, and two removed machines can still make a site refuse the members until they are. Browsers keep no list.
+No fix is possible for the first: whoever has had no word holds the same bytes as if there had been no removal, and must then accept the machine. Short-lived certificates would bound the time, but would need the authority's key on line.
 `logitx bench --cluster` kept none either, and now shares that of the other commands (`TestBenchGivesARemovedMachineNoToken`).
 
 A machine that answers its own removal can also claim that it has been made, or that it is handing its uploads over. The command cannot tell, so see that `logitx status` no longer lists the machine.
