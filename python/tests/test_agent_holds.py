@@ -1,8 +1,10 @@
 """What discredited teachers taught is never held, and a fault of the link ends no hold."""
 
 import shutil
+from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -14,8 +16,9 @@ import logitx
 from lab import agents, files
 from lab.cluster import Cluster
 from lab.known_bug import known_bug
-from logitx._agent import agent, head, learner, settings
-from logitx._agent.strength import Evidence, Strength, Withdrawn, judge
+from logitx._agent import agent, head, learner, settings, status
+from logitx._agent.labels import RoundLabels, file_of_labels
+from logitx._agent.strength import Evidence, Strength, Teaching, Withdrawn, judge
 
 
 def labels_of(hospitals: int, clinics: int = 0, withdrawn: Withdrawn | None = None) -> Strength:
@@ -167,10 +170,135 @@ def test_a_tested_class_loses_what_its_withdrawn_teacher_taught(cluster: Cluster
     assert network.notes()["taught"] == {}
 
 
-@known_bug("L-15: the hold counts teachers, and cannot tell poor ones from mended ones", symptom="poor labels taken")
 def test_poor_hospitals_do_not_replace_as_many_good_ones() -> None:
     good, poor = (replace(labels_of(4), spread=spread) for spread in (0.8, 0.1))
     assert judge(good, Evidence(poor)).hold, "poor labels taken"
+
+
+def student_of(cluster: Cluster, folder: Path) -> Network:
+    network = Network(cluster, folder, validated=True)
+    without_cases(network, "own.json")
+    return network
+
+
+def status_after_a_turn(folder: Path) -> str:
+    turn_with_a_cut(folder)
+    [x] = settings.load(folder / "site.toml").exchanges
+    return status.describe(x, status.gather(x, just_ran=True), just_ran=True)
+
+
+@pytest.mark.parametrize("teachers", [HOSPITALS, CLINICS[:4]])
+def test_a_class_is_held_while_its_teachers_have_lost_their_skill(
+    cluster: Cluster, tmp_path: Path, teachers: list[str]
+) -> None:
+    network = student_of(cluster, tmp_path)
+    network.teach(teachers[:1], confusion=2)
+    network.teach(teachers[1:])
+    turn_with_a_cut(tmp_path)
+    network.teach(teachers[1:], confusion=2 if teachers == HOSPITALS else 1000)
+    network.teach(teachers[:1], confusion=2)
+    for _ in range(2):
+        assert "holds back" in status_after_a_turn(tmp_path)
+        assert network.aurocs().min() > 0.95
+    network.teach(teachers)
+    assert "all is well" in status_after_a_turn(tmp_path)
+
+
+def test_hospitals_that_become_poor_little_by_little_are_held_too(cluster: Cluster, tmp_path: Path) -> None:
+    network = student_of(cluster, tmp_path)
+    for confusion in (0, 0.5, 0.8, 1.1, 1.4, 1.7, 2):
+        network.teach(HOSPITALS[:3], confusion=confusion)
+        printed = status_after_a_turn(tmp_path)
+    assert "holds back" in printed
+    assert network.aurocs().min() > 0.85  # the last labels would give 0.82
+
+
+def test_a_fault_that_all_the_hospitals_have_mended_is_not_held(cluster: Cluster, tmp_path: Path) -> None:
+    network = student_of(cluster, tmp_path)
+    nonsense = network.reference[:, 6:9]
+    for gain, noise, shift in [(0, 30, 0), (1, 4, 0), (3, 6, 0), (4, 0, 0), (-4, 0, 0), (4, 0, 6)]:
+        network.teach(HOSPITALS[:3], confusion=1.5, fault=lambda x: gain * x + noise * nonsense + shift)  # noqa: B023
+        turn_with_a_cut(tmp_path)
+        network.teach(HOSPITALS[:3], confusion=1.5)
+        assert "holds back" not in status_after_a_turn(tmp_path), (gain, noise, shift, network.aurocs())
+    assert "tell the items apart less" in status_after_a_turn(tmp_path)
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_bad_round_is_not_kept_unawares_when_its_culprit_stays_away(
+    cluster: Cluster, tmp_path: Path, is_first: bool
+) -> None:
+    network = student_of(cluster, tmp_path)
+    network.teach(HOSPITALS[:2], confusion=1.5)
+    if not is_first:
+        turn_with_a_cut(tmp_path)
+    for scale in (30, 40):
+        network.teach(HOSPITALS[:1], fault=lambda _: scale * network.reference[:, 6:9])  # noqa: B023
+        turn_with_a_cut(tmp_path)
+    assert network.aurocs()[2] < 0.8
+    network.teach(HOSPITALS[:1], away=True)
+    assert ("labels that contradict it" in status_after_a_turn(tmp_path)) == is_first
+    assert is_first or network.aurocs()[2] > 0.85
+
+
+@pytest.mark.parametrize("validated", [False, True])
+def test_an_expert_who_came_and_went_is_not_taken_for_a_bad_round(
+    cluster: Cluster, tmp_path: Path, validated: bool
+) -> None:
+    network = Network(cluster, tmp_path, validated=validated)
+    without_cases(network, "own.json")
+    network.teach(HOSPITALS[:1], confusion=6, fault=lambda logits: logits if validated else logits / 9)
+    turn_with_a_cut(tmp_path)
+    network.teach(HOSPITALS[1:2])
+    turn_with_a_cut(tmp_path)
+    network.teach(HOSPITALS[1:2], away=True)
+    assert "holds back" in status_after_a_turn(tmp_path)
+    assert network.aurocs()[1:].min() > 0.95
+
+
+def test_a_hospital_that_stays_and_goes_wrong_ends_no_hold(cluster: Cluster, tmp_path: Path) -> None:
+    """It has had the same fault before."""
+    network = student_of(cluster, tmp_path)
+    for scale in (0, 60, 0):
+        network.teach(HOSPITALS[:2], fault=lambda x: x + scale * network.reference[:, 6:9])  # noqa: B023
+        turn_with_a_cut(tmp_path)
+    network.teach(HOSPITALS[1:2], away=True)
+    network.teach(HOSPITALS[:1], fault=lambda _: 60 * network.reference[:, 6:9])
+    assert "labels that contradict it" in status_after_a_turn(tmp_path)
+    assert network.aurocs()[2] > 0.95
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_holds_follow_a_small_model_and_never_keep_a_bad_round_unawares(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
+    rng, exchange = np.random.default_rng(seed), logitx.Exchange("x", ("a",), 1, 2000)
+    truth, clock = rng.random((2000, 1)) < 0.3, SimpleNamespace(time=lambda: 0.0)
+    monkeypatch.setattr("logitx._agent.strength.time", clock)
+    logits = {
+        kind: gain * (skill * (truth - 0.5) + rng.normal(size=truth.shape)) + np.log(3 / 7)
+        for kind, skill, gain in (("good", 3, 3), ("poor", 1.5, 1.5), ("bad", 0, 30))
+    }
+    notes: dict[str, Any] = {}
+    kept, teachers = "good", 6
+    for n in range(100):
+        kind, hospitals = (str(rng.choice(list(logits))), int(rng.choice([2, 6]))) if n else (kept, teachers)
+        clock.time = lambda: 3 * 86400.0 * n  # noqa: B023
+        with closing(RoundLabels(exchange, [0], tmp_path)) as labels:
+            labels.add(0, n, (1 / (1 + np.exp(-logits[kind]))).astype("f"))
+            teaching = Teaching(labels, np.array([[[hospitals, hospitals, 0]]]), is_calibrated=True, kept=tmp_path)
+            verdict = teaching.verdict(notes.get("taught", {}), "a")
+            print(kind, hospitals, verdict)
+            is_weaker = hospitals < teachers or (kept, teachers, kind) == ("good", 6, "poor")
+            if kept == "bad" != kind:
+                assert not verdict.hold or (verdict.is_contradicted and "disputed" not in notes["taught"]["a"])
+            else:
+                assert bool(verdict.hold) == is_weaker
+            if not verdict.hold:
+                labels.save(file_of_labels(tmp_path, labels.digest))
+                notes = teaching.notes(notes, np.array([True]), np.array([True]))
+                assert "disputed" in notes["taught"]["a"] or not (kind == "bad" != kept and teachers == 6)
+                kept, teachers = kind, hospitals
 
 
 @known_bug("L-48: the support does not say which clinics are skilled", symptom="poor labels taken")

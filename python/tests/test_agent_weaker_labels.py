@@ -147,10 +147,10 @@ def test_what_hospitals_taught_stays_while_only_clinics_teach_it(
 
 def test_flatter_labels_from_as_many_hospitals_are_reported_and_can_be_undone(cluster: Cluster, tmp_path: Path) -> None:
     network = Network(cluster, tmp_path, validated=True)
-    network.teach(HOSPITALS)
+    network.teach(HOSPITALS[:2])  # what three have taught is held
     network.once()
     for _ in range(2):  # by their second models they are the bar, and have the weights that the good ones had
-        network.teach(HOSPITALS, confusion=1.5)
+        network.teach(HOSPITALS[:2], confusion=1.5)
     assert "tell the items apart less" in network.once()
     network.command("rollback")
     assert network.aurocs()[2] > 0.95

@@ -51,15 +51,17 @@ class Holds:
         self.held = np.array([bool(verdict.hold) for verdict in verdicts])
         self.reasons = {name: verdict.hold for name, verdict in zip(self._classes, verdicts, strict=True)}
         self._in_doubt = np.array([verdict.is_in_doubt for verdict in verdicts])
+        self._contradicted = np.array([verdict.is_contradicted for verdict in verdicts])
 
     def facts(self, taken: NDArray[np.bool_], renewed: NDArray[np.bool_]) -> dict[str, Any]:
         """What to record once classes are `taken` from this round, the `renewed` ones untested from its labels."""
-        doubts = self._teaching.doubts(self._taught, renewed)
+        is_unguarded = bool(renewed.any()) and not self._teaching.is_measured
         return {
-            **doubts,
+            "is_unguarded": is_unguarded,
             "inherited_marks": self._inherited_marks,
-            "measured_since": None if doubts["is_unguarded"] else self._measured_since,
+            "measured_since": None if is_unguarded else self._measured_since,
             "doubtful_classes": list(compress(self._classes, self._in_doubt & ~taken)),
+            "contradicted_classes": list(compress(self._classes, self._contradicted & ~taken)),
         }
 
 

@@ -7,34 +7,47 @@ Teachers who have been withdrawn since are not waited for. journal/weaker-labels
 
 from __future__ import annotations
 
+import time
 from collections.abc import Mapping, Sequence
 from dataclasses import asdict, dataclass, replace
-from itertools import compress
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from .._support import Counts
-from .labels import RoundLabels
+from .labels import RoundLabels, file_of_labels
+from .likeness import Likeness, compare
 from .problems import count
 
 Taught = Mapping[str, Mapping[str, Any]]
-"""By class: the digest of the `labels` that it was learnt from and, if it is known, the `strength` to renew it by."""
+"""By class: the digest of the `labels` that it was learnt from and, if it is known, the `strength` to renew it by.
+
+If those labels contradicted earlier ones that were about as strong, `disputed` has the digest of the earlier ones.
+If earlier ones told the items apart better, `sharper` has their spread, and the time of the fall.
+If they did so worse, `rose_at` has the time of the rise.
+"""
 
 COUNTS = ("withdrawal_marks", "withdrawn", "audit_mutes", "exclusions", "history")
 """The parts of an exchange's description that say who has been struck out of its labels."""
 
 NO_LABELS = "it has no labels now"
 _NO_HOSPITAL = "no skilled hospital teaches it now, and the file does not say who did, so this lasts up to a week"
+_FLATTER = "the labels tell the items apart far less than before, as those of poorer models do"
 _ABOUT_AS_MANY = 2 / 3
 _ABOUT_AS_TELLING = 3 / 4
+_FAR_LESS_TELLING = 2 / 3
 _LEAST_SHARE_OF_SHARDS = 1 / 2
 _ALL_CLINICS = 0.5
 """However many they are, clinics count as less than one hospital. The vote gives them no more say than one."""
 _CLINICS_FOR_HALF_OF_THAT = 4
 _UNSKILLED = 0.01
 """Sites with no skill count for so little that one skilled clinic is about as strong as 14 such hospitals."""
+_PROBATION_S = 2 * 86400.0
+"""Labels that have become sharper may be a bad night's. So for this long a fall is taken for a mended fault."""
+_WARNED_S = 7 * 86400.0
+"""How long flatter labels are reported. They stay flatter for good once a fault has been mended."""
 _VOICES_FOR_A_VOTE = 3
 _FEWEST_IF_SHARPER = 1 / 2
 """The share of the teachers that is enough, if their labels tell the items apart clearly better."""
@@ -92,9 +105,9 @@ class Strength:
     teachers: float
     """Hospitals and clinics together, in hospitals. As voices, one clinic would equal a hospital."""
     spread: float | None
-    """The last labels' variance, as a share of the most that it could be. It is None unless they are calibrated.
+    """The labels' variance, as a share of the most that it could be. It is None unless they are calibrated.
 
-    Calibration flattens a poor model, but overconfident nonsense has a high spread too. So a fall never holds labels
+    Calibration flattens a poor model, but overconfident nonsense has a high spread too. So a fall alone holds no labels
     back: it may be a fault that has been mended.
     """
     muted: int = 0
@@ -140,6 +153,27 @@ class Strength:
     def is_sharper(self, other: Strength) -> bool:
         return self.spread is not None and other.spread is not None and _ABOUT_AS_TELLING * self.spread > other.spread
 
+    def is_far_flatter(self, before: Strength) -> bool:
+        """Whether it is, by more than a mean of more teachers would be, than labels that no one site has made."""
+        if self.spread is None or before.spread is None:
+            return False
+        has_vote = (before.voters if before.hospitals else before.clinics) >= _VOICES_FOR_A_VOTE
+        return has_vote and self.spread * self.growth(before) < _FAR_LESS_TELLING * before.spread
+
+    def growth(self, before: Strength) -> float:
+        """How many times as many teachers it has, and at least 1."""
+        if before.hospitals:
+            return max(1, self.voters / max(1, before.voters))
+        return max(1, (self.clinics + self.hospitals) / max(1, before.clinics))
+
+    def can_refute(self, before: Strength) -> bool:
+        """One site must not be able to undo what a vote has taught."""
+        return self.voices > 0 and (before.voices < _VOICES_FOR_A_VOTE or self.hospitals > 1)
+
+    def could_replace(self, other: Strength) -> bool:
+        has_no_vote = other.voices < _VOICES_FOR_A_VOTE
+        return self.voices > 0 and self._has_share_of(other, _FEWEST_IF_SHARPER if has_no_vote else _ABOUT_AS_MANY)
+
     def shortfall(self, before: Strength, shards_wanted: int) -> str:
         """Says how it falls short of the earlier labels, and is empty if it is about as strong."""
         if not self._has_share_of(before, _FEWEST_IF_SHARPER if self.is_sharper(before) else _ABOUT_AS_MANY):
@@ -180,6 +214,12 @@ class Evidence:
     is_inherited: bool = False
     """Whether an earlier release has held the class through the latest withdrawal."""
     shards_wanted: int = 0
+    may_be_mended: bool = False
+    """Whether the labels fail to bear out those that taught the model, which may then have been sharper by a fault."""
+    contradicts: bool = False
+    """Whether they contradict those that taught the model."""
+    is_seconded: bool = False
+    """Whether they agree with the earlier labels that those had contradicted in their turn."""
 
 
 class Verdict(NamedTuple):
@@ -189,6 +229,8 @@ class Verdict(NamedTuple):
     """Why the class is held back. It is empty if the new labels are to be taken."""
     is_in_doubt: bool = False
     """It is held, though more of its teachers may have been withdrawn than the counts show."""
+    is_contradicted: bool = False
+    """It is held, though either the kept labels or the present ones must be wrong."""
 
 
 def judge(before: Strength | None, now: Evidence) -> Verdict:
@@ -208,13 +250,20 @@ def judge(before: Strength | None, now: Evidence) -> Verdict:
         hold = NO_LABELS
     elif standing:
         hold = now.strength.shortfall(standing, now.shards_wanted)
+        if not hold and not now.may_be_mended and now.strength.is_far_flatter(standing):
+            hold = _FLATTER
     else:
         hold = "" if has_hospital else _NO_HOSPITAL
+    is_contradicted = bool(hold and standing and now.contradicts and now.strength and now.strength.can_refute(standing))
+    # The labels before and after the kept ones agree against them. Uncalibrated, so would a blind site's against an
+    # expert's.
+    if is_contradicted and now.is_seconded and now.strength and now.strength.spread:
+        return Verdict()
     if hold and before and before.may_miss_withdrawals(now.withdrawn):
         # To take one hospital's labels costs little. To keep the model may be to keep a ruined one.
         is_ended = has_hospital and not now.is_inherited
         return Verdict(is_discredited=True) if is_ended else Verdict(hold=hold, is_in_doubt=True)
-    return Verdict(hold=hold)
+    return Verdict(hold=hold, is_contradicted=is_contradicted)
 
 
 def measure(
@@ -245,8 +294,14 @@ class Teaching:
         muted: Sequence[int] = (),
         withdrawn: Sequence[Withdrawn] = (),
         shards_wanted: int = 0,
+        kept: Path | None = None,
     ) -> None:
-        """`support` is None if the cluster has not given it. `shards_wanted` includes those whose items are missing."""
+        """`support` is None if the cluster has not given it. `shards_wanted` includes those whose items are missing.
+
+        The labels of earlier rounds are in the folder `kept`.
+        """
+        self._kept = kept
+        self._compared: dict[str, dict[str, Likeness]] = {}
         self.labels = labels
         self._classes = classes = labels.exchange.classes
         self.is_measured = support is not None
@@ -268,20 +323,27 @@ class Teaching:
 
     def verdict(self, taught: Taught, name: str, **known: Any) -> Verdict:
         """`known` has the fields of `Evidence` that are about the model."""
-        return judge(_strength_of(taught, name), replace(self._of(name), **known))
+        return judge(_strength_of(taught, name), replace(self._of(taught, name), **known))
 
-    def _of(self, name: str) -> Evidence:
-        strength, withdrawn = self._strengths.get(name), self._withdrawn[name]
-        return Evidence(strength, self.is_measured, withdrawn, self._muted[name], shards_wanted=self._shards_wanted)
+    def _of(self, taught: Taught, name: str) -> Evidence:
+        last, disputed = (self._likeness(taught.get(name, {}).get(key), name) for key in ("labels", "disputed"))
+        return Evidence(
+            self._strengths.get(name),
+            self.is_measured,
+            self._withdrawn[name],
+            self._muted[name],
+            shards_wanted=self._shards_wanted,
+            may_be_mended=not (last and last.bears_out) or _is_on_probation(taught.get(name, {})),
+            contradicts=bool(last and last.contradicts),
+            is_seconded=bool(disputed and disputed.agrees),
+        )
 
-    def doubts(self, taught: Taught, renewed: NDArray[np.bool_]) -> dict[str, Any]:
-        """What `status` is to say of the classes that have taken these labels."""
-        pairs = ((self._standing(taught, name), self._strengths.get(name)) for name in self._classes)
-        flatter = np.array([bool(before and now and before.is_sharper(now)) for before, now in pairs])
-        return {
-            "is_unguarded": bool(renewed.any()) and not self.is_measured,
-            "flatter_classes": list(compress(self._classes, renewed & flatter)),
-        }
+    def _likeness(self, digest: str | None, name: str) -> Likeness | None:
+        if not digest or not self._kept:
+            return None
+        if digest not in self._compared:
+            self._compared[digest] = compare(self.labels, file_of_labels(self._kept, digest))
+        return self._compared[digest].get(name)
 
     def _standing(self, taught: Taught, name: str) -> Strength | None:
         before = _strength_of(taught, name)
@@ -292,11 +354,35 @@ class Teaching:
         taught, digest = dict(before.get("taught", {})), self.labels.digest
         for name, is_taken, is_used in zip(self._classes, taken, used, strict=True):
             if is_taken and is_used:
-                taught[name] = {"labels": digest, "strength": self._strength_after(taught, name)}
+                taught[name] = {
+                    "labels": digest,
+                    "strength": self._strength_after(taught, name),
+                    **self._doubts(taught, name),
+                }
             elif is_taken:
                 taught.pop(name, None)
         versions = {**before.get("versions", {}), digest: {str(s): n for s, n in self.labels.versions.items()}}
-        return {"taught": taught, "versions": {of["labels"]: versions.get(of["labels"]) for of in taught.values()}}
+        named = (of[key] for of in taught.values() for key in ("labels", "disputed") if key in of)
+        return {"taught": taught, "versions": {digest: versions.get(digest) for digest in named}}
+
+    def _doubts(self, taught: Taught, name: str) -> dict[str, Any]:
+        """What speaks against these labels, for a class that takes them. It lasts for as long as they stay alike."""
+        noted, before, now = taught.get(name, {}), self._standing(taught, name), self._of(taught, name)
+        if not before or not now.strength or before.may_be_a_liars(now):
+            return {}
+        disputed = noted.get("disputed")
+        if not disputed and now.contradicts and before.could_replace(now.strength):
+            disputed = noted["labels"]
+        sharpest, since = noted.get("sharper", (before.spread, time.time()))
+        if before.is_sharper(now.strength):
+            sharpest, since = max(sharpest or 0, before.spread or 0), time.time()
+        is_flatter = replace(before, spread=sharpest).is_sharper(now.strength) and abs(time.time() - since) < _WARNED_S
+        doubts = {
+            "disputed": not now.is_seconded and disputed,
+            "sharper": is_flatter and [sharpest, since],
+            "rose_at": time.time() if now.strength.is_sharper(before) else _is_on_probation(noted) and noted["rose_at"],
+        }
+        return {key: doubt for key, doubt in doubts.items() if doubt}
 
     def _strength_after(self, taught: Taught, name: str) -> dict[str, Any] | None:
         now, before = self._strengths.get(name), self._standing(taught, name)
@@ -305,13 +391,19 @@ class Teaching:
             now
             and before
             and not now.shortfall(before, self._shards_wanted)
-            and not before.may_be_a_liars(self._of(name))
+            and not before.may_be_a_liars(self._of(taught, name))
         ):
+            if now.spread and not self._of(taught, name).may_be_mended:
+                now = replace(now, spread=max(now.spread, (before.spread or 0) / now.growth(before)))
             now = now.or_stronger(before, self._shards_wanted)
         if now and before and tuple(now.withdrawn[:2]) == (before.withdrawn[0], None):
             now = replace(now, withdrawn=before.withdrawn)  # an unknown never overwrites a measurement
         strength = now or (before and _strength_of(taught, name))
         return asdict(strength) if strength else None
+
+
+def _is_on_probation(noted: Mapping[str, Any]) -> bool:
+    return "rose_at" in noted and abs(time.time() - noted["rose_at"]) < _PROBATION_S
 
 
 def _strength_of(taught: Taught, name: str) -> Strength | None:

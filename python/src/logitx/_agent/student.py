@@ -37,6 +37,7 @@ ShardTable = Callable[[Outputs, int], Table | None]
 """Gives a network's outputs for a shard, or None after it has reported why it cannot."""
 
 _SHARDS_AT_ONCE = 64
+_FACTS_OF_A_HOLD = "measured_since", "inherited_marks", "doubtful_classes", "contradicted_classes"
 
 
 @contextmanager
@@ -69,6 +70,7 @@ def read_labels(context: Context, shards: Sequence[int], *, skilled_only: bool) 
             muted=counts.get("audit_mutes", ()),
             withdrawn=withdrawn_from(counts, record.labels_withdrawals, x.classes),
             shards_wanted=context.shards_wanted,
+            kept=context.settings.labels_folder,
         )
 
 
@@ -207,7 +209,7 @@ class CommandNotes:
         context.record.lesson |= {
             "held_back": self._notes["held_back"],
             "discredited_classes": self._renewal.discredited,
-            **{name: self._renewal.facts[name] for name in ("measured_since", "inherited_marks", "doubtful_classes")},
+            **{name: self._renewal.facts[name] for name in _FACTS_OF_A_HOLD},
         }
         if self._notes["held_back"] and is_waiting:  # it has outlasted these, so they call for no further round
             context.record.lesson["withdrawals"] = self._notes["withdrawals"]
