@@ -57,7 +57,32 @@ A rise by a third still lets half of the teachers do, so that one good hospital 
 - **The model that is scored for the operator is the exported one,** and not its twin. The score gives no voice, so the held-out cases cannot come back through the consensus. The site is told no result at all.
 - **A dataset has exact labels,** at 16 bits a value in place of about 5.4, because a version's number must mean one set of labels. `labels()` and the agent still fetch rounded ones, and the agent keeps the very array that it learnt from.
 
+## Comparing the labels item by item
+
+The count left poor hospitals in the place of as many good ones, and kept a bad round whose culprit stayed away ([L-15](bugs/L-15-the-hold-counts-teachers.md)).
+The coordinator could settle both, since it scores each triage model. But its answer would tell sites about the validation labels, so that was not built.
+
+We were too quick to say that no test of two sets of labels helps. If the present labels are calibrated, better ones must average 0.2 over the items that have 0.2 now. So their slope on the present ones is about 1, and their mean is the same.
+Noise lowers the slope of a common class, and raises the mean of a rare one. `likeness.py` tests both. These are the same eight networks, in 8 divisions of 14 classes:
+
+| kept labels, and then present ones | change of AUROC | spread under 2/3 | held | the most that a hold cost |
+| --- | --- | --- | --- | --- |
+| four, and the other four | +0.006 | 12% | 11% | 0.024 |
+| the same, with noise of 1 in the others | -0.033 | 94% | 85% | 0.007 |
+| with noise of 2 | -0.089 | 100% | 94% | none |
+| one, and all eight | +0.028 | 0%, allowing for their number | 0% | |
+| one of two sends nonsense, of 2, 4 or 10 times its spread, and mends it | +0.14 to +0.20 | 85% to 100% | 1 of 336 | 0.029 |
+| all are twice too confident, and mend it | 0 | 100% | 0% | |
+| all four add the same noise of 1 or 2 to their uploads but not to what is scored, and mend it | +0.07, +0.13 | 97%, 100% | 8%, 4% | 0.097 |
+
+A slope of 0.8 to 1.25 with a mean within a third was tried first. It held 10% of the third row, whose slope is about 2, and 77% and 20% of the last.
+The last row is why the rule needs three teachers, and why labels that have become sharper are on probation for two days: on a real cluster, a fault that was both overconfident and noisy was held, at 0.85 against 0.88.
+The mark is the highest spread that later labels have borne out. Against the last alone, hospitals could get poorer a little in each round.
+
+A bad round goes if the labels before and after it agree against it. With only the present labels to go by, an honest hospital that stays looks just like a liar that stays, so `status` warns and the hold goes on.
+Uncalibrated labels end no hold either, since a blind site would outvote an expert who came and went. The test of a contradiction is strict: it found 90% of inverted rounds, 76% and 14% of nonsense of 10 and 4 times the spread, and 4% of sound rounds beside a poor teacher.
+
 ## What remains
 
-Poor hospitals that take the place of as many good ones are learnt from. The variance cannot be trusted in a class with under five validation cases, whose scale is not calibrated.
+Poor hospitals are learnt from if they replace under three good ones, or if there is no validation set. The variance cannot be trusted in a class with under five validation cases, whose scale is not calibrated.
 A file from the release before has no marks, so it waits for a skilled hospital. That lasts at most a week, because a class that only clinics know would otherwise never be renewed.

@@ -10,7 +10,9 @@ State: fixed.
 
 **Fix.** Each turn starts a new process, which predicts the same few reference items (`probe.py`). Saved outputs, the pass and the date belong to that answer. The items are tried again after each computed shard, in case the function reads its weights at every call. See [the options](../knowing-a-function.md).
 
-**Cost.** A function is loaded once a turn, and predicts up to 24 more items for each turn and shard. Its saved outputs are computed again once after the update. A change to an unlisted file that moves none of those items by 1/16 of a logit is still missed.
+That missed weights which moved none of those items. So each turn also predicts saved batches again, in a random order, for up to five seconds (`recheck.py`). A gap that 24 repeats confirm discards all saved outputs, and starts a new revision.
+It gives no new date, since a function that depends on its batch could cause it too. A slow function with many items may need many turns to meet the one item that has moved.
+
+**Cost.** Those five seconds. A function is loaded once a turn, and predicts up to 24 more items for each turn and shard. Its saved outputs are computed again once after the update.
 
 **Test.** Those of `python/tests/test_agent_probe.py`.
-What remains for weights that move none of the tried items is shown by `test_unnamed_weights_that_move_only_an_untried_item_are_noticed`, which is expected to fail.

@@ -4,10 +4,13 @@ State: open.
 
 **Found by** a reading of the journal and the known issues.
 
-**How it showed.** The agent takes labels that one skilled clinic stands behind, in place of those of four.
+**How it showed.** The agent took labels that one skilled clinic stood behind, in place of those of four.
 
 **Cause.** The support counts clinics as the list has them, to hide which are skilled.
 
-**Fix.** None was built. A count of skilled clinics would undo [that protection](../withheld-lists.md).
+**Fix.** The class is now held when its labels show the loss, by the rule of [L-15](L-15-the-hold-counts-teachers.md). With three good clinics lost and a poor one left, the model keeps an AUROC above 0.95.
 
-**Test.** `test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill`, which is expected to fail.
+**What stays open.** It is not held while the labels stay about as telling. In the first test of this bug, the one clinic that is left is as good as the four were, and the labels and the counts are the same, bit for bit.
+Only a count of skilled clinics could tell that case from no change, and `TestSupportIsTheSameWhateverAFurtherClinicKnowsAndWhereverItIs` forbids [such a count](../withheld-lists.md).
+
+**Test.** `test_a_class_is_held_while_its_teachers_have_lost_their_skill`. `test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill` is expected to fail.

@@ -280,24 +280,27 @@ def test_holds_follow_a_small_model_and_never_keep_a_bad_round_unawares(
         for kind, skill, gain in (("good", 3, 3), ("poor", 1.5, 1.5), ("bad", 0, 30))
     }
     notes: dict[str, Any] = {}
-    kept, teachers = "good", 6
+    kinds = ["poor", "good", "bad"]  # from the flattest to the sharpest
+    kept, teachers, changed_in, is_disputed = "good", 6, -9, False
     for n in range(100):
         kind, hospitals = (str(rng.choice(list(logits))), int(rng.choice([2, 6]))) if n else (kept, teachers)
-        clock.time = lambda: 3 * 86400.0 * n  # noqa: B023
+        clock.time = lambda: 1.5 * 86400 * n  # noqa: B023
         with closing(RoundLabels(exchange, [0], tmp_path)) as labels:
             labels.add(0, n, (1 / (1 + np.exp(-logits[kind]))).astype("f"))
             teaching = Teaching(labels, np.array([[[hospitals, hospitals, 0]]]), is_calibrated=True, kept=tmp_path)
             verdict = teaching.verdict(notes.get("taught", {}), "a")
             print(kind, hospitals, verdict)
-            is_weaker = hospitals < teachers or (kept, teachers, kind) == ("good", 6, "poor")
-            if kept == "bad" != kind:
-                assert not verdict.hold or (verdict.is_contradicted and "disputed" not in notes["taught"]["a"])
+            is_recent, are_opposed = changed_in == n - 1, (kind == "bad") != (kept == "bad")
+            if hospitals < teachers:
+                assert bool(verdict.hold) != (are_opposed and is_recent and is_disputed)
+                assert not verdict.hold or verdict.is_contradicted == are_opposed
             else:
-                assert bool(verdict.hold) == is_weaker
+                assert bool(verdict.hold) == ((kept, teachers, kind) == ("good", 6, "poor") and not is_recent)
             if not verdict.hold:
                 labels.save(file_of_labels(tmp_path, labels.digest))
                 notes = teaching.notes(notes, np.array([True]), np.array([True]))
-                assert "disputed" in notes["taught"]["a"] or not (kind == "bad" != kept and teachers == 6)
+                is_disputed = are_opposed and hospitals <= teachers and not (is_recent and is_disputed)
+                changed_in = n if is_disputed or kinds.index(kind) > kinds.index(kept) else changed_in
                 kept, teachers = kind, hospitals
 
 

@@ -4,6 +4,7 @@ import hashlib
 import json
 import sys
 from collections.abc import Callable, Sequence
+from dataclasses import asdict
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, cast
@@ -13,7 +14,6 @@ import pytest
 from test_agent import SHARDS, Clinic, make_clinic
 
 from lab.cluster import Cluster
-from lab.known_bug import known_bug
 from logitx._agent import agent, settings
 from logitx._agent.probe import Probe
 from logitx._reference import File, Item
@@ -59,9 +59,6 @@ def test_weights_under_any_name_are_noticed_by_a_running_agent_and_a_new_one(clu
     assert (clinic.logit(0), clinic.listed()["receipts"]) == (4, 3 * SHARDS)
 
 
-@known_bug(
-    "AGENT-1: only the items that are tried can show new weights", symptom=r"^the old weights' 2\.0 still counts"
-)
 def test_unnamed_weights_that_move_only_an_untried_item_are_noticed(cluster: Cluster, tmp_path: Path) -> None:
     clinic = with_function(cluster, tmp_path, AT_IMPORT.replace("BIAS] for _", "BIAS * (p.stem == '071')] for p"))
 
@@ -144,6 +141,7 @@ class Function:
     def edition(self, files: str, give: Callable[[], list[float]], dated: Sequence[str] = ()) -> str:
         self.width, self.run = len(give()), lambda paths: [np.array(give())] * len(paths)
         self.files_digest, self.key = files, f"{files} {self.width}"
+        self.probe = Probe(**asdict(self.probe))  # as in a new turn
         assert self.probe.renew(cast(Any, self), self.folder, self.items, dated)
         return self.probe.edition
 
@@ -180,3 +178,29 @@ def test_a_checkpoint_that_is_written_during_the_trial_is_no_noise(tmp_path: Pat
     first = function.edition("a", lambda: [1])
     second = function.edition("a", lambda: [next(calls, 3)])
     assert len({first, second, function.edition("a", lambda: [2.5])}) == 3
+
+
+@pytest.mark.parametrize("jitter", [0, 0.002])
+def test_a_checkpoint_that_keeps_changing_during_a_trial_hides_no_later_weights(tmp_path: Path, jitter: float) -> None:
+    function, rng = Function(tmp_path), np.random.default_rng(0)
+    editions = {function.edition("a", lambda: [1]), function.edition("a", lambda: [rng.normal(2, 1)])}
+    assert function.edition("a", lambda: [rng.normal(1.5, jitter)]) not in editions
+
+
+@pytest.mark.parametrize("noise", [0.002, 0.3])
+def test_noise_gives_no_new_date_to_an_edited_function_or_to_weights_that_are_put_back(
+    tmp_path: Path, noise: float
+) -> None:
+    function, rng = Function(tmp_path), np.random.default_rng(0)
+    first = function.edition("a", lambda: [rng.normal(1, noise)])
+    assert function.edition("a # comment", lambda: [rng.normal(1, noise)]) == first
+    assert function.edition("a # comment", lambda: [rng.normal(9, noise)]) != first
+    assert function.edition("a # comment", lambda: [rng.normal(1, noise)]) == first
+
+
+def test_saying_that_a_function_gives_probabilities_gives_no_weights_a_new_date(tmp_path: Path) -> None:
+    function = Function(tmp_path)
+    editions = [function.edition("a", lambda: [0.2]), function.edition("a", lambda: [0.7])]
+    for gives_probabilities in (True, False):
+        function.settings.gives_probabilities = gives_probabilities
+        assert [function.edition("a", lambda: [0.7]), function.edition("a", lambda: [0.2])] == editions[::-1]

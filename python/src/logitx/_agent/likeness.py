@@ -17,12 +17,15 @@ from .labels import DAMAGE, RoundLabels, read_saved
 _FEWEST_ITEMS = 100
 _LEAST_CONCORDANCE = 1 / 3
 _LEAST_SLOPE = 0.8
+_HIGH_SKILL = 0.5
+_SHARE_OF_SKILL = 0.9
+"""Labels that claim a high skill need only this share of the slope that it implies. A low one implies too little."""
 _MOST_EXPLAINED = 0.8
 """Steeper labels of whose variance the present ones explain more were only overconfident."""
 _LEAST_MEAN_RATIO = 0.75
 _SHIFTED = 3.0
 """A mean of the logits of an expert and of a poor model can halve a rare class's mean."""
-_NEARLY_THE_SAME = 0.9
+_NEARLY_THE_SAME = 0.85
 _ERRORS = 2.5
 _TINY = 1e-12
 
@@ -41,6 +44,11 @@ class Likeness(NamedTuple):
         return 2 * self.covariance / (self.kept_variance + self.variance + (self.kept_mean - self.mean) ** 2 + _TINY)
 
     @property
+    def kept_skill(self) -> float:
+        """What their variance claims. It is their slope on labels with which they share no error."""
+        return self.kept_variance / max(self.kept_mean * (1 - self.kept_mean), _TINY)
+
+    @property
     def agrees(self) -> bool:
         return self.concordance > _LEAST_CONCORDANCE
 
@@ -49,10 +57,9 @@ class Likeness(NamedTuple):
         """Labels that are merely poor do not agree either. But sound ones rise with them, by at least their skill."""
         if self.agrees or self.variance < _TINY:
             return False
-        skill = self.kept_variance / max(self.kept_mean * (1 - self.kept_mean), _TINY)
         slope_error = math.sqrt(max(0, self.kept_variance) / self.variance / self.items)
         is_shifted = max(self.mean, self.kept_mean) > _SHIFTED * min(self.mean, self.kept_mean)
-        return is_shifted or self.covariance / self.variance + _ERRORS * slope_error < skill
+        return is_shifted or self.covariance / self.variance + _ERRORS * slope_error < self.kept_skill
 
     @property
     def bears_out(self) -> bool:
@@ -68,7 +75,8 @@ class Likeness(NamedTuple):
         error = _ERRORS * math.sqrt(max(0, self.kept_variance + self.variance - 2 * self.covariance) / self.items)
         # Noise lowers the slope of a common class, but shows in a rare one only by raising its mean.
         lowest, highest = _LEAST_MEAN_RATIO * self.mean, (1 + 3 * self.mean**2) * self.mean
-        return self.covariance > _LEAST_SLOPE * self.variance and lowest - error <= self.kept_mean <= highest + error
+        slope = min(_LEAST_SLOPE, _SHARE_OF_SKILL * self.kept_skill) if self.kept_skill > _HIGH_SKILL else _LEAST_SLOPE
+        return self.covariance > slope * self.variance and lowest - error <= self.kept_mean <= highest + error
 
 
 def compare(labels: RoundLabels, kept: Path) -> dict[str, Likeness]:

@@ -93,21 +93,32 @@ class Outputs:
         with self._database.write() as db:
             db.executemany("DELETE FROM outputs WHERE item = ?", [(_key(item),) for item in items])
 
+    def forget_all(self) -> None:
+        with self._database.write() as db:
+            notes.put(db, "network", None)
+        self.close()
+        self._open()
+
     def sample(self, items: Sequence[Item]) -> None:
         """Computes a few outputs, to learn `seconds_per_item`."""
         self.table(items[: self.network.batch])
 
-    def table(self, items: Sequence[Item | Case], on_batch: Callable[[], None] = lambda: None) -> Table:
-        """Computes the outputs that it lacks. An item is checked against the manifest just before it is read."""
+    def saved(self, items: Sequence[Item | Case]) -> dict[int, Floats]:
+        """Those that it has, by the item's place."""
         keys = [_key(item) for item in items]
         with self._database.read() as db:
             query = "SELECT CAST(output AS BLOB) FROM outputs WHERE item = ?"
             found = [db.execute(query, (key,)).fetchone() for key in keys]
-        rows = {
+        return {
             i: np.frombuffer(row[0], np.float32, offset=_CHECKSUM_BYTES)
             for i, row in enumerate(found)
             if row and row[0] and row[0] == _with_checksum(keys[i], row[0][_CHECKSUM_BYTES:])
         }
+
+    def table(self, items: Sequence[Item | Case], on_batch: Callable[[], None] = lambda: None) -> Table:
+        """Computes the outputs that it lacks. An item is checked against the manifest just before it is read."""
+        keys = [_key(item) for item in items]
+        rows = self.saved(items)
         lacking = [i for i in range(len(items)) if i not in rows]
         unreadable: dict[int, str] = {}
         is_saved = True

@@ -6,11 +6,13 @@ that it has changed nor that it has not. journal/knowing-a-function.md has the o
 
 from __future__ import annotations
 
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import astuple, dataclass, field
+from itertools import tee
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from .._reference import File, Item
 from .._values import Doubles
@@ -18,16 +20,17 @@ from .models import Network, fingerprint
 from .outputs import is_intact
 from .problems import UnreadableError
 
-_JITTER = 1 / 16
+JITTER = 1 / 16
 """In logits. It is half an upload's step, and about what two runs on a GPU may differ by."""
 _ROUNDING = 1e-4
 """A function whose files have changed is the same model only if it differs by no more than this."""
 _MOST_LOGIT = 30.0
-_REPEATS = 24
+REPEATS = 24
 """A function that flips a batch at random often gives the same a few times in a row."""
+_REPEATS_IF_NOISY = 120
 _MOST_CHECKPOINTS = 5
 """Up to so many changes during the repeats, none of which comes back, are taken for new weights and not for noise."""
-_NOISES = 3.0
+NOISES = 3.0
 """A function that draws random numbers has changed only if it differs by so many times as much as from itself."""
 _EDITIONS_KEPT = 30
 
@@ -45,33 +48,48 @@ class Probe:
     edition: str = ""
     """The name under which the model is dated."""
     noise: float = 0.0
-    """The most that it has been seen to differ from itself."""
+    """The most that it has seemed to differ from itself. That may have been a trainer's work, so it excuses no gap."""
+    jitter: float = 0.0
+    """The most, up to `JITTER`, that two processes with the same files have differed by."""
+    gives_probabilities: bool | None = None
+    """What the settings said when `logits` was noted."""
     by_files: dict[str, str] = field(default_factory=dict)
     summaries: dict[str, str] = field(default_factory=dict)
     """The edition of each digest, and the summary of each edition. Weights that are put back are known by these."""
+
+    def __post_init__(self) -> None:
+        self._shown_noise = 0.0
+        """The noise that the function has shown since it was loaded."""
 
     def edition_of(self, files_digest: str) -> str:
         return self.by_files.get(files_digest, files_digest)
 
     def renew(self, network: Network, root: Path, offered: Sequence[Item], dated: Container[str]) -> bool:
         """Tries a newly loaded function, on the `offered` items if the last ones are gone. Returns whether it could."""
-        digest = network.files_digest
+        digest, gives_probabilities = network.files_digest, bool(network.settings.gives_probabilities)
+        if self.gives_probabilities not in (None, gives_probabilities):
+            convert = _logits if gives_probabilities else _probabilities
+            self.logits = convert(np.frombuffer(bytes.fromhex(self.logits))).tobytes().hex()
+        self.gives_probabilities = gives_probabilities
         now, edition = self._ask(network, root), self.edition_of(digest)
         if now is None:
             other = Probe([list(map(astuple, item.files)) for item in offered if is_intact(item)])
             if (now := other._ask(network, root)) is None:
                 return False
             self.items = other.items
-        elif network.key == self.key:
-            if self._is_alike(now, network, root):
-                return True
-            edition = self._name_of(now)
-        elif digest == self.files_digest:  # only the settings have changed
-            edition = edition if self._has_same_columns(now) else self._name_of(now)
-        elif edition not in dated:
-            edition = self.edition if self._gaps(now).max() <= _ROUNDING else self._name_of(now)
-        elif edition in self.summaries and (alike := self._that_gave(now)) and edition not in alike:
-            edition = alike[0]  # these files have loaded several weights
+        else:
+            noisy, more_noisy = tee(self._noisy_answers(now, network, root))
+            if network.key == self.key:
+                if self._is_alike(now, noisy, JITTER):
+                    self.jitter = max(self.jitter, min(JITTER, float(self._gaps(now).max())))
+                    return True
+                edition = self._name_of(now, more_noisy)
+            elif digest == self.files_digest:  # only the settings have changed
+                edition = edition if self._has_same_columns(now, noisy) else self._name_of(now, more_noisy)
+            elif edition not in dated:
+                edition = self.edition if self._is_alike(now, noisy, self._rounding) else self._name_of(now, more_noisy)
+            elif edition in self.summaries and (alike := self._that_gave(now, noisy)) and edition not in alike:
+                edition = alike[0]  # these files have loaded several weights
         self.logits = now.tobytes().hex()
         self.key = network.key
         self.files_digest = digest
@@ -81,32 +99,42 @@ class Probe:
         self.summaries = _latest({**self.summaries, edition: self._summary(now).tobytes().hex()})
         return True
 
-    def _name_of(self, now: Doubles) -> str:
-        """That of an earlier edition which gave the same, or else a new one."""
-        return next(iter(self._that_gave(now)), fingerprint(now.tobytes()))
+    @property
+    def _rounding(self) -> float:
+        return min(JITTER, max(_ROUNDING, NOISES * self.jitter))
 
-    def _that_gave(self, now: Doubles) -> list[str]:
-        return [
-            edition
-            for edition, summary in self.summaries.items()
-            if _gaps(np.frombuffer(bytes.fromhex(summary)), self._summary(now)).max() <= _ROUNDING
-        ]
+    def _name_of(self, now: Doubles, noisy: Iterable[Doubles]) -> str:
+        """That of an earlier edition which gave the same, or else a new one."""
+        return next(iter(self._that_gave(now, noisy)), fingerprint(now.tobytes()))
+
+    def _that_gave(self, now: Doubles, noisy: Iterable[Doubles]) -> list[str]:
+        """A summary may be from before the settings said that the function gives probabilities, or logits."""
+        found, answers = [], [now, *noisy]
+        other_scale = _probabilities if self.gives_probabilities else _logits
+        for scale, rounding in ((np.asarray, self._rounding), (other_scale, _ROUNDING)):
+            own, *others = (self._summary(scale(answer)) for answer in answers)
+            noise = max((_gaps(own, other).mean() for other in others), default=0)
+            for edition, summary in self.summaries.items():
+                gaps = _gaps(np.frombuffer(bytes.fromhex(summary)), own)
+                if gaps.max() <= rounding or gaps.mean() < NOISES * noise:
+                    found.append(edition)
+        return found
 
     def _summary(self, logits: Doubles) -> Doubles:
         table = np.nan_to_num(logits).reshape(len(self.items), -1)
         return np.concatenate([table.mean(axis=0), table.mean(axis=1)])
 
-    def _has_same_columns(self, now: Doubles) -> bool:
+    def _has_same_columns(self, now: Doubles, noisy: Iterable[Doubles]) -> bool:
         """The settings may put a model's outputs in another order, or use more or fewer of them."""
         both = (logits.reshape(len(self.items), -1).T for logits in (now, np.frombuffer(bytes.fromhex(self.logits))))
         fewer, more = sorted(both, key=len)
-        tolerance = max(_JITTER, _NOISES * self.noise)
+        tolerance = max([JITTER, *(NOISES * float(_gaps(now, other).mean()) for other in noisy)])
         return all(any(_gaps(ours, theirs).mean() <= tolerance for theirs in more) for ours in fewer)
 
     def still_holds(self, network: Network, root: Path) -> bool:
         """A function may read its weights at every call."""
         now = self._ask(network, root)
-        return now is not None and self._is_alike(now, network, root)
+        return now is not None and self._is_alike(now, self._noisy_answers(now, network, root), JITTER)
 
     def has_items(self, root: Path) -> bool:
         return bool(self.items) and all(map(is_intact, self._items(root)))
@@ -121,30 +149,47 @@ class Probe:
         items = self._items(root)
         unread = np.full(network.width, np.nan)
         rows = [unread if isinstance(row, UnreadableError) else row for row in network.run([i.path for i in items])]
-        given = np.array(rows, np.float64).ravel()
-        if network.settings.gives_probabilities:
-            p = given.clip(1e-5, 1 - 1e-5)
-            given = np.log(p / (1 - p))
-        return None if np.isnan(given).all() else given.clip(-_MOST_LOGIT, _MOST_LOGIT)
+        given = as_logits(rows, network).ravel()
+        return None if np.isnan(given).all() else given
 
     def _gaps(self, now: Doubles) -> Doubles:
         return _gaps(np.frombuffer(bytes.fromhex(self.logits)), now)
 
-    def _is_alike(self, now: Doubles, network: Network, root: Path) -> bool:
+    def _is_alike(self, now: Doubles, noisy: Iterable[Doubles], tolerance: float) -> bool:
         gaps = self._gaps(now)
-        if gaps.max() <= _JITTER:
+        if gaps.max() <= tolerance or gaps.mean() < NOISES * self._shown_noise:
             return True
-        last, changes, spread = now, 0, 0.0
-        for _ in range(_REPEATS):
-            if gaps.mean() < _NOISES * self.noise:
-                return True
-            if (again := self._ask(network, root)) is None or _gaps(last, again).max() <= _ROUNDING:
+        return any(gaps.mean() < NOISES * self._shown_noise for _ in noisy)
+
+    def _noisy_answers(self, now: Doubles, network: Network, root: Path) -> Iterator[Doubles]:
+        """Asks again and again, and gives the other answers once they cannot be those of a few checkpoints."""
+        answers, given = [now], 1
+        for _ in range(_REPEATS_IF_NOISY if self.noise else REPEATS):
+            if (again := self._ask(network, root)) is None or _gaps(answers[-1], again).max() <= _ROUNDING:
                 continue
-            last, changes, spread = again, changes + 1, max(spread, float(_gaps(now, again).mean()))
+            answers.append(again)
             has_come_back = min(_gaps(now, again).max(), self._gaps(again).max()) <= _ROUNDING
-            if has_come_back or changes > _MOST_CHECKPOINTS:
-                self.noise = max(self.noise, spread)
-        return False
+            if has_come_back or len(answers) - 1 > _MOST_CHECKPOINTS:
+                self._shown_noise = max(self._shown_noise, *(float(_gaps(now, other).mean()) for other in answers))
+                self.noise = max(self.noise, self._shown_noise)
+                yield from answers[given:]
+                given = len(answers)
+            if len(answers) > REPEATS:
+                return
+
+
+def as_logits(outputs: ArrayLike, network: Network) -> Doubles:
+    given = np.array(outputs, np.float64)
+    return (_logits(given) if network.settings.gives_probabilities else given).clip(-_MOST_LOGIT, _MOST_LOGIT)
+
+
+def _logits(probabilities: Doubles) -> Doubles:
+    p = probabilities.clip(1e-5, 1 - 1e-5)
+    return np.asarray(np.log(p / (1 - p)))
+
+
+def _probabilities(logits: Doubles) -> Doubles:
+    return np.asarray(1 / (1 + np.exp(-logits)))
 
 
 def _latest(names: dict[str, str]) -> dict[str, str]:

@@ -26,7 +26,7 @@ Taught = Mapping[str, Mapping[str, Any]]
 
 If those labels contradicted earlier ones that were about as strong, `disputed` has the digest of the earlier ones.
 If earlier ones told the items apart better, `sharper` has their spread, and the time of the fall.
-If they did so worse, `rose_at` has the time of the rise.
+`changed_at` is the time of such a contradiction, or of a rise in the spread.
 """
 
 COUNTS = ("withdrawal_marks", "withdrawn", "audit_mutes", "exclusions", "history")
@@ -45,7 +45,7 @@ _CLINICS_FOR_HALF_OF_THAT = 4
 _UNSKILLED = 0.01
 """Sites with no skill count for so little that one skilled clinic is about as strong as 14 such hospitals."""
 _PROBATION_S = 2 * 86400.0
-"""Labels that have become sharper may be a bad night's. So for this long a fall is taken for a mended fault."""
+"""For this long, labels that have become sharper or have contradicted the last ones may be a bad night's."""
 _WARNED_S = 7 * 86400.0
 """How long flatter labels are reported. They stay flatter for good once a fault has been mended."""
 _VOICES_FOR_A_VOTE = 3
@@ -326,14 +326,16 @@ class Teaching:
         return judge(_strength_of(taught, name), replace(self._of(taught, name), **known))
 
     def _of(self, taught: Taught, name: str) -> Evidence:
-        last, disputed = (self._likeness(taught.get(name, {}).get(key), name) for key in ("labels", "disputed"))
+        noted = taught.get(name, {})
+        last = self._likeness(noted.get("labels"), name)
+        disputed = self._likeness(noted.get("disputed"), name) if _is_on_probation(noted) else None
         return Evidence(
             self._strengths.get(name),
             self.is_measured,
             self._withdrawn[name],
             self._muted[name],
             shards_wanted=self._shards_wanted,
-            may_be_mended=not (last and last.bears_out) or _is_on_probation(taught.get(name, {})),
+            may_be_mended=not (last and last.bears_out) or _is_on_probation(noted),
             contradicts=bool(last and last.contradicts),
             is_seconded=bool(disputed and disputed.agrees),
         )
@@ -370,9 +372,10 @@ class Teaching:
         noted, before, now = taught.get(name, {}), self._standing(taught, name), self._of(taught, name)
         if not before or not now.strength or before.may_be_a_liars(now):
             return {}
-        disputed = noted.get("disputed")
+        changed_at = noted["changed_at"] if _is_on_probation(noted) else None
+        disputed = changed_at and noted.get("disputed")
         if not disputed and now.contradicts and before.could_replace(now.strength):
-            disputed = noted["labels"]
+            disputed, changed_at = noted["labels"], time.time()
         sharpest, since = noted.get("sharper", (before.spread, time.time()))
         if before.is_sharper(now.strength):
             sharpest, since = max(sharpest or 0, before.spread or 0), time.time()
@@ -380,7 +383,7 @@ class Teaching:
         doubts = {
             "disputed": not now.is_seconded and disputed,
             "sharper": is_flatter and [sharpest, since],
-            "rose_at": time.time() if now.strength.is_sharper(before) else _is_on_probation(noted) and noted["rose_at"],
+            "changed_at": time.time() if now.strength.is_sharper(before) else changed_at,
         }
         return {key: doubt for key, doubt in doubts.items() if doubt}
 
@@ -403,7 +406,7 @@ class Teaching:
 
 
 def _is_on_probation(noted: Mapping[str, Any]) -> bool:
-    return "rose_at" in noted and abs(time.time() - noted["rose_at"]) < _PROBATION_S
+    return "changed_at" in noted and abs(time.time() - noted["changed_at"]) < _PROBATION_S
 
 
 def _strength_of(taught: Taught, name: str) -> Strength | None:
