@@ -1,6 +1,8 @@
 package compat
 
 import (
+	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/config"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 var root = must(filepath.Abs("../.."))
@@ -43,6 +46,28 @@ func TestAnOldAgentsFolderKeepsItsModels(t *testing.T) {
 	dir := unpack(t, level1)
 	n, _ := serveDisk(t, level1, filepath.Join(dir, "disk"))
 	n.runSite(t, filepath.Join(dir, "agent/clinic-0.json"), "testdata/run_agent.py", filepath.Join(dir, "agent"))
+	n.expectVerified(t)
+}
+
+func TestAnAgentsFolderOfLevel0KeepsItsModelAndItsHolds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	dir := unpack(t, level0+"-agent")
+	n, _ := serveDisk(t, level0, filepath.Join(dir, "disk"))
+	expect := func(outcome string) {
+		t.Helper()
+		n.runSite(t, filepath.Join(dir, "agent/clinic-0.json"), "testdata/run_holding_agent.py", filepath.Join(dir, "agent"), outcome)
+	}
+	expect("rolled-back")
+	n.finalize(t, wire.Level0)
+	expect("held")
+	for i := range 4 {
+		site := fmt.Sprintf("/v1/exchanges/triage/sites/hospital-%d", i)
+		require(t, n.admin.Call(bounded(t), http.MethodPatch, site, wire.Amendment{Withdraw: new(true)}, nil))
+	}
+	expect("withdrawn")
 	n.expectVerified(t)
 }
 

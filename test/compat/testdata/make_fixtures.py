@@ -1,6 +1,6 @@
 """Has an earlier release write the fixtures of test/compat, and records what it answered.
 
-Usage: CHECKOUT/.venv/bin/python make_fixtures.py CHECKOUT OUT.tar.gz [thin], after `make build` in that checkout.
+Usage: CHECKOUT/.venv/bin/python make_fixtures.py CHECKOUT OUT.tar.gz [thin|agent], after `make build` in that checkout.
 It runs nodes on loopback ports 17901 to 17913. Never make a release's fixtures again to get a test to pass.
 
 The archive has no private key. The tests issue certificates of their own, so nothing that they rely on expires.
@@ -396,6 +396,33 @@ def thin(c: Cluster) -> None:
     c.keep("disk", c.settled_answers())
 
 
+def holding_agent(c: Cluster) -> None:
+    """A clinic with cases of one class, whose model keeps two others that the hospitals no longer teach."""
+    sys.path.append(str(CHECKOUT / "python"))
+    files, folder = importlib.import_module("lab.files"), work / "agent"
+    found(c, HOSTS[:1])
+    own = rng.random((60, CLASSES)) < [0.5, 0, 0, 0]
+    for name, labels in (("reference", truth.reshape(-1, CLASSES)), ("own", own)):
+        (folder / name).mkdir(parents=True)
+        for i, row in enumerate(labels):
+            np.save(folder / f"{name}/{i:03}.npy", (3 * row + rng.normal(size=CLASSES)).astype(np.float32))
+    c.run("exchange", "create", "triage", *SHAPE, "--window", "100h")
+    c.run("manifest", "build", folder / "reference", "--items-per-shard", ITEMS)
+    c.run("manifest", "pin", folder / "reference", "--exchange", "triage")
+    enrol(c, "triage")
+    shutil.copy(work / "triage/clinic-0.json", folder)
+    files.write_network(folder / "backbone.onnx", (CLASSES,), ("Flatten", [], {}))
+    files.write_cases(folder / "cases.csv", sorted(folder.glob("own/*")), ["a"], own[:, :1].astype(int))
+    upload("triage", HOSPITALS, positives=[30, 30, 30, 30])
+    agent("init")
+    agent("run", "--once")
+    upload("triage", HOSPITALS, positives=[30, 0, 0, 30])
+    agent("run", "--once")
+    upload("triage", ["clinic-7"], positives=[0, 0, 30, 0])  # it has no skill
+    c.keep("disk", {})
+    shutil.copytree(folder, out / "agent", ignore=shutil.ignore_patterns("logitx-site.*"))
+
+
 def write_random_logs() -> None:
     subprocess.run(["git", "clone", "--quiet", "--shared", CHECKOUT, work / "source"], check=True)
     package = "./internal/fsm" if LEVEL else "./internal/machine"
@@ -435,6 +462,8 @@ def main() -> None:
     try:
         if sys.argv[3:] == ["thin"]:
             thin(first)
+        elif sys.argv[3:] == ["agent"]:
+            holding_agent(first)
         elif LEVEL is None:
             before_levels(first)
         else:
