@@ -70,6 +70,8 @@ type Amend struct {
 	Role wire.Role
 	Name string
 	wire.Amendment
+	// NotesFormerKind, from level 2, sets Profile.WasHospital. The first logs of that level lack it.
+	NotesFormerKind bool `json:",omitempty"`
 }
 
 // Found starts an incarnation: the first of a cluster, or a later one after a restore.

@@ -46,9 +46,9 @@ func (e *Exchange) countAuditMute(at SiteClass) {
 	e.saveProgress()
 }
 
-// taughtAsHospital is also true of a hospital that the operator has made a clinic since its last upload to some shard.
+// taughtAsHospital is also true of a hospital that the operator has made a clinic: models may still hold what it taught.
 func (e *Exchange) taughtAsHospital(site uint32) bool {
-	if e.Sites[site].Kind == wire.Hospital {
+	if e.Sites[site].Kind == wire.Hospital || e.Sites[site].WasHospital {
 		return true
 	}
 	for number := range e.Shards {

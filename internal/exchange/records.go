@@ -34,6 +34,7 @@ type siteRecord struct {
 	FrozenScores          []listedScore `json:",omitempty"`
 	WithdrawnBelowVersion uint64        `json:",omitempty"`
 	FirstNumbered         FirstNumbered `json:",omitzero"`
+	WasHospital           bool          `json:",omitempty"`
 	// InMarks says that the site is withdrawn and the withdrawal marks show it, which they do not of a correction.
 	InMarks bool `json:",omitempty"`
 }
@@ -83,7 +84,7 @@ func (s *Site) record() siteRecord {
 	return siteRecord{
 		Place: Place{s.pool, s.group}, PositivesCap: s.PositivesCap, OwnQuotaBytes: s.OwnQuotaBytes,
 		Mutes: s.Mutes, DroppedClasses: s.DroppedClasses, WithdrawnUploads: s.WithdrawnUploads, InMarks: s.Withdrawn,
-		WithdrawnBelowVersion: s.WithdrawnBelowVersion, FirstNumbered: s.FirstNumbered,
+		WithdrawnBelowVersion: s.WithdrawnBelowVersion, FirstNumbered: s.FirstNumbered, WasHospital: s.WasHospital,
 	}
 }
 
@@ -91,6 +92,7 @@ func (s *Site) record() siteRecord {
 func (r siteRecord) keptIn(p Profile) Profile {
 	p.Place, p.WithdrawnBelowVersion = &r.Place, r.WithdrawnBelowVersion
 	p.FirstNumbered = r.FirstNumbered
+	p.WasHospital = r.WasHospital
 	p.PositivesCap, p.OwnQuotaBytes = r.PositivesCap, r.OwnQuotaBytes
 	p.Mutes, p.DroppedClasses, p.WithdrawnUploads = r.Mutes, r.DroppedClasses, r.WithdrawnUploads
 	return p

@@ -326,6 +326,7 @@ func (e *Exchange) mergeLimits(id uint32, r siteRecord) (done []string) {
 	for _, class := range r.DroppedClasses {
 		e.noteDroppedClass(id, class)
 	}
+	site.WasHospital = site.WasHospital || r.WasHospital
 	if site.PositivesCap != r.PositivesCap {
 		site.PositivesCap = r.PositivesCap
 		done = append(done, fmt.Sprintf("capped positives at %d", site.PositivesCap))

@@ -35,6 +35,8 @@ type Profile struct {
 	Account
 	Invitation   *Invitation `json:",omitempty"`
 	Kind, Region string
+	// WasHospital, from level 2, says that it has been made a clinic after it had uploaded as a hospital.
+	WasHospital bool `json:",omitempty"`
 	// Place is nil while it follows from the order of enrolment.
 	Place        *Place `json:",omitempty"`
 	Withdrawn    bool

@@ -268,6 +268,41 @@ def test_a_hospital_that_stays_and_goes_wrong_ends_no_hold(cluster: Cluster, tmp
     assert network.aurocs()[2] > 0.95
 
 
+@pytest.mark.parametrize("has_cases", [False, True])
+def test_a_hold_outlasts_a_clinic_that_never_taught_it_but_not_a_teacher_that_was_made_one(
+    cluster: Cluster, tmp_path: Path, has_cases: bool
+) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    if not has_cases:
+        without_cases(network, "own.json")
+    network.teach(HOSPITALS[:1])
+    turn_with_a_cut(tmp_path)
+    cluster.run("site", "set", HOSPITALS[0], "--exchange", network.exchange, "--kind", "clinic")
+    network.teach([HOSPITALS[0], *CLINICS[:2]], confusion=4)
+    for name, stays in ((CLINICS[0], True), (HOSPITALS[0], False)):
+        cluster.run("site", "withdraw", name, "--exchange", network.exchange)
+        for _ in range(2):
+            assert ("holds back" in status_after_a_turn(tmp_path)) == stays == (network.aurocs()[2] > 0.95)
+
+
+@known_bug("L-15: the counts do not say which hospital was withdrawn", symptom="the hold has ended")
+def test_a_hold_outlasts_a_later_hospital_that_never_taught_it(cluster: Cluster, tmp_path: Path) -> None:
+    network = student_of(cluster, tmp_path)
+    network.teach(HOSPITALS[:2])
+    turn_with_a_cut(tmp_path)
+    network.teach(HOSPITALS[:2], away=True)
+    network.teach(HOSPITALS[2:3])
+    cluster.run("site", "withdraw", HOSPITALS[2], "--exchange", network.exchange)
+    turn_with_a_cut(tmp_path)
+    assert "c2" in network.notes()["taught"], "the hold has ended"
+
+
+@known_bug("L-15: with under three teachers, poor ones look like mended ones", symptom="poor labels taken")
+def test_two_poor_hospitals_do_not_replace_two_good_ones() -> None:
+    good, poor = (replace(labels_of(2), spread=spread) for spread in (0.8, 0.1))
+    assert judge(good, Evidence(poor)).hold, "poor labels taken"
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_holds_follow_a_small_model_and_never_keep_a_bad_round_unawares(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int

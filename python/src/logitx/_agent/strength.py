@@ -128,6 +128,8 @@ class Strength:
             if now.hospitals < then.hospitals:
                 return None
             hospitals = max(hospitals, now.hospitals - then.hospitals)
+        elif not hospitals and not self.clinics:
+            return self  # only clinics have been withdrawn, and none taught it
         # Clinics are not counted, so the mark stands for one teacher.
         if 2 * max(1, hospitals + (self.clinics > 0)) >= self.voters:
             return None
@@ -187,8 +189,9 @@ class Strength:
         if not self._has_share_of(before, _ABOUT_AS_MANY):
             return self
         most = max(self, before, key=lambda strength: strength.teachers)
+        clinics = most.clinics or self.clinics  # any that have taught it may be withdrawn
         shards = max(self.shards, min(before.shards, shards_wanted))
-        return replace(self, shards=shards, hospitals=most.hospitals, clinics=most.clinics, teachers=most.teachers)
+        return replace(self, shards=shards, hospitals=most.hospitals, clinics=clinics, teachers=most.teachers)
 
     def _has_share_of(self, other: Strength, share: float) -> bool:
         return self.teachers >= share * other.teachers - 1e-9
