@@ -70,6 +70,16 @@ func TestARestoreRefusesAClockThatIsBehindAnEarlierRestore(t *testing.T) {
 	}
 }
 
+func TestARestoreRefusesAClockThatIsBehindTheHistoryOfItsList(t *testing.T) {
+	d := newDesk(t)
+	host := d.backedUpAndGone()
+	list := wire.Revocations{Format: wire.Format, Authority: must(config.Load(d.file("node1.json"))).AuthorityDigest(), Time: time.Now().Add(time.Hour)}
+	list.AuditEntries, list.Ancestors = 100, []wire.AuditPoint{{AuditEntries: 99}}
+	list.Incarnation, _ = wire.IncarnationAt(list.Time, 0)
+	ensure(config.WriteJSON(d.file("list.json"), list))
+	d.fails("restore --backup monday --revocations list.json --authority authority.json --dir setup2 "+host, "version numbers would fall")
+}
+
 // A rise of the incarnation's number is the one signal at which a client looks its receipts up again.
 func TestSitesAreToldOnceANodeWithOtherReceiptsHasBeenOutvoted(t *testing.T) {
 	f := newForkWithShorterC(t)

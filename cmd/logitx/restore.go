@@ -52,6 +52,9 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 		if err == nil {
 			err = checkRevocations(later, s, *authority)
 		}
+		if err == nil && !*newAuthority {
+			err = checkRehearsal(cmd.Context(), *authority, hosts)
+		}
 		if err != nil {
 			return err
 		}
@@ -59,6 +62,10 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 		restore, err := backup.Declare(s)
 		if err != nil {
 			return err
+		}
+		if later != nil && restore.Incarnation <= later.Incarnation {
+			return fmt.Errorf("this machine's clock says %s, which does not come after the list's history %d, so version numbers would fall\n"+
+				"Next: set the clock. If it was the earlier clock that was ahead, wait until this one has passed it", restore.Time.Format(time.RFC3339), later.Incarnation)
 		}
 		restore.Revocations = config.RevocationsDigest(later)
 		create, revocations := "logitx create --backup FILE", "revocations too: repeat those"

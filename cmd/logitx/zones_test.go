@@ -51,6 +51,21 @@ func TestAZoneChangesItsMachinesUnderUploads(t *testing.T) {
 	settle(d, senders, 1)
 }
 
+func TestRemovingANodeThatNeverStartedCallsItsHandoverOff(t *testing.T) {
+	d := newDesk(t)
+	d.dev("--zones 3")
+	d.run("status --wait --timeout 2m")
+	a := must(local.Addresses(1))[0]
+	d.run(fmt.Sprintf("node add node4 %s,%s@c --dir . --data-dir {name} --timeout 2m", a.Public, a.Peer))
+	d.run("node remove node3 --timeout 2m")
+	d.run("node remove node4 --timeout 2m", "node3 stays")
+	await(t, "node4 to go", func() bool { return len(d.status().Nodes) == 3 })
+	d.run("status --wait --timeout 2m", "3 of 3 zones are whole")
+	if !d.passesBarrier("admin.json", 3) {
+		t.Error("the operator's commands no longer reach node3")
+	}
+}
+
 func TestAClusterWithZonesIsExportedBackedUpAndRestored(t *testing.T) {
 	hosts := ""
 	for i, a := range must(local.Addresses(6)) {

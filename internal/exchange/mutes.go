@@ -27,6 +27,8 @@ type Mute struct {
 	Begun uint32
 	// Uploads abstained from the class before a restore undid them. Only a list of revocations fills it.
 	Uploads UploadSet `json:",omitempty"`
+	// BelowVersion says that a mute which has been ended had reached all receipts of lower versions, even those that a restore has undone.
+	BelowVersion uint64 `json:",omitempty"`
 }
 
 func (m *Mute) holdsIn(generation uint32) bool { return m.ByOperator || generation < m.Until }
@@ -97,12 +99,28 @@ func (e *Exchange) abstainWhereMuted(positives []byte, site *Site) {
 }
 
 // abstainAgain is abstainWhereMuted for an upload that returns after a restore, when its mute may have ended.
-func (s *Site) abstainAgain(positives []byte, u *Upload) {
-	for i := range s.Mutes {
-		if m := &s.Mutes[i]; m.Uploads.has(u.Shard, u.Revision) {
+func (e *Exchange) abstainAgain(positives []byte, site *Site, u *Upload) {
+	for i := range site.Mutes {
+		if m := &site.Mutes[i]; m.Uploads.has(u.Shard, u.Revision) || site.hadReceiptBelow(u, e.mutedBelowVersion(m)) {
 			positives[m.Class] = 0
 		}
 	}
+}
+
+// mutedBelowVersion covers the receipts of all earlier incarnations, if the mute has held at any time in this one.
+func (e *Exchange) mutedBelowVersion(m *Mute) uint64 {
+	if m.holdsIn(e.Resumed.Generation) {
+		return e.state.versionFloor()
+	}
+	return m.BelowVersion
+}
+
+// highestMutedRevision is of uploads whose receipts a restore may have undone. A new model must be above it, or it would abstain too.
+func (s *Site) highestMutedRevision() (highest uint64) {
+	for i := range s.Mutes {
+		highest = max(highest, s.Mutes[i].Uploads.highestRevision())
+	}
+	return highest
 }
 
 // checkMute refuses an operator's change that changeMute could not carry out. The change may be nil.
@@ -127,7 +145,10 @@ func (e *Exchange) changeMute(id uint32, c *wire.MuteChange) string {
 	switch {
 	case c.Undo && (m.ByOperator || m.Failures > 0):
 		e.voidQualityReports()
-		e.setMute(id, Mute{Class: m.Class, Begun: m.Begun, Uploads: m.Uploads})
+		if c.ReachesUndone {
+			m.BelowVersion = e.mutedBelowVersion(&m)
+		}
+		e.setMute(id, Mute{Class: m.Class, Begun: m.Begun, Uploads: m.Uploads, BelowVersion: m.BelowVersion})
 		return "ended its mute in " + c.Class
 	case !c.Undo && !m.ByOperator:
 		e.voidQualityReports()

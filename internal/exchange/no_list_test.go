@@ -138,3 +138,52 @@ func TestARepeatedWithdrawalEndsOnlyWhatMayHaveHadAReceipt(t *testing.T) {
 		c = c.restore(backup, c.list())
 	}
 }
+
+func mutingB(undo bool) wire.Amendment {
+	return wire.Amendment{Mute: &wire.MuteChange{Class: "b", Undo: undo, ReachesUndone: true}}
+}
+
+// countsInB sends an upload of site-0, and says whether it has any weight in that class.
+func (c *cluster) countsInB(u exchange.Upload) bool {
+	c.t.Helper()
+	u.Generation, u.Positives = 1, []byte{1, 1}
+	if reason := c.sendAs(wire.HashToken("site-0"), u); reason != "" {
+		c.t.Fatal(reason)
+	}
+	for _, weights := range c.x().LiveRows(u.Shard) {
+		return weights[1] != 0
+	}
+	return false
+}
+
+func TestAMuteAfterARestoreReachesTheUploadsThatWereUndone(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	c := lost.restore(backup, lost.list())
+	c.amend("site-0", mutingB(false), mutingB(true))
+	for _, c := range []*cluster{c.restore(backup, c.list()), c} {
+		if c.countsInB(exchange.Upload{Revision: 1, Replaces: 1}) || c.countsInB(exchange.Upload{Shard: 1, Revision: 1, HidesReceipt: true}) {
+			t.Error("an upload from before the mute counts")
+		}
+		if !c.countsInB(exchange.Upload{Shard: 2, Revision: 1}) {
+			t.Error("an upload from after the mute abstains")
+		}
+	}
+}
+
+func TestANewModelIsNumberedAboveTheMutedUploadsThatWereUndone(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	lost.send("site-0", 0, 9, 1, "")
+	lost.amend("site-0", mutingB(false), mutingB(true))
+	c := lost.restore(backup, lost.list())
+	if highest := c.x().SiteStatus(0).HighestRevision; highest != 9 {
+		t.Errorf("the site is told that its highest revision is %d", highest)
+	}
+	site, _ := c.state.Principal(wire.HashToken("site-0"))
+	models := wire.Models{Models: []wire.Model{{ID: 1, Revision: 1, Generation: 1}}}
+	given := c.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: site, Models: models, AboveMuted: true}}).Numbered[0]
+	if !c.countsInB(exchange.Upload{Revision: given.Revision}) {
+		t.Errorf("the new model abstains, as revision %d", given.Revision)
+	}
+}

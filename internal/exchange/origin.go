@@ -81,6 +81,7 @@ const (
 	// The rest is for level 2. A varint follows flagReplaces, before any marks.
 	flagReplaces
 	flagHidesReceipt
+	flagUnsearched
 )
 
 const marksBytes = 2 * 8
@@ -93,6 +94,9 @@ func appendOrigin(b []byte, u *Upload, before wire.MadeFor) []byte {
 	}
 	if u.HidesReceipt {
 		b[flagsAt] |= flagHidesReceipt
+	}
+	if u.Unsearched {
+		b[flagsAt] |= flagUnsearched
 	}
 	if u.Replaces != 0 {
 		b[flagsAt] |= flagReplaces
@@ -107,13 +111,14 @@ func appendOrigin(b []byte, u *Upload, before wire.MadeFor) []byte {
 }
 
 func cutOrigin(b []byte, u *Upload, before wire.MadeFor) (rest []byte, ok bool) {
-	if len(b) == 0 || b[0] > flagFixed|flagMarksFollow|flagReplaces|flagHidesReceipt {
+	if len(b) == 0 || b[0] > flagFixed|flagMarksFollow|flagReplaces|flagHidesReceipt|flagUnsearched {
 		return nil, false
 	}
 	flags, rest := b[0], b[1:]
 	u.For = before
 	u.For.Fixed = flags&flagFixed != 0
 	u.HidesReceipt = flags&flagHidesReceipt != 0
+	u.Unsearched = flags&flagUnsearched != 0
 	if flags&flagReplaces != 0 {
 		version, size := binary.Uvarint(rest)
 		if size <= 0 {

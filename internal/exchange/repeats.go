@@ -23,6 +23,14 @@ func (s *State) MayRepeatLoss(u *Upload) bool {
 	return found && sh.receipt(i).Digest == u.Digest && sh.receipt(i).Revision < u.Revision && e.testedSite(u.Site).LostReceipts > 0
 }
 
+// checkSearched turns back a Repeat whose proposer did not yet know of the ban, or of the losses.
+func (e *Exchange) checkSearched(u *Upload, lost *Receipt) *wire.Refusal {
+	if !u.Unsearched || !e.ForbidFixedModels || lost.Revision == lost.FirstRevision {
+		return nil
+	}
+	return wire.Refuse(wire.Unavailable, "the node has yet to find out whether revision %d of shard %d is a fixed model's", u.Revision, u.Shard)
+}
+
 // A Repeat is a copy of what the state knows of an upload that is sent again after a loss, while fixed models are forbidden.
 type Repeat struct {
 	exchangeName string

@@ -26,6 +26,7 @@ func (e *Exchange) SiteStatusOf(id uint32, revision uint64) wire.SiteStatus {
 	if given := e.Sites[id].Models.newest(); given.Revision > st.HighestRevision {
 		st.HighestRevision, st.ModelGeneration = given.Revision, given.Generation
 	}
+	st.HighestRevision = max(st.HighestRevision, e.Sites[id].highestMutedRevision())
 	st.Warnings = append(e.warningsForSite(id), e.muteWarnings(e.Sites[id])...)
 	if e.Awaited != nil {
 		st.Warnings = append(st.Warnings, fmt.Sprintf("A restore has undone the validation set %s. Its models wait until the operator has given it again.", e.Awaited.Name))

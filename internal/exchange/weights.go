@@ -248,7 +248,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	e.state.expect(known.storedChecksum, known.checksum())
 	yield(weights, known.yielded)
 	e.abstainWhereMuted(weights, site)
-	site.abstainAgain(weights, u)
+	e.abstainAgain(weights, site, u)
 	copy(weights[len(e.Classes):], known.weights)
 }
 

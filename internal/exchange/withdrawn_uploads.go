@@ -62,25 +62,33 @@ func (s *State) noteFirstNumbered(c *RegisterModels, numbered []wire.Numbered) {
 	}
 	e := s.Exchanges[c.By.Exchange]
 	site := e.testedSite(c.By.ID)
-	boundsWithdrawal := site.WithdrawnBelowVersion != 0 && site.FirstNumbered.Floor >= site.WithdrawnBelowVersion
-	if site.FirstNumbered.Floor < s.versionFloor() && !boundsWithdrawal {
+	ended := site.WithdrawnBelowVersion
+	for _, m := range site.Mutes {
+		ended = max(ended, m.BelowVersion)
+	}
+	isInUse := ended != 0 && site.FirstNumbered.Floor >= ended
+	if site.FirstNumbered.Floor < s.versionFloor() && !isInUse {
 		site.FirstNumbered = FirstNumbered{Floor: s.versionFloor(), Revision: numbered[first].Revision}
 		e.saveSite(c.By.ID)
 	}
 }
 
-// hadEndedReceipt is true of an undone upload whose site has been withdrawn since. If the client does not say which
-// uploads had a receipt, the withdrawal ends all those of the models that may have had one.
+// hadReceiptBelow says whether an upload once had a receipt of a lower version. If the client does not say which
+// uploads had one, it is true of all those of the models that may have had one.
+func (s *Site) hadReceiptBelow(u *Upload, version uint64) bool {
+	if u.Replaces != 0 {
+		return u.Replaces < version
+	}
+	return u.HidesReceipt && version != 0 && (s.FirstNumbered.Floor < version || u.Revision < s.FirstNumbered.Revision)
+}
+
+// hadEndedReceipt is true of an undone upload whose site has been withdrawn since.
 func (e *Exchange) hadEndedReceipt(u *Upload) bool {
 	if u.Replaces == 0 && !u.HidesReceipt {
 		return false
 	}
 	site := e.testedSite(u.Site)
-	if u.Replaces != 0 {
-		return u.Replaces < site.WithdrawnBelowVersion
-	}
-	first := site.FirstNumbered
-	return site.WithdrawnBelowVersion != 0 && (first.Floor < site.WithdrawnBelowVersion || u.Revision < first.Revision)
+	return site.hadReceiptBelow(u, site.WithdrawnBelowVersion)
 }
 
 // checkNotWithdrawn gives a reason at which clients of every release drop the upload. At "withdrawn" they would keep it.

@@ -7,7 +7,6 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // resender is a site with one model, of revision 1, that sends a lost upload again under the next revision.
@@ -127,9 +126,6 @@ func TestANodeThatHasMissedTheSecondLossAndTheBanRefusesAFixedModelsUpload(t *te
 
 // It takes two losses and a ban within exchange.GraceMs, since the record of a node that lags further is void.
 func TestANodeThatHasMissedBothLossesAndTheBanRefusesAFixedModelsUpload(t *testing.T) {
-	if knownbug.ExpectSometimes(t, "API-9", `the lost upload got ""`) {
-		return
-	}
 	sendToALaggingNode(t, 0, false)
 }
 
@@ -140,9 +136,6 @@ func TestANodeThatLagsRefusesALostUploadThatSaysItIsFixed(t *testing.T) {
 }
 
 func TestATwiceLostUploadOfAFixedModelThatIsOnItsWayAtTheBanIsRefused(t *testing.T) {
-	if knownbug.ExpectSometimes(t, "API-9", `the lost upload got ""`) {
-		return
-	}
 	sendDuringTheBan(t, false)
 }
 

@@ -5,12 +5,14 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// origin is what an upload's request has said of it. The fields are as in Caller.
+// origin is what is known of an upload's model and its past. Most fields are as in Caller.
 type origin struct {
 	madeFor         wire.MadeFor
 	replaces        uint64
 	hasCompared     bool
 	isEarlierClient bool
+	// wasSearched says that the archive has been asked about it: see exchange.Repeat.
+	wasSearched bool
 }
 
 // SetOrigin adds what the site has said of the upload with this index in its request. It comes between Init and Submit.
@@ -21,6 +23,7 @@ func (u *Upload) SetOrigin(c *Caller, index int) {
 // recordOrigin puts as much of it into the record as the level allows.
 func (u *Upload) recordOrigin(s *exchange.State) {
 	u.record.For = s.Heeds(u.madeFor)
+	u.record.Unsearched = s.Level >= wire.Level2 && !u.wasSearched
 	if s.Level >= wire.Level2 && s.Incarnation != 0 {
 		u.record.Replaces = u.replaces
 		u.record.HidesReceipt = u.isEarlierClient

@@ -25,7 +25,9 @@ func (n *Node) NumberModels(c Caller, models wire.Models) (wire.Numbering, error
 	mayBeRepeated := !models.AboveIsParent && models.Above == 0 && slices.ContainsFunc(models.Models, func(m wire.Model) bool { return m.Fixed })
 	n.Machine.View(func(s *exchange.State) {
 		command.Models.AboveIsParent = models.AboveIsParent && s.Level >= wire.Level1
-		command.AreNew = s.Level >= wire.Level2 && s.Incarnation != 0 && !mayBeRepeated
+		isRestored := s.Level >= wire.Level2 && s.Incarnation != 0
+		command.AreNew = isRestored && !mayBeRepeated
+		command.AboveMuted = isRestored
 	})
 	o, err := n.decideFor(c, exchange.Command{RegisterModels: command})
 	if err != nil {

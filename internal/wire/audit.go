@@ -23,6 +23,8 @@ type AuditChange struct {
 type MuteChange struct {
 	Class string `json:"class"`
 	Undo  bool   `json:"undo,omitempty"`
+	// ReachesUndone is set by the node, from level 2. The mute then goes on covering the receipts that a restore has undone.
+	ReachesUndone bool `json:"reaches_undone,omitempty"`
 }
 
 // Who has muted a site.

@@ -1,6 +1,6 @@
 # API-9. A lost upload of a fixed model comes back after those were forbidden
 
-State: fixed at level 1, for uploads that say they are fixed.
+State: fixed at level 2.
 
 **How it showed.** Found by an independent tester of the API. The tester suspected it, and a test then showed it: the upload was sent again as the client does, and was accepted.
 
@@ -8,11 +8,11 @@ State: fixed at level 1, for uploads that say they are fixed.
 
 **Fix.** Each request says whether its model is fixed, that goes into the record, and the ledger decides. [The design](../generations-after-a-restore.md) has the reasons.
 For a client that does not say, and at level 0, the ledger looks back by one receipt: an upload with the content of its slot's lost receipt is refused if that was a fixed model's. After a second loss the node searches the archive before it proposes the upload.
-That misses a ban which is committed in between, in 4 runs of 4, and a node that has missed both losses does not search. Both cases stay open for such uploads.
+That misses a ban which is committed in between, in 4 runs of 4, and a node that has missed both losses does not search. So from level 2 the record says whether the node has searched, and the ledger answers `unavailable` where it should have. By the retry, that node knows. The lower levels are frozen.
 
 Two earlier fixes guessed the model from the nearest revision below, and each refused the lost upload of a learning model.
 The search was removed when the header came, and put back when an independent check showed that every twice-lost upload without the header then counted.
 
-**Cost.** A byte for each upload in the ledger's record.
+**Cost.** A byte for each upload in the ledger's record, from level 2 also for one that says nothing of its model.
 
 **Test.** `internal/node/fixed_models_test.go`.

@@ -16,6 +16,8 @@ State: fixed as far as is possible.
 
 **Fix.** `logitx restore` and `logitx node override` note the history that they begin in `authority.json`, and refuse a clock that is not past the note. `restore` writes it into the file that it was given and into the one that it makes. The guide no longer says that no promise depends on the clock. The Go client keeps no receipts and no history, so it needed no change.
 
+`restore` also refuses a clock that is behind the history of its list of revocations, which covers those that the nodes began (`TestARestoreRefusesAClockThatIsBehindTheHistoryOfItsList`).
+
 What remains cannot be fixed. If the note is lost, a restore whose clock says T has the same backup, files and clock as a first restore at T, so it must choose alike, and no choice is above every history that it does not know of. A history that the nodes begin by themselves, at the first start after a restore or after a fork, is not in the note either. With a clock that is behind such a history, version numbers can fall, and sites are told by the change of the number.
 
 **Cost.** `authority.json` and the request and answer of an override each have a new field.

@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** The survivor cannot know whether the end of its log was committed, so it numbers those commands apart.
 
-**Fix.** None was tried. Keeping the id could give one version two meanings (LEDGER-12).
+**Why there is no fix.** Take a survivor whose log ends in an upload that would be version 5. In one case the others committed it, and the site has receipt 5. In another they elected a new leader, which gave version 5 to another site's upload.
+Their disks are then lost, and the survivor's is the same in both cases. The first needs it to keep the number. In the second, that gives one version two lists (LEDGER-12), which nobody would notice. A new id is noticed: the incarnation changes, and the client gives the old id as `replaces`.
+Only that site knows which case it is, and an override cannot wait for a clinic.
 
 **Test.** `TestAnOverrideKeepsTheIDOfAReceiptFromTheLastMoment` is expected to fail. It applies one record with and without the mark that an override gives it.

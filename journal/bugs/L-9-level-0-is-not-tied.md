@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** Commands of level 0 cannot say what an upload was made for, and an exchange from that level never gets an identity.
 
-**Fix.** None was tried. The rules of level 0 are frozen.
+**Why it stays.** At level 0, nodes of release 0.1 take uploads and apply the same log, and they ignore what an upload was made for. A refusal by the newer nodes alone could not be final, since a retry at an older one would count. Finalizing the upgrade ends this part.
+
+An identity can be given only at the upgrade, and a restore from an earlier backup must come to the same one. The only secret that both have is the administrator's token, which may be replaced in between. The restored exchange would then finally refuse all of its own sites' work. A model from before the upgrade names no identity in any case, so it looks the same in either cluster. Neither way was built.
 
 **Test.** `TestAnExchangeFromLevel0RefusesWhatWasMadeForSomethingElse` is expected to fail. It does not cover the erased upload that returns at level 0 (SITE-100).

@@ -1,6 +1,6 @@
 # OPS-17. A zone's handover to a node that never starts cannot be called off
 
-State: open.
+State: fixed.
 
 **Found by** an independent check of the operator's tools.
 
@@ -8,6 +8,6 @@ State: open.
 
 **Cause.** Nothing takes a leave back.
 
-**Fix.** None was tried: it needs a new change of members, which nodes of earlier releases must not meet. `node replace node4` with a machine that works ends the handover.
+**Fix.** A zone's last staying node may be removed while it has no vote and keeps nothing. Those that were leaving then stay, and the command says so. That was thought to need a new kind of change. But only the leader works a change out, and the log has the resulting members, which every release reads. A leader of an earlier release refuses as before.
 
-**Test.** `TestAHandoverToANodeThatNeverStartsCanBeCalledOff` is expected to fail.
+**Test.** `TestAHandoverToANodeThatNeverStartsCanBeCalledOff` and `TestRemovingANodeThatNeverStartedCallsItsHandoverOff`.

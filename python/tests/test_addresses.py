@@ -147,15 +147,20 @@ def test_a_removed_machine_cannot_make_a_client_refuse_the_members_for_good(tmp_
             reader._link.ask("GET", "/generation", timeout_s=60)
 
 
-def rehearse(cluster: Cluster, retired: dict[str, str], folder: Path) -> None:
-    """Leaves only a restored copy within reach, at the addresses of the retired node."""
-    backup, rehearsal = folder / "backup", folder / "rehearsal"
-    cluster.run("backup", backup)
-    places = "--authority", cluster.directory / "authority.json", "--dir", rehearsal, "--data-dir", "{name}"
+def restore_at(cluster: Cluster, retired: dict[str, str], folder: Path) -> tuple[object, ...]:
+    """Takes a backup, and gives the command that restores it at the addresses of the retired node."""
+    cluster.run("backup", folder / "backup")
+    places = "--authority", cluster.directory / "authority.json", "--dir", folder / "rehearsal", "--data-dir", "{name}"
     host = f"{retired['public']},{retired['peer']}".removeprefix("https://")
-    cluster.run("restore", "--backup", backup, *places, host)
-    cluster.run("create", "--config", rehearsal / "node1.json", "--backup", backup)
+    return "restore", "--backup", folder / "backup", *places, host
+
+
+def rehearse(cluster: Cluster, retired: dict[str, str], folder: Path) -> None:
+    """Leaves only a restored copy within reach, of the sites and of the operator."""
+    restore, rehearsal = restore_at(cluster, retired, folder), folder / "rehearsal"
     cluster._end_nodes()  # the ports stay kept, so that no other test answers there
+    cluster.run(*restore)
+    cluster.run("create", "--config", rehearsal / "node1.json", "--backup", folder / "backup")
     cluster.directory, cluster.admin = rehearsal, rehearsal / "admin.json"
     cluster.restart("node1")
     cluster.healthy_leader()
@@ -174,6 +179,15 @@ def test_a_restore_that_is_rehearsed_on_a_retired_host_gets_no_site(tmp_path: Pa
         Path(f"{file}.spool/addresses.json").unlink()
         with logitx.Reader(file) as reader:
             assert reader.generation() == 1
+
+
+def test_no_restore_is_rehearsed_on_a_host_that_a_running_cluster_has_left(tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        retired = json.loads((cluster.directory / "node1.json").read_text())["nodes"][0]
+        cluster.replace("node1")
+        restore = restore_at(cluster, retired, tmp_path)
+        with pytest.raises(RuntimeError, match="use hosts that the cluster has never had"):
+            cluster.run(*restore)
 
 
 @known_bug("SITE-115: to such a site, a rehearsal looks like a real restore", symptom="^the rehearsal gave a receipt")

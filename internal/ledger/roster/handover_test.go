@@ -1,15 +1,8 @@
 package roster
 
-import (
-	"testing"
-
-	"github.com/lanternway/logitx/test/knownbug"
-)
+import "testing"
 
 func TestAHandoverToANodeThatNeverStartsCanBeCalledOff(t *testing.T) {
-	if knownbug.Expect(t, "OPS-17", "node4 is the last node of zone c") {
-		return
-	}
 	m := zoned(3, 3)
 	for _, c := range []Change{{Verb: Add, Node: node("node4", "c")}, {Verb: Remove, Node: Member{Name: "node3"}}, {Verb: Remove, Node: Member{Name: "node4"}}} {
 		var err error

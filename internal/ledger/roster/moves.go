@@ -116,8 +116,22 @@ func (c Change) checkZone(m *Membership, i int) error {
 		return fmt.Errorf("%s is being removed; wait until it has gone", c.Node.Name)
 	case zone != "" && zone != m.Members[i].Zone:
 		return fmt.Errorf("%s is in zone %s; to move it, remove it and add it again", c.Node.Name, m.Members[i].Zone)
-	case c.Verb == Remove && !slices.ContainsFunc(m.in(m.Members[i].Zone), func(other *Member) bool { return !other.Leaving && other != &m.Members[i] }):
+	case c.Verb == Remove && m.isLastToStay(i) && !m.Members[i].hasTakenNothing():
 		return fmt.Errorf("%s is the last node of zone %s; add another there first, or replace it", c.Node.Name, m.Members[i].Zone)
 	}
 	return nil
+}
+
+func (m *Membership) isLastToStay(i int) bool {
+	return !slices.ContainsFunc(m.in(m.Members[i].Zone), func(other *Member) bool { return !other.Leaving && other != &m.Members[i] })
+}
+
+// hasTakenNothing is true while the others of its zone still have the vote, and keep every partition.
+func (m *Member) hasTakenNothing() bool { return !m.seated() && m.Keeps.IsZero() }
+
+// callOffHandover has the members stay on which a zone still depends.
+func (m *Membership) callOffHandover(zone string) {
+	for _, member := range m.in(zone) {
+		member.Leaving = member.Leaving && member.hasTakenNothing()
+	}
 }

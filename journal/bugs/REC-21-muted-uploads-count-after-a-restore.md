@@ -1,0 +1,15 @@
+# REC-21. Undone uploads escaped a mute that ended before they were sent again
+
+State: fixed at level 2.
+
+**Found by.** An independent check of clients' records.
+
+**How it showed.** A site was offline from a restore until its mute had been undone. Its uploads from before the mute then counted in full.
+
+**Cause.** A mute reached only the receipts that the cluster had.
+
+**Fix.** As for [a withdrawal](REST-14-erased-uploads-return-at-a-later-undo.md): an upload whose old receipt is of an earlier incarnation abstains, if a mute has held at any time since. An operator's `--undo` leaves a number that says so.
+
+**Cost and limits.** With a client of 0.1 or 0.2, so do the unsent shards of the same models. An audit's mute that has lapsed is forgotten at a second restore.
+
+**Test.** `TestAMuteAfterARestoreReachesTheUploadsThatWereUndone`.
