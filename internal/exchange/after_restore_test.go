@@ -423,6 +423,20 @@ func TestAWithdrawalFromBeforeTheUpgradeIsRepeatedThoughItsSlotsAreReplaced(t *t
 	}
 }
 
+func TestASecondRestoreRepeatsNoWithdrawalThatTheBackupHas(t *testing.T) {
+	lost := newCluster(t, wire.Level1)
+	lost.send("site-0", 0, 1, 1, "")
+	lost.amend("site-0", withdrawal, admission)
+	lost.send("site-0", 1, 2, 1, "")
+	backup := lost.backup()
+	lost.send("site-0", 0, 2, 1, "")
+	lost.raise(wire.Level2)
+	first := lost.restore(backup, lost.list())
+	if live := first.restore(backup, first.list()).x().Sites[0].Live; live != 1 {
+		t.Errorf("%d of the backup's uploads are live", live)
+	}
+}
+
 func TestNoScoreIsGivenBackWithoutAValidationSet(t *testing.T) {
 	lost := newCluster(t, wire.Level2)
 	backup := lost.backup()

@@ -269,11 +269,12 @@ func (m *merge) token(p Principal, later wire.Access) string {
 func (e *Exchange) mergeWithdrawals(id uint32, later wire.Access, r siteRecord, isListed bool) (done []string) {
 	site := e.Sites[id]
 	wasErased := later.ErasedAtS > site.ReleasedBeforeS
-	hasMore := !slices.Equal(site.WithdrawnUploads, r.WithdrawnUploads)
+	union := site.WithdrawnUploads.with(r.WithdrawnUploads.all())
+	hasMore := !slices.Equal(site.WithdrawnUploads, union)
 	// A correction by hand, and any withdrawal in a list with no records, is not yet in the marks.
 	isUnmarked := !r.InMarks && (later.Withdrawn || wasErased && !isListed)
 	if hasMore {
-		site.WithdrawnUploads = site.WithdrawnUploads.with(r.WithdrawnUploads.all())
+		site.WithdrawnUploads = union
 		for shard, seat := range e.seatsOf(id) {
 			if receipt := e.shards[shard].receipt(seat); receipt.Status == Live && site.WithdrawnUploads.has(shard, receipt.Revision) {
 				e.retire(shard, seat, Withdrawn)
