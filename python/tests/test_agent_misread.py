@@ -1,6 +1,7 @@
 """A file is read rightly, or gets a message that names it and the cause."""
 
 import json
+import shutil
 from pathlib import Path
 from typing import Any
 
@@ -16,9 +17,10 @@ from test_agent_triage import teach, triage
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster
-from logitx._agent import cases, export, items, records
+from logitx._agent import cases, export, items, models, records, scales
+from logitx._agent.outputs import Table
 from logitx._agent.problems import ProblemError, UnreadableError
-from logitx._agent.settings import Preprocess
+from logitx._agent.settings import ModelSettings, Preprocess
 
 SIGNAL = np.sin(np.arange(200)[:, None] / [9, 13])
 needs_unicode = pytest.mark.skipif(wfdb.__version__ < "5", reason="this wfdb drops all but ASCII, and is refused")
@@ -242,6 +244,74 @@ def test_one_reference_record_that_is_unlike_the_rest_stops_a_finished_model(
             print(setting, file=settings)
         agents.command(tmp_path, "run", "--once")
         assert reader.labels()[:, :2] == pytest.approx(np.full((15, 2), 1 / (1 + np.exp([-1, 2]))), abs=0.01)
+
+
+@pytest.mark.parametrize(("setting", "is_fetched"), [('leads = ["I", "II"]', False), ("rate_hz = 100", True)])
+def test_a_site_that_holds_only_the_odd_records_is_told_of_the_others(
+    cluster: Cluster, tmp_path: Path, setting: str, is_fetched: bool
+) -> None:
+    exchange, level, root = cluster.exchange(shards=2, items=5), np.full((200, 2), [1.0, -2.0]), tmp_path / "reference"
+    for number in range(5):
+        write_record(root / f"0{number}.hea", level)
+        odd = root / f"1{number}.hea"
+        write_record(odd, level[:, ::-1], "II I") if "leads" in setting else write_record(odd, level, hz=200)
+    cluster.run("manifest", "build", root, "--items-per-shard", 5, "--match", "*.hea")
+    cluster.run("manifest", "pin", root, "--exchange", exchange)
+    file = cluster.enrol(exchange, tmp_path / "clinic.json")
+    network = onnx.load(files.write_network(tmp_path / "m.onnx", (2, 200), ("GlobalAveragePool", [], {})))
+    network.graph.input[0].type.tensor_type.shape.dim[2].dim_param = "samples"
+    onnx.save(network, tmp_path / "m.onnx")
+    agents.command(tmp_path, "init", "--fixed", "--classes", "c0,c1")
+    settings = tmp_path / "site.toml"
+    if is_fetched:
+        (root / records.FORMS).unlink()  # as in a manifest of release 0.2
+        cluster.run("manifest", "pack", root, "--out", tmp_path / "drive")
+        shutil.rmtree(root)
+        (tmp_path / "drive/0000000.zip").unlink()
+        settings.write_text(f'archives = "drive"\n{settings.read_text()}')
+    for path in root.glob("0*"):
+        path.unlink()
+    assert f"Set {setting.split()[0]} under" in agents.command(tmp_path, "run", "--once", ok=False)
+    with logitx.Reader(file) as reader:
+        assert np.isnan(reader.labels()).all()
+        settings.write_text(f"{settings.read_text()}\n{setting}")
+        agents.command(tmp_path, "run", "--once")
+        assert reader.labels()[5:, :2] == pytest.approx(np.full((5, 2), 1 / (1 + np.exp([-1, 2]))), abs=0.01)
+
+
+def test_one_case_on_another_scale_is_named_and_left_out(cluster: Cluster, tmp_path: Path) -> None:
+    clinic, rng = make_clinic(cluster, tmp_path, side=8), np.random.default_rng(0)
+    paths, labels = [tmp_path / f"{n}.npy" for n in range(60)], np.arange(60)[:, None] % 2
+    for n, path in enumerate(paths):
+        np.save(path, (rng.random((1, 8, 8)) + labels[n]) * (1000 if n == 31 else 1))
+    files.write_cases(tmp_path / "cases.csv", paths, ["c0"], labels)
+    files.write_backbone(tmp_path / "backbone.onnx", "dense")
+    clinic.init()
+    assert "31.npy varies" in agents.command(tmp_path, "check")
+    clinic.once()
+    assert "31.npy varies" in agents.command(tmp_path, "status")
+    healthy, sick = triage(tmp_path / "triage.onnx", paths[:2])[:, 0]
+    assert sick - healthy > 0.5
+
+
+def test_a_reference_item_on_another_scale_teaches_nothing(tmp_path: Path) -> None:
+    file = files.write_network(tmp_path / "backbone.onnx", (32,), ("Flatten", [], {}))
+    backbone = models.load(ModelSettings(tmp_path, file, None), Preprocess(), 1)
+    rows = np.random.default_rng(0).normal(size=(50, 32)).astype(np.float32)
+    rows[7] *= 1000
+    rows[8] += 30  # its features stand out too, as a rare finding's may
+    paths = [tmp_path / f"{n}.npy" for n in range(50)]
+    for path, row in zip(paths, rows, strict=True):
+        np.save(path, row)
+    assert list(scales.without_odd_items(Table(rows, {}), paths, backbone).unreadable) == [7]
+
+
+def test_one_logit_of_several_is_not_taken_for_a_sigmoids(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path, "--single-label")
+    clinic.edit("site.toml", '["c2", "c0"]', '["", "c0"]')
+    assert "one logit of a softmax" in agents.command(tmp_path, "check", ok=False)
+    assert "one logit of a softmax" in clinic.once(ok=False)
+    assert not clinic.listed()["receipts"]
 
 
 def test_a_probability_that_rounding_has_put_outside_its_range_is_uploaded(cluster: Cluster, tmp_path: Path) -> None:

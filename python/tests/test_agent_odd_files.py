@@ -14,8 +14,7 @@ from test_agent_items import STORED, shown, table
 from test_agent_misread import SIGNAL, write_record
 
 from lab import files
-from lab.known_bug import known_bug
-from logitx._agent import items, models, records
+from logitx._agent import items, models, records, settings
 from logitx._agent.problems import ProblemError, UnreadableError
 from logitx._agent.settings import ModelSettings, Preprocess
 
@@ -60,23 +59,101 @@ def test_an_image_that_would_be_read_as_nearly_blank_is_refused(tmp_path: Path) 
         items.check_scale([sound], [blank], lambda _: Preprocess())
 
 
-@known_bug("L-46: one image cannot tell 15 bits from a dark one of 16", symptom="it is misread")
 def test_15_bits_in_a_file_of_16_are_not_read_as_dark(tmp_path: Path) -> None:
     assert_is_grey(saved(tmp_path / "a.png", GREY * 32767))
 
 
-@known_bug(
-    "L-17: a site has one setting of bits", symptom=r"^the depths that each setting reads: \{12: \[12\], 14: \[14\]\}"
-)
 def test_images_of_12_and_14_bits_in_files_of_16_can_be_read_at_one_site(tmp_path: Path) -> None:
     paths = {depth: saved(tmp_path / f"{depth}.png", GREY * (2**depth - 1)) for depth in (12, 14)}
-    read: dict[int | None, list[int]] = {}
+    read: dict[object, list[int]] = {}
     for bits in (Preprocess().bits, *range(9, 17)):
         for depth, path in paths.items():
             with suppress(UnreadableError):
                 if items.load(path, Preprocess(bits=bits))[0] == pytest.approx(GREY, abs=0.003):
                     read.setdefault(bits, []).append(depth)
     assert [12, 14] in read.values(), f"the depths that each setting reads: {read}"
+
+
+DIM = 0.05 + 0.85 * GREY
+"""It has no pixel that is white, which would show its depth."""
+
+
+def declaring_16(path: Path, values: Any, **tags: Any) -> Path:
+    if path.suffix != ".dcm":
+        return saved(path, values)
+    stored = np.rint(values).astype(int).astype(np.uint16).tobytes()
+    return files.write_dicom(path, 0 * values, inverted=False, BitsStored=16, HighBit=15, PixelData=stored, **tags)
+
+
+@pytest.mark.parametrize("is_marked", [False, True])
+@pytest.mark.parametrize("name", ["a.png", "a.tif", "a.dcm"])
+def test_an_image_that_may_have_15_bits_is_refused_until_the_site_says(
+    tmp_path: Path, name: str, is_marked: bool
+) -> None:
+    stored = DIM * 32767
+    stored[0, :4] = 65535 * is_marked
+    path = declaring_16(tmp_path / name, stored)
+    for steps, told in ((Preprocess(), "bits = 15 or bits = 16"), (Preprocess(bits=12), r"\[12, 15\] or")):
+        with pytest.raises(UnreadableError, match=told):
+            items.load(path, steps)
+    assert items.load(path, Preprocess(bits=15))[0, 1:] == pytest.approx(DIM[1:], abs=1e-4)
+    assert items.load(path, Preprocess(bits=(12, 16)))[0, 1:] == pytest.approx(DIM[1:] / 2, abs=1e-4)
+
+
+@pytest.mark.parametrize("name", ["a.png", "a.dcm"])
+def test_a_site_may_state_the_depths_of_several_scanners(tmp_path: Path, name: str) -> None:
+    lines = 'credentials = "a"', 'reference = "b"', 'model.backbone = "c"', "preprocess.bits = [14, 10, 12]"
+    (tmp_path / "site.toml").write_text("\n".join(lines))
+    steps = settings.load(tmp_path / "site.toml").exchanges[0].preprocess
+    for bits in (10, 12, 14, 16):
+        assert items.load(declaring_16(tmp_path / name, DIM * (2**bits - 1)), steps)[0] == pytest.approx(DIM, abs=1e-3)
+
+
+@pytest.mark.parametrize("rows", [2, 24])
+@pytest.mark.parametrize("name", ["a.png", "a.dcm"])
+def test_a_white_border_does_not_hide_a_12_bit_image(tmp_path: Path, name: str, rows: int) -> None:
+    stored, wanted = DIM * 4095, DIM.copy()
+    stored[:rows], wanted[:rows] = 65535, 1
+    path = declaring_16(tmp_path / name, stored)
+    for steps in (Preprocess(), Preprocess(standardise=True)):
+        with pytest.raises(UnreadableError, match="bits = 12"):
+            items.load(path, steps)
+    assert items.load(path, Preprocess(bits=12))[0] == pytest.approx(wanted, abs=1e-3)
+
+
+@pytest.mark.parametrize("bits", [12, 14, 15])
+@pytest.mark.parametrize("name", ["a.png", "a.dcm"])
+def test_few_bits_higher_up_in_the_range_are_not_read_as_flat(tmp_path: Path, name: str, bits: int) -> None:
+    negative = declaring_16(tmp_path / name, 65535 - (1 - GREY) * (2**bits - 1))
+    with pytest.raises(UnreadableError, match="negative"):
+        items.load(negative, Preprocess())
+    assert_is_grey(negative, bits=bits)
+    for steps in (Preprocess(), Preprocess(bits=min(bits, 14))):
+        with pytest.raises(UnreadableError, match="32768"):
+            items.load(declaring_16(tmp_path / name, 32768 + DIM * (2**bits - 1)), steps)
+
+
+def test_a_window_that_was_made_for_other_bits_is_refused(tmp_path: Path) -> None:
+    of_8 = {"BitsAllocated": 8, "BitsStored": 8, "HighBit": 7, "PixelData": (GREY * 255).astype(np.uint8).tobytes()}
+    for tags, centre, width in ((of_8, 2048, 3000), (of_8, 2048, 4096), ({}, 32768, 65536)):
+        window: dict[str, Any] = {"WindowCenter": centre, "WindowWidth": width, **tags}
+        with pytest.raises(UnreadableError, match="its window"):
+            items.load(files.write_dicom(tmp_path / "a.dcm", GREY, **window), Preprocess())
+
+
+@pytest.mark.parametrize("name", ["a.png", "a.dcm"])
+def test_sound_images_of_16_bits_need_no_setting(tmp_path: Path, name: str) -> None:
+    paper = 0.8 + GREY / 5
+    paper[20] = 0
+    dark_with_a_bright_tail = np.minimum(np.random.default_rng(0).exponential(0.12, GREY.shape), 1)
+    for grey in (paper, dark_with_a_bright_tail, np.minimum(GREY * 2, 1), 1.0 * (GREY > 0.9), DIM * 0.6):
+        read = items.load(declaring_16(tmp_path / name, grey * 65535), Preprocess())
+        assert read[0] == pytest.approx(grey, abs=1e-4)
+
+
+def test_a_signed_image_that_ends_at_its_white_spans_its_range(tmp_path: Path) -> None:
+    for lowest in (0, -32768):
+        assert_is_grey(declaring_16(tmp_path / "a.dcm", lowest + GREY * (32767 - lowest), PixelRepresentation=1))
 
 
 def test_a_presentation_table_is_applied(tmp_path: Path) -> None:

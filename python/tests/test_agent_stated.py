@@ -14,6 +14,7 @@ from lab.cluster import Cluster
 from logitx._agent import models
 from logitx._agent.problems import ProblemError
 from logitx._agent.settings import ModelSettings, Preprocess
+from logitx._agent.stated import check, check_names
 
 
 def load(folder: Path, stated: dict[str, Any], preprocess: Preprocess) -> None:
@@ -81,3 +82,19 @@ def test_a_file_that_states_another_class_or_another_name_than_the_last_is_refus
     assert clinic.listed()["receipts"] == SHARDS
     clinic.edit("site.toml", "[model]", f"[model]\n{line}")
     clinic.once()
+
+
+@pytest.mark.parametrize(
+    "denial", ["nodule-", "Nodule (\u2212)", "no_nodule", "NonNodule", "nodule negative", "-nodule"]
+)
+def test_an_output_that_denies_a_class_does_not_pass_for_it(tmp_path: Path, denial: str) -> None:
+    def take(names: list[str], *outputs: str) -> None:
+        stated = {"classes": json.dumps(names)}
+        check(stated, ModelSettings(tmp_path, tmp_path, None, classes=outputs), Preprocess())
+        used = ModelSettings(tmp_path, tmp_path, None, classes=(max(outputs),), unused=(outputs.index(""),))
+        check_names(stated, used, [max(outputs)], {})
+
+    take([denial, "nodule+"], "", "nodule")
+    take(["other", "No Finding"], "", "nofinding")
+    with pytest.raises(ProblemError, match="the settings take that for nodule"):
+        take([denial, "nodule+"], "nodule", "")

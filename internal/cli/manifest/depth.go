@@ -12,9 +12,10 @@ import (
 
 // These are the agent's, in python/src/logitx/_agent/depth.py.
 const (
-	unmarkedShare = 0.97
-	markerFactor  = 4
-	sampledSide   = 256
+	unmarkedShare   = 0.97
+	markerFactor    = 4
+	sampledSide     = 256
+	greysOfASubject = 64
 )
 
 // scaleDeep scales an image of 16 bits, and says whether the agent takes the result to use as many bits as the original.
@@ -46,8 +47,8 @@ func scaleDeep(large *image.Gray16, bounds image.Rectangle) (small *image.Gray16
 	return small, bitsUsed(small) == depth
 }
 
-// bitsUsed is the length of what the agent calls an image's reach: its largest value, apart from a marker's.
-// The agent compares the reach only with powers of two, so this decides how the image is read under any setting.
+// bitsUsed is the length of what the agent calls an image's reach: its largest value, apart from a marker's or a flat border's.
+// The agent compares the reach only with powers of two, so this decides the image's gain under any setting.
 func bitsUsed(picture *image.Gray16) int {
 	step := max(1, min(picture.Rect.Dx(), picture.Rect.Dy())/sampledSide)
 	var highest uint16
@@ -58,11 +59,25 @@ func bitsUsed(picture *image.Gray16) int {
 			sample = append(sample, value)
 		}
 	})
-	if len(sample) > 0 {
-		slices.Sort(sample)
-		if most := sample[int(math.Ceil(unmarkedShare*float64(len(sample)-1)))]; markerFactor*int(most) < int(highest) {
-			return bits.Len16(most)
-		}
+	if len(sample) == 0 {
+		return bits.Len16(highest)
+	}
+	slices.Sort(sample)
+	belowHighest, _ := slices.BinarySearch(sample, highest)
+	inLowerHalf, _ := slices.BinarySearch(sample, highest/2+1)
+	subject := sample
+	hasSubject := len(slices.Compact(slices.Clone(sample[:belowHighest]))) >= greysOfASubject
+	if hasSubject {
+		subject = sample[:belowHighest]
+	}
+	most := subject[int(math.Ceil(unmarkedShare*float64(len(subject)-1)))]
+	isWhite := highest == math.MaxUint16 || highest == math.MaxInt16
+	standsApart := hasSubject && isWhite && belowHighest-inLowerHalf < len(sample)-belowHighest
+	switch {
+	case markerFactor*int(most) < int(highest):
+		return bits.Len16(most)
+	case standsApart && most <= highest/2:
+		return bits.Len16(sample[inLowerHalf-1])
 	}
 	return bits.Len16(highest)
 }

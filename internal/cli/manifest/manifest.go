@@ -83,8 +83,11 @@ func buildAfter(ctx context.Context, root string, earlier []line, items []string
 	if err != nil {
 		return Summary{}, err
 	}
-	// The index comes last, so a build that was cut short leaves no manifest.
 	index = slices.Concat(earlier, index)
+	if err := writeForms(ctx, root, index); err != nil {
+		return Summary{}, err
+	}
+	// The index comes last, so a build that was cut short leaves no manifest.
 	top, err := write(root, indexName, index)
 	return Summary{top.digest, len(index), itemsPerShard}, err
 }

@@ -32,7 +32,7 @@ func Pack(ctx context.Context, root, out string) (Packed, error) {
 	if err != nil {
 		return Packed{}, err
 	}
-	parts, _, err := partsOf(root, top)
+	parts, shards, err := partsOf(root, top)
 	if err != nil {
 		return Packed{}, err
 	}
@@ -55,8 +55,23 @@ func Pack(ctx context.Context, root, out string) (Packed, error) {
 	if err != nil {
 		return Packed{}, err
 	}
-	size, err := packListing(root, out, top, nil)
+	size, err := packIndex(ctx, root, out, top, parts[:shards])
 	return Packed{Archives: len(parts) + 1, Bytes: total.Load() + size}, err
+}
+
+// packIndex adds the list of records' forms, which the manifest of an earlier release lacks.
+func packIndex(ctx context.Context, root, out string, top line, parts []line) (size int64, err error) {
+	if err := writeForms(ctx, root, parts); err != nil {
+		return 0, err
+	}
+	if !hasForms(root) {
+		return packListing(root, out, top, nil)
+	}
+	forms, err := hash(root, formsName)
+	if err != nil {
+		return 0, err
+	}
+	return packListing(root, out, top, []line{forms})
 }
 
 // partsOf gives the parts of the shards, followed by those of the validation sets.
@@ -85,7 +100,7 @@ func partsOf(root string, top line) (parts []line, shards int, err error) {
 func packListing(root, out string, listing line, files []line) (size int64, err error) {
 	name := strings.TrimSuffix(path.Base(listing.path), ".sha256") + ".zip"
 	archive := filepath.Join(out, name)
-	if commentOf(archive) != listing.digest.String() {
+	if !isPacked(archive, listing, files) {
 		// A web server must never hand out half of an archive.
 		unfinished := filepath.Join(out, "."+name)
 		defer os.Remove(unfinished)
@@ -103,14 +118,14 @@ func packListing(root, out string, listing line, files []line) (size int64, err 
 	return info.Size(), nil
 }
 
-// commentOf is empty for an archive that is missing or cannot be read.
-func commentOf(archive string) string {
+// isPacked is false for an archive that is missing or cannot be read, or that has only the listing and should have more.
+func isPacked(archive string, listing line, files []line) bool {
 	r, err := zip.OpenReader(archive)
 	if err != nil {
-		return ""
+		return false
 	}
 	defer r.Close()
-	return r.Comment
+	return r.Comment == listing.digest.String() && (len(files) == 0 || len(r.File) > 1)
 }
 
 func writeArchive(root, name string, listing line, files []line) (err error) {

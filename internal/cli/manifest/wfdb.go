@@ -14,9 +14,8 @@ import (
 // noFile stands in a header for a gap between segments, and for the signals of a segment that only gives the layout.
 const noFile = "~"
 
-// recordFiles gives the files that a WFDB header names: its signal files, or each segment's header and signal files.
-// Go has no library for the format, so this reads only the first field of each line.
-func recordFiles(root, header string, mayHaveSegments bool) (files []string, err error) {
+// headerLines gives the fields of each line of a WFDB header that is no comment. Go has no library for the format.
+func headerLines(root, header string) (lines [][]string, err error) {
 	content, err := os.ReadFile(filepath.Join(root, header))
 	if err != nil {
 		return nil, err
@@ -26,11 +25,23 @@ func recordFiles(root, header string, mayHaveSegments bool) (files []string, err
 			return nil, fmt.Errorf("reading %s: %w", header, err)
 		}
 	}
-	var names []string
 	for line := range strings.Lines(strings.TrimPrefix(string(content), "\ufeff")) {
 		if fields := strings.Fields(line); len(fields) > 0 && !strings.HasPrefix(fields[0], "#") {
-			names = append(names, fields[0])
+			lines = append(lines, fields)
 		}
+	}
+	return lines, nil
+}
+
+// recordFiles gives the files that a WFDB header names: its signal files, or each segment's header and signal files.
+func recordFiles(root, header string, mayHaveSegments bool) (files []string, err error) {
+	lines, err := headerLines(root, header)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, fields := range lines {
+		names = append(names, fields[0])
 	}
 	if len(names) == 0 {
 		return nil, nil

@@ -16,8 +16,10 @@ from . import cases as case_table
 from . import environment, export, items, models, records, status, trainers
 from .context import Context
 from .downloads import Limits
+from .outputs import Table
 from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain
 from .room import Room
+from .scales import without_odd_cases
 from .settings import ExchangeSettings, Settings
 from .stock import too_many
 from .supply import CLINIC_SHARDS, Supply
@@ -199,6 +201,7 @@ class _Trial:
                 _refuse_too_many(network, name, group)
         if self._own:
             items.check_scale(self._reference, self._own, network.preprocess_for)
+            unreadable += _odd_cases(network, self._own)
         for error in unreadable:
             context.warn(f"{error}. It will be left out, unless you replace it with a good copy.")
         rows = [row for row in rows if not isinstance(row, UnreadableError)]
@@ -224,6 +227,14 @@ class _Trial:
                 f"Neither {file} nor [preprocess] states a normalisation, so the model is given images from 0 to 1. "
                 "Most pretrained networks need a mean and a std, and do worse without. Ask its author."
             )
+
+
+def _odd_cases(backbone: models.Network, paths: list[Path]) -> list[UnreadableError]:
+    no_features = Table(np.zeros((len(paths), 0), np.float32), {})
+    odd = list(without_odd_cases(no_features, paths, backbone).unreadable.values())
+    if too_many(len(odd), len(paths)):
+        raise ProblemError(f"{len(odd)} of the {len(paths)} cases cannot be used, which is too many: {odd[0]}.")
+    return [UnreadableError(reason) for reason in odd]
 
 
 def _refuse_too_many(network: models.Network, name: str, paths: list[Path]) -> None:

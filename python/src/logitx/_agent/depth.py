@@ -15,6 +15,14 @@ _FEWEST_GREYS = 4
 """An image of 8 bits may well be dark, or a mask. One that is this dark and yet varied was cut from a deeper one."""
 _UNMARKED_PERCENT = 97
 _SAMPLED_SIDE = 256
+_GREYS_OF_A_SUBJECT = 64
+"""What lies beside a flat white area is the image itself if it has so many greys, and otherwise a background."""
+_BAND = 1 / 16
+"""The share of 16 bits that 12 fill, wherever an export has put them."""
+_SIGN = 2**15
+_WHITES = (_SIGN - 1, 2**16 - 1)
+"""Those of 16 bits, with a sign and without."""
+_SAY_BITS = "say how many under [preprocess], as in bits = 12"
 
 
 class SliverError(ValueError):
@@ -22,13 +30,23 @@ class SliverError(ValueError):
 
 
 def reach(values: Any) -> float:
-    """The largest size of an image's values, apart from a few far larger ones, such as a burnt-in marker's."""
+    """The largest size of an image's values, apart from far larger ones of a burnt-in marker or a flat border.
+
+    internal/cli/manifest/depth.go has the same rules.
+    """
     highest = max(float(values.max()), -float(values.min()))
     step = max(1, min(values.shape[:2]) // _SAMPLED_SIDE)
     sizes = np.abs(values[::step, ::step].astype(np.float32))
     sizes = sizes[sizes > 0]  # or a small subject on black would be taken for a marker
-    most = float(np.percentile(sizes, _UNMARKED_PERCENT, method="higher")) if sizes.size else highest
-    return most if most < SLIVER * highest else highest
+    others = sizes[sizes < np.float32(highest)]
+    has_subject = len(np.unique(others)) >= _GREYS_OF_A_SUBJECT
+    subject = others if has_subject else sizes
+    most = float(np.percentile(subject, _UNMARKED_PERCENT, method="higher")) if subject.size else highest
+    if most < SLIVER * highest:
+        return most
+    # A sound image can be this dark too, but then it has more pixels on the way to white than at it.
+    stands_apart = has_subject and highest in _WHITES and (others > highest / 2).sum() < sizes.size - others.size
+    return float(others[others <= highest / 2].max()) if stands_apart and most <= highest / 2 else highest
 
 
 def is_sliver(values: Any, bits: int) -> bool:
@@ -38,9 +56,9 @@ def is_sliver(values: Any, bits: int) -> bool:
     return highest < _SLIVER_OF_A_BYTE * 2**bits and len(np.unique(values)) >= _FEWEST_GREYS
 
 
-def is_flat(grey: Any) -> bool:
-    """Whether an image in 0..1 fills only a sliver of that, at either end."""
-    return min(reach(grey - grey.min()), reach(grey.max() - grey)) <= SLIVER
+def is_flat(grey: Any, share: float = SLIVER) -> bool:
+    """Whether an image in 0..1 fills no more than this share of that."""
+    return min(reach(grey - grey.min()), reach(grey.max() - grey)) <= share
 
 
 def scaled(values: Any, bits: int) -> Any:
@@ -51,32 +69,71 @@ def scaled(values: Any, bits: int) -> Any:
 
 def used_by(values: Any, declared: int, preprocess: Preprocess) -> int:
     """How many bits the values have. One image cannot tell 12 bits from a dark one of 14, so the settings must."""
-    bits = preprocess.bits
-    if not bits and (preprocess.standardise or not is_sliver(values, declared)):
+    stated = [bits for bits in preprocess.depths if bits <= declared]
+    top = float(values.max())
+    highest = min(top, reach(values)) if stated or declared > 8 else top
+    fewer = [bits for bits in stated if bits < declared]
+    bits = next((bits for limit in (top, highest) for bits in fewer if limit < 2**bits), declared)
+    if bits == declared and declared in stated and top >= SLIVER * 2**declared:
         return declared
-    highest = min(float(values.max()), reach(values))
-    if bits and bits < declared and highest < 2**bits:
-        if not is_sliver(values, bits) or preprocess.standardise:
-            return bits
-        declared = bits
-    # Standardising takes any gain away.
-    if preprocess.standardise or not is_sliver(values, declared):
-        return declared
-    raise SliverError(
-        f"its values reach only {highest:.0f} of {2**declared - 1}, so it would be read as almost blank. If the "
-        "scanner stores fewer bits than that, say how many under [preprocess], as in bits = 12"
-    )
+    if bits not in stated and highest == top:
+        bits = _shown_by(top, stated) or declared
+    if preprocess.standardise and (bits < declared or highest == top):  # it takes any gain away, but no marker
+        return bits
+    if is_sliver(values, bits):
+        raise SliverError(
+            f"its values reach only {highest:.0f} of {2**bits - 1}, so it would be read as almost blank. If the "
+            f"scanner stores fewer bits than that, {_SAY_BITS}, or bits = [12, 14] for two scanners"
+        )
+    if bits == 16 and bits not in stated and not preprocess.standardise and 0 <= values.min() < highest < _SIGN:
+        raise SliverError(
+            f"its values reach only {highest:.0f} of {2**bits - 1}, so it may have 15 bits, or be a dark image of 16. "
+            f"Say which under [preprocess]: bits = {_with(stated, 15)} or bits = {_with(stated, 16)}"
+        )
+    return bits
+
+
+def _shown_by(top: float, stated: list[int]) -> int | None:
+    """An image that ends at exactly the white of some depth has that depth.
+
+    That is believed of 15 bits, which are all that an export with a sign has, and beside a stated depth that is less.
+    """
+    bits = int(top).bit_length()
+    return bits if top == 2**bits - 1 and bits > min(stated, default=14) else None
+
+
+def _with(stated: list[int], bits: int) -> int | list[int]:
+    return sorted([*stated, bits]) if stated else bits
 
 
 def of_16_bits(values: Any, preprocess: Preprocess) -> Any:
     """Puts them into 0..1. Fewer bits lie at the top of the range if an export has inverted them."""
-    negative = 2**16 - 1 - values
-    if preprocess.bits and is_sliver(negative, 16):
+    negative, depths = 2**16 - 1 - values, preprocess.depths
+    if any(bits < 16 and 0 < reach(negative) < 2**bits <= reach(values) for bits in depths):
         return 1 - scaled(negative, used_by(negative, 16, preprocess))
     bits = used_by(values, 16, preprocess)
-    if bits == 16 and is_sliver(negative, 16) and not preprocess.standardise:
+    grey = scaled(values, bits)
+    if bits < 16 or 16 in depths or preprocess.standardise:
+        return grey
+    # A scan of paper has a thin black trace, which is no marker.
+    if 0 < negative.max() < SLIVER * 2**16 or 0 < reach(negative) < _BAND * 2**16:
         raise SliverError(
             "its values lie in the top quarter of its 16 bits, so it would be read as almost blank. If it is the "
-            "negative of an image of fewer bits, say how many under [preprocess], as in bits = 12"
+            f"negative of an image of fewer bits, {_SAY_BITS}. If it is meant to be so light, write bits = 16"
         )
-    return scaled(values, bits)
+    if not is_flat(grey, 1 / 2) or len(np.unique(values)) < _GREYS_OF_A_SUBJECT:
+        return grey
+    if values.min() >= _SIGN or is_flat(grey, _BAND):
+        raise SliverError(
+            "its values lie in a band of its 16 bits, so it would be read as dull. If an export has added 32768 to "
+            "them, save it without that. Under [preprocess], bits = 15 reads it as the negative of an image of 15 "
+            "bits, and bits = 16 as it is"
+        )
+    return grey
+
+
+def check_colours(upper_bytes: Any, preprocess: Preprocess) -> None:
+    """Pillow gives only the upper 8 bits of colours that have 16."""
+    is_whole = 16 in preprocess.depths or preprocess.standardise
+    if 0 < reach(upper_bytes * 257.0) < (SLIVER * 2**16 if is_whole else _SIGN):
+        raise ValueError("it is in colour, and uses only a part of its 16 bits: save it in grey, or with 8 bits")

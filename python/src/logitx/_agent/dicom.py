@@ -19,7 +19,7 @@ from .settings import Preprocess
 
 _WORD = 2**16
 _MOST_CLIPPED = 0.95
-_FEW_GREYS = 256
+_FEW_GREYS, _FEW_SHARE = 256, 1 / 4
 """A plain background may be clipped, however large it is."""
 _SYNTAXES = {
     (True, True): "1.2.840.10008.1.2",
@@ -52,20 +52,34 @@ def read(path: Path, preprocess: Preprocess) -> Doubles:
         return np.asarray(colours / np.iinfo(colours.dtype).max)
     if dataset.SamplesPerPixel > 1:
         return np.asarray(depth.scaled(stored, depth.used_by(stored, dataset.BitsStored, preprocess)))
-    grey = _of_interest(dataset, *_rescaled(dataset, stored.astype(np.float64)))
-    if depth.is_flat(grey):  # a window or a table may have made up for bits that are not used
-        bits = depth.used_by(stored, dataset.BitsStored, preprocess)
-        if bits < dataset.BitsStored:
-            grey = _without_window(dataset, stored.astype(np.float64), bits)
-    # A MONOCHROME1 image usually says INVERSE as well, and that is the same inversion (C.8.11.3.1.2).
-    clipped = stored[(grey == 0) | (grey == 1)]
-    if clipped.size > _MOST_CLIPPED * stored.size and len(np.unique(clipped)) > _FEW_GREYS:
-        raise ValueError("its window leaves nearly all of it white or black: correct the window, or remove it")
+    grey = _of_greys(dataset, stored, preprocess)
     if dataset.get("PresentationLUTSequence"):
         entries, white = _of_presentation(dataset, grey)
         grey = entries / white
+    # A MONOCHROME1 image usually says INVERSE as well, and that is the same inversion (C.8.11.3.1.2).
     is_inverse = dataset.PhotometricInterpretation == "MONOCHROME1" or dataset.get("PresentationLUTShape") == "INVERSE"
     return 1 - grey if is_inverse else grey
+
+
+def _of_greys(dataset: Any, stored: Any, preprocess: Preprocess) -> Doubles:
+    """A window or a table may make up for bits that are not used. It may also have been made for other bits."""
+    values, lowest, highest = _rescaled(dataset, stored.astype(np.float64))
+    grey = _of_interest(dataset, values, lowest, highest)
+    span, plain_span = np.ptp(grey), np.ptp(values) / (highest - lowest)
+    if 0 < span <= depth.SLIVER and span < plain_span / 2 and not preprocess.standardise:
+        raise ValueError("its window is so wide that it would be almost blank: correct the window, or remove it")
+    is_unchanged = np.isclose(span * (2**dataset.BitsStored - 1), float(stored.max()) - float(stored.min()), rtol=0.01)
+    if is_unchanged and dataset.BitsStored == 16 and np.allclose(grey, stored / (_WORD - 1), atol=2 / _WORD):
+        return np.asarray(depth.of_16_bits(stored.astype(np.float64), preprocess))
+    if depth.is_flat(grey) or (is_unchanged and stored.min() >= 0):
+        bits = depth.used_by(stored, dataset.BitsStored, preprocess)
+        if bits < dataset.BitsStored:
+            grey = _without_window(dataset, stored.astype(np.float64), bits)
+    clipped = stored[(grey == 0) | (grey == 1)]
+    few_greys = min(_FEW_GREYS, 2**dataset.BitsStored * _FEW_SHARE) if np.ptp(grey) else 1
+    if clipped.size > _MOST_CLIPPED * stored.size and len(np.unique(clipped)) > few_greys:
+        raise ValueError("its window leaves nearly all of it white or black: correct the window, or remove it")
+    return grey
 
 
 def _of_presentation(dataset: Any, grey: Doubles) -> tuple[Doubles, int]:

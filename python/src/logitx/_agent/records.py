@@ -15,7 +15,7 @@ import numpy as np
 
 from .. import _disk as disk
 from .._errors import ManifestError
-from .._reference import File, Item
+from .._reference import FOLDER, File, Item
 from .._values import Floats
 from .problems import ProblemError, need
 from .settings import ExchangeSettings, Preprocess
@@ -35,6 +35,9 @@ _NO_UNIT = re.compile(r"nu|a\.?u\.?|adu|none|n/?a|\?")
 _ECG_LEAD = re.compile(r"(?:ECG|EKG|LEAD)?(?:D|ML)?(I{1,3}|AV[RLF]|V[1-9]R?)")
 _GAIN = re.compile(r"([-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)(?:\(-?\d*\)[^/]*)?(?:/.*)?")
 _NO_FILE = "~"
+FORMS = f"{FOLDER}/record-forms.json"
+"""Where `manifest build` lists one record of each form, if the reference set has several."""
+_MOST_FORMS = 100
 _LARGEST_STEP = 1000
 """Of the ratio by which a record is resampled."""
 
@@ -228,6 +231,20 @@ def check_reference(
         with suppress(OSError):  # a full disk costs only time
             disk.replace(file, json.dumps({str(preprocess.leads): listed}).encode())
     _compare(((form, settings.reference / name) for forms in found for form, name in forms.items()), preprocess)
+    _compare(_listed_forms(settings.reference, preprocess.leads), preprocess)
+
+
+def _listed_forms(root: Path, used: Sequence[str] | None) -> list[tuple[Form, Path]]:
+    """They tell of the shards that the site does not hold. The list is not pinned, so it may hold anything."""
+    found = []
+    with suppress(OSError, ValueError, TypeError, LookupError, AttributeError, RecursionError, OverflowError):
+        for listed in json.loads((root / FORMS).read_bytes())[:_MOST_FORMS]:
+            leads = tuple(lead.upper() for lead in listed["leads"])
+            rates = zip(leads, listed["rates_hz"], strict=True)
+            rates_hz = [float(hz) for lead, hz in rates if not used or _plain(lead) in map(_plain, used)]
+            if rates_hz and "".join([*leads, listed["item"]]).isprintable():
+                found.append(((leads, max(rates_hz)), root / listed["item"]))
+    return found
 
 
 def _forms_of(items: Iterable[Item], used: Sequence[str] | None) -> tuple[dict[Form, str], bool]:

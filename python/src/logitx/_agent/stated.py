@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import re
 from collections.abc import Mapping, Sequence
 from typing import Any, TypeGuard
 
@@ -14,6 +15,8 @@ from .settings import ModelSettings, Preprocess
 from .sheet import fold
 
 _NUMBERS = ("rate_hz", "size", "standardise", "scale", "mean", "std")
+_MINUS = re.compile(r"^\W*[-\u2212\u2013!~\u00ac]|[-\u2212\u2013]\W*$|[\s(]-ve\b")
+_DENIAL = re.compile(rf"{_MINUS.pattern}|\b(?:no[nt]?|without|neg|negative|absent|free)\b", re.IGNORECASE)
 
 
 def check(metadata: Mapping[str, str], model: ModelSettings, preprocess: Preprocess) -> None:
@@ -50,9 +53,10 @@ def check_names(metadata: Mapping[str, str], model: ModelSettings, known: Sequen
         return
     names = {our: their for our, their in zip(model.outputs, classes, strict=True) if our}
     for our, their in names.items() if tuple(classes) != model.stated_classes else ():
-        if their == our or (fold(their) == fold(our) and their not in known):
+        is_denial = _denies(their, our)
+        if their == our or (fold(their) == fold(our) and their not in known and not is_denial):
             continue
-        if fold(their) in map(fold, known) or fold(their) != fold(last.get(our, their)):
+        if is_denial or fold(their) in map(fold, known) or fold(their) != fold(last.get(our, their)):
             raise ProblemError(
                 f"{model.file} states that one of its outputs is {their!r:.80}, and the settings take that for {our}. "
                 'Correct classes under [model], with "" for an output that is no class of the exchange. Only if both '
@@ -74,8 +78,20 @@ def _are_names(value: Any) -> TypeGuard[list[str]]:
 
 def _is_reordered(stated: Sequence[str], settings: Sequence[str]) -> bool:
     """A site may have had to spell the names otherwise, so only a name that both have can show another order."""
-    theirs, ours = ([fold(name) for name in names] for names in (stated, settings))
-    return any(their != our and their in ours for their, our in zip(theirs, ours, strict=True))
+    return any(
+        fold(their) != fold(our) and any(fold(their) == fold(name) and not _denies(their, name) for name in settings)
+        for their, our in zip(stated, settings, strict=True)
+    )
+
+
+def _denies(name: str, finding: str) -> bool:
+    """As "nodule-" and "no nodule" do."""
+    denials, own = (len(_DENIAL.findall(re.sub(r"_|(?<=[a-z])(?=[A-Z])", " ", text))) for text in (name, finding))
+    return fold(finding) in fold(name) and denials > own and _letters(name) != _letters(finding)
+
+
+def _letters(name: str) -> tuple[str, bool]:
+    return fold(name), bool(_MINUS.search(name))
 
 
 def _numbers_differ(stated: Any, setting: Any) -> bool:

@@ -22,6 +22,7 @@ from .outputs import Outputs, Table, is_intact, saved_bytes
 from .problems import ProblemError, count
 from .record import Record
 from .room import NoRoomError, bytes_in
+from .scales import without_odd_items
 from .stock import Stock
 
 CLINIC_SHARDS = 100
@@ -186,6 +187,8 @@ class Supply:
         if self.stock.can_fetch(part) and any(not is_intact(items[row]) for row in table.unreadable):
             self._mend(subject, part, len(items))
             table = outputs.table(items, self._context.on_progress)
+        if self._context.settings.learner:
+            table = without_odd_items(table, [item.path for item in items], outputs.network)
         return self._context.accept(subject, table)
 
     def intact_items(self, shard: int) -> dict[int, Item]:

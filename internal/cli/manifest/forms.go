@@ -1,0 +1,119 @@
+package manifest
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// formsName lists one WFDB record of each form, if the reference set has several. A site whose own shards are all of
+// one form could not otherwise tell that it is the odd one. The list is not pinned: it can only make an agent ask for
+// a setting. The agent decides which differences matter, in python/src/logitx/_agent/records.py.
+const formsName = Folder + "/record-forms.json"
+
+const (
+	mostForms     = 100
+	defaultRateHz = 250
+	leadField     = 8 // of a signal's line in a header
+)
+
+// recordForm has a record's leads in order, and the rate of each.
+type recordForm struct {
+	Item    string    `json:"item"`
+	Leads   []string  `json:"leads"`
+	RatesHz []float64 `json:"rates_hz"`
+}
+
+// writeForms brings the list up to date with these parts.
+func writeForms(ctx context.Context, root string, parts []line) error {
+	byPart := make([][]recordForm, len(parts))
+	err := inParallel(ctx, len(parts), func(i int) error {
+		files, err := read(root, parts[i])
+		for _, file := range files {
+			if !file.further && strings.EqualFold(path.Ext(file.path), ".hea") {
+				byPart[i] = withForm(byPart[i], formOf(root, file.path))
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var forms []recordForm
+	for _, form := range slices.Concat(byPart...) {
+		forms = withForm(forms, form)
+	}
+	if len(forms) < 2 {
+		if err := os.Remove(filepath.Join(root, formsName)); hasForms(root) {
+			return err
+		}
+		return nil
+	}
+	content, err := json.Marshal(forms)
+	if err != nil {
+		return err
+	}
+	if saved, _ := os.ReadFile(filepath.Join(root, formsName)); slices.Equal(saved, content) {
+		return nil // the folder may be read-only
+	}
+	return os.WriteFile(filepath.Join(root, formsName), content, 0o644)
+}
+
+func hasForms(root string) bool {
+	_, err := os.Stat(filepath.Join(root, formsName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func withForm(forms []recordForm, form recordForm) []recordForm {
+	isAlike := func(other recordForm) bool {
+		return slices.Equal(form.Leads, other.Leads) && slices.Equal(form.RatesHz, other.RatesHz)
+	}
+	if len(form.Leads) == 0 || len(forms) == mostForms || slices.ContainsFunc(forms, isAlike) {
+		return forms
+	}
+	return append(forms, form)
+}
+
+// formOf gives no leads for a header that cannot be read. The sites report that one.
+func formOf(root, item string) recordForm {
+	form := recordForm{Item: item}
+	lines, _ := headerLines(root, item)
+	if len(lines) == 0 {
+		return form
+	}
+	framesHz := float64(defaultRateHz)
+	if len(lines[0]) > 2 {
+		framesHz = leadingNumber(lines[0][2], defaultRateHz)
+	}
+	signals := lines[1:]
+	if strings.Contains(lines[0][0], "/") { // the first segment has the layout
+		first := slices.IndexFunc(signals, func(fields []string) bool { return fields[0] != noFile })
+		if first < 0 {
+			return form
+		}
+		segment, _ := headerLines(root, path.Join(path.Dir(item), signals[first][0]+".hea"))
+		signals = segment[min(1, len(segment)):]
+	}
+	for _, fields := range signals {
+		_, perFrame, _ := strings.Cut(fields[min(1, len(fields)-1)], "x")
+		form.Leads = append(form.Leads, strings.Join(fields[min(leadField, len(fields)):], " "))
+		form.RatesHz = append(form.RatesHz, framesHz*leadingNumber(perFrame, 1))
+	}
+	return form
+}
+
+// leadingNumber reads the 500 of "500/1000(0)".
+func leadingNumber(field string, otherwise float64) float64 {
+	digits := strings.TrimSuffix(field, strings.TrimLeft(field, "0123456789."))
+	if number, err := strconv.ParseFloat(digits, 32); err == nil {
+		return number
+	}
+	return otherwise
+}

@@ -1,0 +1,13 @@
+# FILE-44. A sound 16-bit scan of paper was refused
+
+State: fixed.
+
+**Found by** an independent check of clinics' files.
+
+**How it showed.** It was said to lie in the top quarter of its range, also with `bits = 16`. Release 0.2 read it.
+
+**Cause.** The fix of FILE-6 took its thin black trace for a marker on a negative.
+
+**Fix.** Black pixels are passed over only if the rest lies in the top sixteenth. `bits = 16` lifts that rule too. A 14-bit negative with a black marker looks just like such a scan, and needs `bits = 14`.
+
+**Test.** `test_sound_images_of_16_bits_need_no_setting`.
