@@ -100,6 +100,19 @@ def test_an_image_that_may_have_15_bits_is_refused_until_the_site_says(
     assert items.load(path, Preprocess(bits=(12, 16)))[0, 1:] == pytest.approx(DIM[1:] / 2, abs=1e-4)
 
 
+@pytest.mark.parametrize("suffix", [".png", ".dcm"])
+def test_the_other_images_of_its_folder_tell_a_dark_image_from_one_of_15_bits(tmp_path: Path, suffix: str) -> None:
+    for n in range(6):
+        declaring_16(tmp_path / f"{n}{suffix}", DIM * 32767)
+    files.write_png(tmp_path / "of 8 bits.png", GREY)
+    with pytest.raises(UnreadableError, match="bits = 15"):
+        items.load(tmp_path / f"0{suffix}", Preprocess())
+    declaring_16(tmp_path / f"bright{suffix}", DIM * 65535)
+    for stored in (DIM * 32767, GREY * 32767, 65535 - DIM * 32767):
+        read = items.load(declaring_16(tmp_path / f"0{suffix}", stored), Preprocess())
+        assert read[0] == pytest.approx(stored / 65535, abs=1e-4)
+
+
 @pytest.mark.parametrize("name", ["a.png", "a.dcm"])
 def test_a_site_may_state_the_depths_of_several_scanners(tmp_path: Path, name: str) -> None:
     lines = 'credentials = "a"', 'reference = "b"', 'model.backbone = "c"', "preprocess.bits = [14, 10, 12]"

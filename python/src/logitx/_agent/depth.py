@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
@@ -27,6 +27,14 @@ _SAY_BITS = "say how many under [preprocess], as in bits = 12"
 
 class SliverError(ValueError):
     """An image fills too little of its depth."""
+
+
+class HalfError(SliverError):
+    """An image keeps to one half of its 16 bits, so by itself it may be one of 15."""
+
+
+class WhiteOf15Error(HalfError):
+    """It also ends at exactly the white of 15 bits, which are all that an export with a sign has."""
 
 
 def reach(values: Any) -> float:
@@ -78,6 +86,8 @@ def used_by(values: Any, declared: int, preprocess: Preprocess) -> int:
         return declared
     if bits not in stated and highest == top:
         bits = _shown_by(top, stated) or declared
+        if bits == 16 and top == _SIGN - 1 and not preprocess.standardise:
+            raise WhiteOf15Error
     if preprocess.standardise and (bits < declared or highest == top):  # it takes any gain away, but no marker
         return bits
     if is_sliver(values, bits):
@@ -86,7 +96,7 @@ def used_by(values: Any, declared: int, preprocess: Preprocess) -> int:
             f"scanner stores fewer bits than that, {_SAY_BITS}, or bits = [12, 14] for two scanners"
         )
     if bits == 16 and bits not in stated and not preprocess.standardise and 0 <= values.min() < highest < _SIGN:
-        raise SliverError(
+        raise HalfError(
             f"its values reach only {highest:.0f} of {2**bits - 1}, so it may have 15 bits, or be a dark image of 16. "
             f"Say which under [preprocess]: bits = {_with(stated, 15)} or bits = {_with(stated, 16)}"
         )
@@ -94,12 +104,9 @@ def used_by(values: Any, declared: int, preprocess: Preprocess) -> int:
 
 
 def _shown_by(top: float, stated: list[int]) -> int | None:
-    """An image that ends at exactly the white of some depth has that depth.
-
-    That is believed of 15 bits, which are all that an export with a sign has, and beside a stated depth that is less.
-    """
+    """Beside a scanner of fewer bits, an image that ends at exactly the white of 13 or 14 has that depth."""
     bits = int(top).bit_length()
-    return bits if top == 2**bits - 1 and bits > min(stated, default=14) else None
+    return bits if top == 2**bits - 1 and min(stated, default=bits) < bits < 15 else None
 
 
 def _with(stated: list[int], bits: int) -> int | list[int]:
@@ -124,7 +131,7 @@ def of_16_bits(values: Any, preprocess: Preprocess) -> Any:
     if not is_flat(grey, 1 / 2) or len(np.unique(values)) < _GREYS_OF_A_SUBJECT:
         return grey
     if values.min() >= _SIGN or is_flat(grey, _BAND):
-        raise SliverError(
+        raise (SliverError if is_flat(grey) else HalfError)(
             "its values lie in a band of its 16 bits, so it would be read as dull. If an export has added 32768 to "
             "them, save it without that. Under [preprocess], bits = 15 reads it as the negative of an image of 15 "
             "bits, and bits = 16 as it is"
@@ -134,6 +141,16 @@ def of_16_bits(values: Any, preprocess: Preprocess) -> Any:
 
 def check_colours(upper_bytes: Any, preprocess: Preprocess) -> None:
     """Pillow gives only the upper 8 bits of colours that have 16."""
-    is_whole = 16 in preprocess.depths or preprocess.standardise
-    if 0 < reach(upper_bytes * 257.0) < (SLIVER * 2**16 if is_whole else _SIGN):
-        raise ValueError("it is in colour, and uses only a part of its 16 bits: save it in grey, or with 8 bits")
+    highest = reach(upper_bytes * 257.0)
+    told = "it is in colour, and uses only a part of its 16 bits: save it in grey, or with 8 bits"
+    if 0 < highest < SLIVER * 2**16:
+        raise ValueError(told)
+    if 0 < highest < _SIGN and 16 not in preprocess.depths and not preprocess.standardise:
+        raise HalfError(told)
+
+
+def end_of(values: Any) -> Literal["white of 15", "both halves", "one half"]:
+    """What an image of 16 bits says of its scanner's depth."""
+    if values.max() == _SIGN - 1:
+        return "white of 15"
+    return "both halves" if values.min() < _SIGN < reach(values) else "one half"

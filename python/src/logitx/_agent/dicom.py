@@ -29,8 +29,7 @@ _SYNTAXES = {
 """By whether the types are implicit, and whether the bytes are little-endian."""
 
 
-def read(path: Path, preprocess: Preprocess) -> Doubles:
-    """Gives height x width, with an axis more for colours. Black is 0 and white is 1, and bone is white."""
+def opened(path: Path) -> Any:
     pydicom = need("pydicom", "dicom", f"Reading {path}")
     jpeg.register(pydicom)
     dataset = pydicom.dcmread(path, force=True)
@@ -38,6 +37,12 @@ def read(path: Path, preprocess: Preprocess) -> Doubles:
         raise ValueError("it is not a DICOM image")
     if "TransferSyntaxUID" not in dataset.file_meta:  # it has no file header, as older archives' files do not
         dataset.file_meta.TransferSyntaxUID = _SYNTAXES[dataset.original_encoding]
+    return dataset
+
+
+def read(path: Path, preprocess: Preprocess) -> Doubles:
+    """Gives height x width, with an axis more for colours. Black is 0 and white is 1, and bone is white."""
+    dataset = opened(path)
     if int(dataset.get("NumberOfFrames") or 1) > 1:
         raise ValueError("it has several frames")
     stored = dataset.pixel_array
@@ -46,6 +51,7 @@ def read(path: Path, preprocess: Preprocess) -> Doubles:
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
         if "RedPaletteColorLookupTableData" in dataset:
             return np.stack([_of_palette(dataset, colour, stored) for colour in ("Red", "Green", "Blue")], axis=-1)
+        pydicom = need("pydicom", "dicom", f"Reading {path}")
         colours = pydicom.pixels.apply_color_lut(stored, dataset)  # a segmented one
         if colours.itemsize == 1 and not 0 < dataset.RedPaletteColorLookupTableDescriptor[0] <= 256:
             raise ValueError("it has a segmented palette of over 256 entries of 8 bits")
