@@ -21,7 +21,7 @@ Once nothing is lacking, the node compares the archive with the state's sums. A 
 A gap that no node can fill ends when its eras are forgotten.
 
 **The price:** a node is sound before it has the archive. An operator who wipes each disk as soon as the last node is sound, and does not wait for `status`, can lose replaced receipts.
-Their retries are then refused, not answered wrongly.
+Their retries are then refused, not answered wrongly. Since [L-39](bugs/L-39-healthy-before-the-archive.md), the node serves in that time without being called sound.
 
 ## Damage, and gaps that stay
 

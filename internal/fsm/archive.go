@@ -29,6 +29,9 @@ func (m *Machine) LackedVolumes() (volumes []uint32, lacking bool) {
 	return m.store.LackedVolumes(), lacking
 }
 
+// HasArchiveWithinReach implements ledger.Archive.
+func (m *Machine) HasArchiveWithinReach() bool { return m.store.HasArchiveWithinReach() }
+
 // NeedsWholeArchive implements ledger.Archive.
 func (m *Machine) NeedsWholeArchive() bool { return m.store.NeedsWholeArchive() }
 

@@ -30,6 +30,8 @@ type Archive interface {
 	NeedsWholeArchive() bool
 	// LackedVolumes lists those that are still to be fetched. The archive is lacking until FinishArchive has succeeded.
 	LackedVolumes() (volumes []uint32, lacking bool)
+	// HasArchiveWithinReach says whether the archive is whole, or lacks only what every member does.
+	HasArchiveWithinReach() bool
 	// BeginFetch comes before a pass over the lacked volumes. took reports which members have given what they had of each,
 	// at that index or later. If all the others have, what is still lacking holds up no backup and no change of members.
 	BeginFetch() (index uint64, took func(givers []string, all bool) error)

@@ -6,14 +6,10 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // An operator who wipes the next disk as soon as this node is healthy takes another copy of the archive away.
 func TestAWipedNodeIsNotHealthyBeforeItHasTheArchive(t *testing.T) {
-	if knownbug.Expect(t, "L-39", "the node is healthy, and has fetched none of the archive") {
-		return
-	}
 	c := newCluster(t, 3, 0)
 	released := make(chan struct{})
 	defer close(released)

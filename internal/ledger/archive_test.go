@@ -26,6 +26,8 @@ func (*gappedArchive) SnapshotBytes() int64                { return 0 }
 func (*gappedArchive) LackedVolumes() ([]uint32, bool)     { return []uint32{0}, true }
 func (*gappedArchive) FinishArchive(context.Context) error { return errors.New("it has a gap") }
 
+func (*gappedArchive) HasArchiveWithinReach() bool { return false }
+
 func (a *gappedArchive) BeginFetch() (uint64, func([]string, bool) error) {
 	return 0, func(givers []string, all bool) error {
 		a.tookAll.Store(all)

@@ -123,7 +123,7 @@ func (n *Node) wedged(ctx context.Context) bool {
 	var mayTakeUploads []uint64
 	for i, polled := range n.statuses.askAll(ctx, membership.Members, statusQuestion{}) {
 		// Ageing can cost labels, so a node that does not answer is given the benefit of the doubt.
-		if polled.err != nil || !polled.answer.DiskFull && polled.answer.State == wire.NodeHealthy {
+		if polled.err != nil || !polled.answer.DiskFull && polled.answer.Serves() {
 			mayTakeUploads = append(mayTakeUploads, membership.Members[i].Replica)
 		}
 	}
@@ -181,7 +181,7 @@ func (n *Node) expiryCanMakeRoom(ctx context.Context, crowdedAt map[uint32]time.
 		if polled.err != nil {
 			continue
 		}
-		if !status.DiskFull && status.State == wire.NodeHealthy {
+		if !status.DiskFull && status.Serves() {
 			haveRoom = append(haveRoom, replica)
 		}
 		if float64(status.ShortBytes) <= share*float64(status.PayloadBytes) {

@@ -41,11 +41,11 @@ func problemsOf(n wire.NodeStatus) []problem {
 	add := func(limit grade, format string, args ...any) {
 		problems = append(problems, problem{limit, fmt.Sprintf(format, args...)})
 	}
-	if n.State != wire.NodeHealthy {
+	if !n.Serves() {
 		// The name of a state completes the sentence, as in "node2 is catching up".
 		add(gradeOut, "%s is %s: %s.", n.Name, strings.ReplaceAll(n.State, "_", " "), n.Why)
 	}
-	if n.State == wire.NodeHealthy && !n.Voter && n.Zone == "" {
+	if n.Serves() && !n.Voter && n.Zone == "" {
 		add(gradeOut, "%s is new, and has no vote yet.", n.Name)
 	}
 	if len(n.NotInFile) > 0 {
@@ -65,7 +65,7 @@ func problemsOf(n wire.NodeStatus) []problem {
 	if n.DiskTrouble != "" && n.State != wire.NodeStalled { // a stalled node's Why has said it already
 		add(gradeStores, "%s cannot be relied on: %s.", n.Name, n.DiskTrouble)
 	}
-	if n.Slow != "" && n.State == wire.NodeHealthy {
+	if n.Slow != "" && n.Serves() {
 		add(gradeStores, "%s is slow, and cannot be relied on: %s. Its sites are advised to use other nodes.", n.Name, n.Slow)
 	}
 	if n.MarkerTrouble != "" {

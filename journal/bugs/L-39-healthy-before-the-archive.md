@@ -1,13 +1,16 @@
 # L-39. A node is healthy before it has the archive
 
-State: open.
+State: fixed.
 
 **Found by** a reading of the journal.
 
-**How it showed.** A wiped node is sound while it still lacks the replaced receipts. Wiping each disk as soon as the last node is sound can lose them.
+**How it showed.** A wiped node was sound while it still lacked the replaced receipts. Wiping each disk as soon as the last node was sound could lose them.
 
 **Cause.** The archive is [fetched after the snapshot](../archive-after-the-snapshot.md), which can take hours.
 
-**Fix.** None was tried. A node that waited would hold no payloads for that long. `status --wait` does wait for the archive.
+**Fix.** Such a node is `catching_up`, and says that no other disk may be wiped. It is sound once it has the archive, or all that the other members have of it.
+It still serves and holds payloads meanwhile, since to wait would leave new uploads on fewer disks for hours. The field `lacks_only_archive` says so.
 
-**Test.** `TestAWipedNodeIsNotHealthyBeforeItHasTheArchive` is expected to fail. It shows the early verdict, with a stand-in for the archive, and not the loss.
+**Cost.** During an upgrade, the `status` of a node of release 0.2 does not count on such a node at all. Nothing can stop a wipe by someone who does not look.
+
+**Test.** `TestAWipedNodeIsNotHealthyBeforeItHasTheArchive`, and a case of `TestWhatStatusSaysTheClusterCanSurvive`.

@@ -267,7 +267,7 @@ func (r *run) endOnLoss(ctx context.Context, end context.CancelCauseFunc) {
 		}
 		status, _ := r.admin.Status(ctx)
 		for _, node := range status.Nodes {
-			if node.State == wire.NodeHealthy && node.LostPayloads > 0 {
+			if node.Serves() && node.LostPayloads > 0 {
 				end(fmt.Errorf("%w: %s counts %d", errLost, node.Name, node.LostPayloads))
 			}
 		}

@@ -65,7 +65,7 @@ func (c *Cluster) WaitHealthy(ctx context.Context) error {
 		if held {
 			continue
 		}
-		healthy := func(s wire.Status, self wire.NodeStatus) bool { return s.Serving && self.State == wire.NodeHealthy }
+		healthy := func(s wire.Status, self wire.NodeStatus) bool { return s.Serving && self.Serves() }
 		if err := n.await(ctx, admin, healthy); err != nil {
 			return fmt.Errorf("waiting for %s to be sound: %w", n.address.Name, err)
 		}

@@ -148,7 +148,7 @@ func (s *stage) beginOnceCovered(ctx context.Context, f cluster.Fault, nodes []i
 	}
 }
 
-func healthy(n wire.NodeStatus) bool { return n.State == wire.NodeHealthy }
+func healthy(n wire.NodeStatus) bool { return n.Serves() }
 
 func whole(n wire.NodeStatus) bool {
 	return healthy(n) && n.MissingPayloads == 0 && n.LostPayloads == 0
