@@ -239,7 +239,7 @@ func (s *State) create(n wire.NewExchange, nonce uint64) (string, *wire.Refusal)
 	e := s.addExchange(Config{ID: uint32(len(s.Exchanges)), Settings: n.Settings, VersionFloor: lastVersion})
 	e.LastCalibration = lastCalibration // giveIdentity saves it
 	if len(n.ValidationLabels) > 0 {
-		e.setValidation(wire.InitialValidationSet, n.ValidationLabels, false)
+		e.setValidation(wire.InitialValidationSet, n.ValidationLabels, false, nil)
 	}
 	s.changes.Configs = append(s.changes.Configs, e.Config)
 	e.giveIdentity(nonce)

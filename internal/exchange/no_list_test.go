@@ -187,3 +187,19 @@ func TestANewModelIsNumberedAboveTheMutedUploadsThatWereUndone(t *testing.T) {
 		t.Errorf("the new model abstains, as revision %d", given.Revision)
 	}
 }
+
+func TestAScoreOnTheFormerSetOutlastsARestart(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	c := lost.restore(lost.backup(), nil)
+	c.must("x", exchange.AdminOp{Validation: &wire.ValidationSet{Name: "spring", Labels: []byte{0, 1, 1, 0}}})
+	for id, loss := range []uint32{1100, 1100, 1100} { // with the third the labels fit nobody, so its calibration is set aside
+		site, _ := c.state.Principal(c.x().Sites[id].TokenHash)
+		request := exchange.ScoreRequest{By: site, ValidationSerial: 1, Revision: 1, Generation: 1}
+		c.apply(exchange.Command{RecordScore: &exchange.RecordScore{ScoreRequest: request, Scale: []uint8{9, 9}, Offset: []int8{1, -7}, Losses: []uint32{loss, loss}}})
+		c.reload()
+		if got := c.x().Weigh(uint32(id), 1); got.Generation != 1 || (got.Calibration == wire.Identity) != (id == 2) {
+			t.Errorf("site %d is weighed as %+v", id, got)
+		}
+	}
+	c.pass(2)
+}

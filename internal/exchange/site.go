@@ -43,6 +43,8 @@ type Profile struct {
 	PositivesCap uint32
 	// Scores holds the validation results of its latest models, by rising revision.
 	Scores []Score
+	// FormerLosses are those of its newest score on the FormerSet.
+	FormerLosses []uint32 `json:",omitempty"`
 	// ScoredCount is how many of its models were scored in the generation LastScoredIn, on the current validation set.
 	LastScoredIn, ScoredCount uint32 `json:",omitempty"`
 	// Declined counts the fits that reached the ledger and were not recorded: see RecordScore.

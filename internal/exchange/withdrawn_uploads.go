@@ -79,7 +79,12 @@ func (s *Site) hadReceiptBelow(u *Upload, version uint64) bool {
 	if u.Replaces != 0 {
 		return u.Replaces < version
 	}
-	return u.HidesReceipt && version != 0 && (s.FirstNumbered.Floor < version || u.Revision < s.FirstNumbered.Revision)
+	return u.HidesReceipt && version != 0 && s.mayPrecede(u.Revision, version)
+}
+
+// mayPrecede says whether a revision may have been given out before the incarnation with this floor of versions.
+func (s *Site) mayPrecede(revision, floor uint64) bool {
+	return s.FirstNumbered.Floor < floor || revision < s.FirstNumbered.Revision
 }
 
 // hadEndedReceipt is true of an undone upload whose site has been withdrawn since.

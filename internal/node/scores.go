@@ -46,6 +46,11 @@ func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet
 		e, refusal := c.enter(s)
 		if refusal == nil {
 			set, shape, earlier = e.TestedValidation(), e.ValidationShape(), e.ClassCounts
+			if former := e.FormerSetNamed(name); former != nil {
+				set = former
+				shape.Items = len(set.Labels) / shape.Classes
+				return nil
+			}
 			refusal = e.CheckValidationSet(name)
 			if refusal != nil && e.MayHaveLostSet(name) {
 				refusal.With("may_be_undone", 1)
@@ -162,12 +167,14 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	var wanted bool
 	var refusal *wire.Refusal
 	var keptItems int
+	var isFormer bool
 	var declined uint32
 	var level wire.Level
 	n.Machine.View(func(s *exchange.State) {
 		wanted, _ = s.WouldScore(&request)
 		if wanted {
 			level = s.Level
+			isFormer = set.Name != s.Exchanges[c.Exchange].Validation.Name
 			keptItems = s.Exchanges[c.Exchange].KeptItems(c.ID)
 			declined = s.Exchanges[c.Exchange].Sites[c.ID].Declined
 			refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
@@ -185,6 +192,9 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	var predictions *exchange.Predictions
 	err := n.fit(ctx, c, func() {
 		fit = scoring.Fit(level, set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
+		if isFormer { // the other sites' predictions are for other items
+			return
+		}
 		doubted = quality.DoubtColumns(inspected{n}, c.Principal, set, content, &fit)
 		predictions = quality.Summarise(request.Revision, content, set.Labels, &fit.Calibration, keptItems)
 	})

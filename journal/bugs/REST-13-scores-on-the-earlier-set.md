@@ -9,7 +9,8 @@ State: fixed at level 2.
 **Cause.** The labels on which those scores had been made were gone, so nothing could make them again.
 
 **Fix.** The list carries a site's scores on replaced sets, with their calibrations, until they lapse.
+With no list from level 2, a set that is replaced before `--confirm-repeated` keeps its labels. Models from before the restore are still scored on it, and weighed among the scores that have returned.
 
-**Cost and limits.** The list is larger for one staleness bound after a replacement. With no list from level 2 the fault remains.
+**Cost and limits.** The list is larger for one staleness bound after a replacement. With no list, only the last set that was replaced is kept, and only if the two have at most 1,048,576 labels together. So let the sites connect between two repeated replacements.
 
-**Test.** `TestScoresOnAReplacedSetOutlastARestore`.
+**Test.** `TestScoresOnAReplacedSetOutlastARestore` and `test_undone_scores_return_though_their_set_has_been_replaced_again`.
