@@ -1,13 +1,15 @@
 # L-29. The agent's holds do not end once the cluster has gone back to release 0.1
 
-State: open.
+State: fixed.
 
 **Found by** a reading of the known issues.
 
-**How it showed.** A class stays held after its hospitals have returned, until the exported file is deleted.
+**How it showed.** A class stayed held after its hospitals had returned, until the exported file was deleted.
 
-**Cause.** A hold ends when the counts show about as many teachers as before, and release 0.1 gives no counts.
+**Cause.** A hold ended when the counts showed about as many teachers as before, and release 0.1 gives no counts. To take any labels with no counts would let weaker ones replace what hospitals taught.
 
-**Fix.** None was built. To take labels with no counts would let weaker ones replace what hospitals taught.
+**Fix.** On such a cluster the agent takes labels that are nearly the same as the kept ones, or agree with them and are sharper. It takes any others after a week.
 
-**Test.** `test_a_hold_can_end_after_the_cluster_has_gone_back_to_release_0_1`, which is expected to fail. It stands in for that release by refusing the request for counts with `not_found`.
+**Cost.** Overconfident weak labels can pass there, and `status` says that there is no guard.
+
+**Test.** `test_a_hold_can_end_after_the_cluster_has_gone_back_to_release_0_1`, which stands in for that release by refusing the request for counts, and `test_with_no_counts_other_labels_are_held_back_for_a_week`.

@@ -17,6 +17,7 @@ from lab import agents, files
 from lab.cluster import Cluster
 from lab.known_bug import known_bug
 from logitx._agent import agent, head, learner, settings, status
+from logitx._agent import items as agent_items
 from logitx._agent.labels import RoundLabels, file_of_labels
 from logitx._agent.strength import Evidence, Strength, Teaching, Withdrawn, judge
 
@@ -397,7 +398,6 @@ def test_a_blind_teacher_harms_no_clinic_with_four_cases_of_a_class() -> None:
     assert not harmed, f"the blind teacher harms {harmed} of 20 clinics, by up to {max(losses):.2f} of AUROC"
 
 
-@known_bug("L-29: release 0.1 never says who teaches", symptom="^still held: .*has not said who stands behind")
 def test_a_hold_can_end_after_the_cluster_has_gone_back_to_release_0_1(
     cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -418,3 +418,26 @@ def test_a_hold_can_end_after_the_cluster_has_gone_back_to_release_0_1(
     network.teach(HOSPITALS[:2])
     monkeypatch.setattr(logitx.Reader, "_support_of", as_release_0_1)
     assert labels_after_a_turn() != first, f"still held: {agents.record(tmp_path / 'own.json')['lesson']}"
+
+
+@pytest.mark.parametrize(("days", "is_held"), [(1, True), (8, False)])
+def test_with_no_counts_other_labels_are_held_back_for_a_week(days: int, is_held: bool) -> None:
+    assert bool(judge(labels_of(2), Evidence(None, is_measured=False, uncounted_s=days * 86400)).hold) == is_held
+
+
+@pytest.mark.parametrize("has_cases", [False, True])
+def test_a_model_that_was_learnt_from_misread_items_is_not_held(
+    cluster: Cluster, tmp_path: Path, has_cases: bool
+) -> None:
+    network, load = Network(cluster, tmp_path, validated=False), agent_items.load
+    if not has_cases:
+        without_cases(network, "own.json")
+    network.teach(HOSPITALS[:3])
+    with pytest.MonkeyPatch.context() as earlier_release:
+        earlier_release.setattr(agent_items, "load", lambda *arguments: -load(*arguments))
+        earlier_release.setattr("logitx._agent.models._OUTPUTS_FORMAT", 0)
+        turn_with_a_cut(tmp_path)
+    assert network.aurocs()[2] < 0.1
+    network.teach(HOSPITALS[:2], away=True)
+    turn_with_a_cut(tmp_path)
+    assert network.aurocs().min() > 0.9

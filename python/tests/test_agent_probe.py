@@ -204,3 +204,13 @@ def test_saying_that_a_function_gives_probabilities_gives_no_weights_a_new_date(
     for gives_probabilities in (True, False):
         function.settings.gives_probabilities = gives_probabilities
         assert [function.edition("a", lambda: [0.7]), function.edition("a", lambda: [0.2])] == editions[::-1]
+
+
+def test_noise_hides_no_training_of_weights_that_the_agent_knows(cluster: Cluster, tmp_path: Path) -> None:
+    noisy = "import numpy\nrng = numpy.random.default_rng(0)" + AT_IMPORT.replace("BIAS]", "rng.normal(BIAS, 1)]")
+    clinic = with_function(cluster, tmp_path, noisy, *AGEING)
+    clinic.edit("site.toml", "[model]", '[model]\nfiles = ["checkpoints/best weights.bin"]')
+    clinic.once()
+    clinic.pass_generations(10)
+    weigh(clinic, 2.5)
+    clinic.once()

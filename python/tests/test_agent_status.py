@@ -283,3 +283,13 @@ def test_uploads_that_are_set_aside_are_not_asked_about_twice_a_second_beside_on
                 proxy.meddle = note
                 time.sleep(10)  # for questions that must not come
         assert sum(path.endswith("/lookups") for path in paths) <= 5, paths
+
+
+def test_an_agent_that_has_been_offline_past_the_bound_is_wrong(cluster: Cluster, tmp_path: Path) -> None:
+    make_clinic(cluster, tmp_path).once()
+    file = tmp_path / "clinic.json.agent/record.json"
+    record = json.loads(file.read_text()) | {"offline": "no route"}
+    file.write_text(json.dumps(record))
+    assert "That was so at the last contact" in agents.command(tmp_path, "status")
+    file.write_text(json.dumps(record | {"contact_at": record["contact_at"] - 86400}))
+    assert "may have expired" in agents.command(tmp_path, "status", ok=False)

@@ -10,7 +10,8 @@ from typing import Any
 
 import numpy as np
 import pytest
-from test_agent_probe import AT_IMPORT, TRAINING, with_function
+from test_agent import Clinic
+from test_agent_probe import AGEING, AT_IMPORT, TRAINING, with_function
 from test_agent_rollback import full_disk
 from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, without_cases
 
@@ -124,6 +125,48 @@ def test_a_model_that_is_put_back_is_as_old_as_it_was(cluster: Cluster, tmp_path
     else:
         clinic.once()
         assert clinic.version(1).probabilities[0, 0] == pytest.approx(1 / (1 + np.exp(-2)), abs=0.01)
+
+
+def with_training(cluster: Cluster, folder: Path, source: str, training: str) -> Clinic:
+    clinic = with_function(cluster, folder, source, *AGEING)
+    clinic.set(f"learn.command = {json.dumps([sys.executable, '-c', training])}")
+    return clinic
+
+
+def test_a_last_checkpoint_does_not_renew_the_best_one(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = with_training(cluster, tmp_path, AT_IMPORT + "LAST = 'last.npy'", "open('last.npy', 'a').write('more')")
+    clinic.once()
+    clinic.pass_generations(10)
+    assert "is stale" in clinic.once(ok=False)
+
+
+def test_the_checkpoint_of_a_failed_first_training_is_not_uploaded(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = with_training(cluster, tmp_path, AT_IMPORT, TRAINING)
+    (tmp_path / "checkpoints/best weights.bin").rename(tmp_path / "trained")
+    (tmp_path / "fail").touch()
+    for _ in range(2):
+        assert "may be unfinished" in clinic.once(ok=False)
+    assert not clinic.listed()["receipts"]
+    (tmp_path / "fail").unlink()
+    clinic.once()
+
+
+def test_no_other_exchange_uploads_a_failed_trainings_checkpoint(cluster: Cluster, tmp_path: Path) -> None:
+    first, second = (with_function(cluster, tmp_path / name, AT_IMPORT) for name in "ab")
+    model = 'model = { python = "triage.py:predict", classes = ["c2", "c0"] }'
+    (first.folder / "site.toml").write_text(
+        f'[[exchange]]\ncredentials = "clinic.json"\nreference = "reference"\n{model}\n'
+        f"learn.command = {json.dumps([sys.executable, '-c', TRAINING])}\n"
+        f'[[exchange]]\ncredentials = "../b/clinic.json"\nreference = "../b/reference"\n{model}\n'
+    )
+    first.once()
+    (first.folder / "trained").write_text("-3")
+    (first.folder / "fail").touch()
+    first.once(ok=False)
+    assert (first.logit(0), second.logit(0)) == (2, 2)
+    (first.folder / "fail").unlink()
+    first.once()
+    assert (first.logit(0), second.logit(0)) == (-3, -3)
 
 
 STEPS = ["teach"] * 3 + ["round"] * 4 + ["back"] * 2 + ["resume"] * 2 + ["fail", "away", "withdraw", "append"]

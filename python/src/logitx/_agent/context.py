@@ -6,6 +6,7 @@ import logging
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import asdict
+from functools import partial
 from typing import Any
 
 from .._errors import RefusedError, UnavailableShardsError, UnreachableError
@@ -257,7 +258,9 @@ class Context:
         network = self.network()
         if self.settings.model.function and self._probe is None:
             probe = Probe(**self.record.probe)
-            if probe.renew(network, self.settings.reference, self.some_items, self.record.dates):
+            weights = partial(models.digest_files, self.settings.model, with_sources=False)
+            root, is_training = self.settings.reference, self.record.training_from is not None
+            if probe.renew(network, root, self.some_items, self.record.dates, weights, is_training=is_training):
                 self._probe, self.record.probe = probe, asdict(probe)
         return network
 

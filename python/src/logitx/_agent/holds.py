@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .context import Context
+from .head import Head
 from .strength import Teaching, Verdict
 
 _UNMARKED_FOR_S = 7 * 86400.0
@@ -19,7 +20,12 @@ _UNMARKED_FOR_S = 7 * 86400.0
 
 class Holds:
     def __init__(
-        self, context: Context, teaching: Teaching, before: Mapping[str, Any], unjudged: NDArray[np.bool_]
+        self,
+        context: Context,
+        teaching: Teaching,
+        before: Mapping[str, Any],
+        unjudged: NDArray[np.bool_],
+        head: Head | None,
     ) -> None:
         """`before` has the model's notes. `unjudged` are the classes that it has from the consensus, untested."""
         record, self._classes = context.record, context.exchange.classes
@@ -35,11 +41,17 @@ class Holds:
         else:
             may_wait = context.gives_support
         self._inherited_marks = record.lesson.get("inherited_marks", record.lesson.get("withdrawals", {}))
+        self._uncounted_since = None if teaching.is_measured else record.lesson.get("uncounted_since")
+        if not teaching.is_measured and not context.gives_support:
+            self._uncounted_since = self._uncounted_since or time.time()
+        misfits = teaching.misfits(self._taught, head) if head else set()
         verdicts = [
             teaching.verdict(
                 self._taught,
                 name,
                 is_orphaned=is_orphaned,
+                is_misfit=is_unjudged and name in misfits,
+                uncounted_s=self._uncounted_since and abs(time.time() - self._uncounted_since),
                 awaits_hospitals=may_wait and is_unjudged,
                 is_inherited=self._inherited_marks.get(name) == self.marks.get(name, 0),
             )
@@ -58,6 +70,7 @@ class Holds:
         is_unguarded = bool(renewed.any()) and not self._teaching.is_measured
         return {
             "is_unguarded": is_unguarded,
+            "uncounted_since": self._uncounted_since,
             "inherited_marks": self._inherited_marks,
             "measured_since": None if is_unguarded else self._measured_since,
             "doubtful_classes": list(compress(self._classes, self._in_doubt & ~taken)),

@@ -7,11 +7,15 @@ journal/weaker-labels.md has the trials that chose the numbers.
 from __future__ import annotations
 
 import math
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
+from .._exchange import Exchange
+from .._values import Floats
+from .head import Head
 from .labels import DAMAGE, RoundLabels, read_saved
 
 _FEWEST_ITEMS = 100
@@ -27,6 +31,7 @@ _SHIFTED = 3.0
 """A mean of the logits of an expert and of a poor model can halve a rare class's mean."""
 _NEARLY_THE_SAME = 0.85
 _ERRORS = 2.5
+_FEWEST_TO_REFIT = 30
 _TINY = 1e-12
 
 
@@ -51,6 +56,11 @@ class Likeness(NamedTuple):
     @property
     def agrees(self) -> bool:
         return self.concordance > _LEAST_CONCORDANCE
+
+    @property
+    def is_as_telling(self) -> bool:
+        is_sharper = self.variance >= self.kept_variance and 2 * self.concordance > 1
+        return is_sharper or self.concordance > _NEARLY_THE_SAME
 
     @property
     def contradicts(self) -> bool:
@@ -98,3 +108,22 @@ def compare(labels: RoundLabels, kept: Path) -> dict[str, Likeness]:
         for name, n, (a, b, aa, bb, ab) in zip(x.classes, sums[0], means, strict=True)
         if n >= _FEWEST_ITEMS
     }
+
+
+class Sample(NamedTuple):
+    """The features of one shard's readable rows."""
+
+    shard: int
+    rows: list[int]
+    features: Floats
+
+
+def misfits(head: Head, sample: Sample, kept: Path, exchange: Exchange) -> set[str]:
+    """The classes in which a head no longer rises with the labels that taught it, as after items were misread."""
+    with suppress(*DAMAGE):
+        for shard, labels in read_saved(kept, exchange):
+            if shard == sample.shard and len(sample.rows) >= _FEWEST_TO_REFIT:
+                p = labels[sample.rows].astype(float).clip(1e-3, 1 - 1e-3)
+                taught, given = (of - of.mean(axis=0) for of in (np.log(p / (1 - p)), head.logits(sample.features)))
+                return set(np.compress((taught * given).mean(axis=0) < -_TINY, exchange.classes).tolist())
+    return set()

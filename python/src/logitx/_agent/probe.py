@@ -6,7 +6,7 @@ that it has changed nor that it has not. journal/knowing-a-function.md has the o
 
 from __future__ import annotations
 
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import astuple, dataclass, field
 from itertools import tee
 from pathlib import Path
@@ -44,6 +44,7 @@ class Probe:
     """What the function gave for them, in hexadecimal."""
     key: str = ""
     files_digest: str = ""
+    weights_digest: str = ""
     """Those of the network that gave it."""
     edition: str = ""
     """The name under which the model is dated."""
@@ -64,8 +65,20 @@ class Probe:
     def edition_of(self, files_digest: str) -> str:
         return self.by_files.get(files_digest, files_digest)
 
-    def renew(self, network: Network, root: Path, offered: Sequence[Item], dated: Container[str]) -> bool:
-        """Tries a newly loaded function, on the `offered` items if the last ones are gone. Returns whether it could."""
+    def renew(
+        self,
+        network: Network,
+        root: Path,
+        offered: Sequence[Item],
+        dated: Container[str],
+        digest_weights: Callable[[], str] = str,
+        *,
+        is_training: bool = False,
+    ) -> bool:
+        """Tries a newly loaded function, on the `offered` items if the last ones are gone. Returns whether it could.
+
+        With `is_training`, a training has begun and has not been seen to succeed.
+        """
         digest, gives_probabilities = network.files_digest, bool(network.settings.gives_probabilities)
         if self.gives_probabilities not in (None, gives_probabilities):
             convert = _logits if gives_probabilities else _probabilities
@@ -77,6 +90,8 @@ class Probe:
             if (now := other._ask(network, root)) is None:
                 return False
             self.items = other.items
+            if is_training:  # the files may have been dated before there were any weights
+                edition = fingerprint(now.tobytes())
         else:
             noisy, more_noisy = tee(self._noisy_answers(now, network, root))
             if network.key == self.key:
@@ -88,11 +103,14 @@ class Probe:
                 edition = edition if self._has_same_columns(now, noisy) else self._name_of(now, more_noisy)
             elif edition not in dated:
                 edition = self.edition if self._is_alike(now, noisy, self._rounding) else self._name_of(now, more_noisy)
+                if NOISES * self._shown_noise > JITTER and digest_weights() != self.weights_digest:
+                    edition = digest  # so much noise can hide a real training
             elif edition in self.summaries and (alike := self._that_gave(now, noisy)) and edition not in alike:
                 edition = alike[0]  # these files have loaded several weights
         self.logits = now.tobytes().hex()
         self.key = network.key
         self.files_digest = digest
+        self.weights_digest = digest_weights()
         self.noise = self.noise if edition == self.edition else 0.0
         self.edition = edition
         self.by_files = _latest({**self.by_files, digest: edition})

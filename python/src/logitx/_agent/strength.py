@@ -17,8 +17,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .._support import Counts
+from .head import Head
 from .labels import RoundLabels, file_of_labels
-from .likeness import Likeness, compare
+from .likeness import Likeness, Sample, compare, misfits
 from .problems import count
 
 Taught = Mapping[str, Mapping[str, Any]]
@@ -46,6 +47,7 @@ _UNSKILLED = 0.01
 """Sites with no skill count for so little that one skilled clinic is about as strong as 14 such hospitals."""
 _PROBATION_S = 2 * 86400.0
 """For this long, labels that have become sharper or have contradicted the last ones may be a bad night's."""
+_UNCOUNTED_HOLD_S = 7 * 86400.0
 _WARNED_S = 7 * 86400.0
 """How long flatter labels are reported. They stay flatter for good once a fault has been mended."""
 _VOICES_FOR_A_VOTE = 3
@@ -223,6 +225,12 @@ class Evidence:
     """Whether they contradict those that taught the model."""
     is_seconded: bool = False
     """Whether they agree with the earlier labels that those had contradicted in their turn."""
+    is_as_telling: bool = False
+    """Whether they agree with those that taught the model, and tell the items apart about as well."""
+    is_misfit: bool = False
+    """Whether the model does not give what it was taught."""
+    uncounted_s: float | None = None
+    """For how long the cluster has been of a release that never says who teaches, if it is."""
 
 
 class Verdict(NamedTuple):
@@ -244,7 +252,9 @@ def judge(before: Strength | None, now: Evidence) -> Verdict:
         return Verdict(is_discredited=True)
     if before and before.may_be_a_liars(now):
         return Verdict(is_discredited=True)
-    if before is None and not now.awaits_hospitals:
+    if now.is_misfit or (before is None and not now.awaits_hospitals):
+        return Verdict()
+    if now.uncounted_s is not None and (now.is_as_telling or now.uncounted_s > _UNCOUNTED_HOLD_S):
         return Verdict()
 
     if not now.is_measured:
@@ -304,6 +314,7 @@ class Teaching:
         The labels of earlier rounds are in the folder `kept`.
         """
         self._kept = kept
+        self.sample: Sample | None = None
         self._compared: dict[str, dict[str, Likeness]] = {}
         self.labels = labels
         self._classes = classes = labels.exchange.classes
@@ -340,6 +351,7 @@ class Teaching:
             shards_wanted=self._shards_wanted,
             may_be_mended=not (last and last.bears_out) or _is_on_probation(noted),
             contradicts=bool(last and last.contradicts),
+            is_as_telling=bool(last and last.is_as_telling),
             is_seconded=bool(disputed and disputed.agrees),
         )
 
@@ -349,6 +361,15 @@ class Teaching:
         if digest not in self._compared:
             self._compared[digest] = compare(self.labels, file_of_labels(self._kept, digest))
         return self._compared[digest].get(name)
+
+    def misfits(self, taught: Taught, head: Head) -> set[str]:
+        """The classes in which the head does not give what it was taught."""
+        found: set[str] = set()
+        if self.sample and self._kept:
+            for digest in {noted["labels"] for noted in taught.values()}:
+                names = misfits(head, self.sample, file_of_labels(self._kept, digest), self.labels.exchange)
+                found.update(name for name in names if taught.get(name, {}).get("labels") == digest)
+        return found
 
     def _standing(self, taught: Taught, name: str) -> Strength | None:
         before = _strength_of(taught, name)

@@ -24,9 +24,10 @@ from .._version import parse_version
 from . import export, keeper, learner
 from .context import Context
 from .earlier import EarlierModels, Entry
-from .head import Consensus
+from .head import Consensus, Head
 from .holds import Holds
 from .labels import RoundLabels, file_of_labels
+from .likeness import Sample
 from .models import fingerprint
 from .outputs import Outputs, Table, is_intact
 from .settings import LearnerSettings
@@ -37,7 +38,7 @@ ShardTable = Callable[[Outputs, int], Table | None]
 """Gives a network's outputs for a shard, or None after it has reported why it cannot."""
 
 _SHARDS_AT_ONCE = 64
-_FACTS_OF_A_HOLD = "measured_since", "inherited_marks", "doubtful_classes", "contradicted_classes"
+_FACTS_OF_A_HOLD = "measured_since", "uncounted_since", "inherited_marks", "doubtful_classes", "contradicted_classes"
 
 
 @contextmanager
@@ -74,12 +75,14 @@ def read_labels(context: Context, shards: Sequence[int], *, skilled_only: bool) 
         )
 
 
-def sum_up(labels: RoundLabels, outputs: Outputs, shard_table: ShardTable, width: int) -> Consensus:
+def sum_up(teaching: Teaching, outputs: Outputs, shard_table: ShardTable, width: int) -> Consensus:
+    labels = teaching.labels
     consensus = Consensus(labels.labelled, width, single_label=labels.exchange.single_label)
     for index, probabilities in labels:
         if (table := shard_table(outputs, labels.shards[index])) is not None:
             readable = table.readable
             consensus.add(index, table.rows[readable], probabilities[readable])
+            teaching.sample = teaching.sample or Sample(labels.shards[index], readable, table.rows[readable])
     return consensus
 
 
@@ -139,14 +142,16 @@ def learn(
     context.refresh_labels(shards)
     context.do("learning from the consensus")
     with read_labels(context, shards, skilled_only=True) as teaching:
-        consensus = sum_up(teaching.labels, outputs, shard_table, features.shape[1])
+        consensus = sum_up(teaching, outputs, shard_table, features.shape[1])
         if not consensus.known.any() and not settings.export.exists():
             return {}
         learnt = dict.fromkeys(("kept", "triage"), learner.from_consensus_alone(features, consensus, x))
 
         def choose(old: keeper.Exported) -> keeper.Choice:
             before = {} if old.logits is None else {**context.record.lesson, **old.notes}
-            renewal = _Renewal(context, teaching, before, by_class=bool(old.heads) and not x.single_label)
+            renewal = _Renewal(
+                context, teaching, before, old.heads.get("triage"), by_class=bool(old.heads) and not x.single_label
+            )
             heads = learnt if renewal.taken.all() else keeper.with_classes(old.heads, learnt, renewal.taken)
             notes = {**renewal.notes, export.ECHO: True} if renewal.taken.any() or old.has_failed else None
             return keeper.Choice(heads, notes, renewal.notes | renewal.facts)
@@ -161,12 +166,20 @@ def learn(
 class _Renewal:
     """Given a model's notes, has its next `notes` and the classes that are `taken` from this round."""
 
-    def __init__(self, context: Context, teaching: Teaching, before: Mapping[str, Any], *, by_class: bool) -> None:
+    def __init__(
+        self,
+        context: Context,
+        teaching: Teaching,
+        before: Mapping[str, Any],
+        head: Head | None = None,
+        *,
+        by_class: bool,
+    ) -> None:
         classes = context.exchange.classes
         labelled = np.asarray(teaching.labels.labelled.any(axis=0))
         was_known = np.isin(classes, before.get("known_classes", []))
         was_borrowed, from_cases = keeper.are_borrowed(before, classes), keeper.from_cases(before, classes)
-        holds = Holds(context, teaching, before, was_borrowed | was_known & ~from_cases)
+        holds = Holds(context, teaching, before, was_borrowed | was_known & ~from_cases, head)
         discredited = holds.discredited
         # With the cases gone, nothing can show that the consensus alone teaches a class as well as they did.
         held = was_known & (holds.held | ~labelled | from_cases) & ~discredited
