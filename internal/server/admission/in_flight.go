@@ -30,6 +30,8 @@ const (
 	siteBurstBytes, exchangeBurstBytes = 4 << 10, 2 << 20
 	// recordBytes is about what an upload costs besides its content.
 	recordBytes = 128
+	// leastBytes is the room that even the smallest upload takes. Below about this size it is the counting that bounds a node's rate.
+	leastBytes = 2 << 10
 )
 
 // inFlightLimit bounds the bytes of the uploads that have been read and not yet answered, and hands them out fairly.
@@ -96,6 +98,7 @@ func newInFlightLimit(limits Limits) *inFlightLimit {
 // A commit frees room for many uploads of each site, but a site asks for only one at a time. So those who are called
 // divide what is free. Otherwise the first to get a processor would take it all.
 func (r *inFlightLimit) take(site *user, bytes int64) {
+	bytes = max(bytes, leastBytes)
 	r.mu.Lock()
 	if site.bytes == 0 {
 		r.users++
@@ -167,6 +170,7 @@ func (r *inFlightLimit) fit(bytes int64) bool {
 
 // free gives back bytes that were taken at the given time.
 func (r *inFlightLimit) free(site *user, bytes int64, taken time.Time) {
+	bytes = max(bytes, leastBytes)
 	held := time.Since(taken)
 	now := taken.Add(held)
 	r.mu.Lock()

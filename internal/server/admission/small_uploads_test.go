@@ -2,14 +2,9 @@ package admission
 
 import (
 	"testing"
-
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestTheRoomCountsWhatASmallUploadCostsBesidesItsContent(t *testing.T) {
-	if knownbug.Expect(t, "REC-12", "small uploads are in flight") {
-		return
-	}
 	const roomBytes, contentBytes = 4 << 20, 55
 	room, site := newInFlightLimit(Limits{MinBytes: roomBytes, MaxBytes: roomBytes}), new(user)
 	admitted := 0
