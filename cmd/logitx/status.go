@@ -24,6 +24,9 @@ const statusWait = 5 * time.Second
 // handshakeWait bounds the look at the nodes' certificates that follows, beyond what the link has needed for the first answer.
 const handshakeWait = time.Second
 
+// silenceWait takes its place for a node that would be counted on. It lets the first packet be lost twice.
+const silenceWait = 3500 * time.Millisecond
+
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "status", Short: "Say whether the cluster is serving, and what it can survive", Args: console.Arguments(0),
@@ -68,20 +71,19 @@ func look(ctx context.Context, c *client.Client) (wire.Status, error) {
 	return c.Status(ctx)
 }
 
-// lookAsAClient counts a node as lost if its certificate or a connection to it is refused here. The other nodes cannot see that.
+// lookAsAClient counts a node as lost if its certificate or a connection to it is refused here, or gets no reply. The other nodes cannot see that.
 func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 	began := time.Now()
 	s, err := look(ctx, c)
 	if err != nil {
 		return s, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeWait+time.Since(began))
-	defer cancel()
+	firstAnswer := time.Since(began)
 	refusals := make([]error, len(s.Nodes))
 	var probes sync.WaitGroup
 	for i, n := range s.Nodes {
 		if n.State != wire.NodeUnreachable {
-			probes.Go(func() { refusals[i] = c.CannotUse(ctx, n.Address) })
+			probes.Go(func() { refusals[i] = probe(ctx, c, n, firstAnswer) })
 		}
 	}
 	probes.Wait()
@@ -89,6 +91,7 @@ func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 	lost := map[string]bool{} // zones, or without zones, nodes
 	for i, n := range s.Nodes {
 		_, isClosed := errors.AsType[*net.OpError](refusals[i])
+		isClosed = isClosed || errors.Is(refusals[i], client.ErrSilent)
 		if refusals[i] != nil && (!isClosed || n.State == wire.NodeHealthy) { // any other node is not counted on, and may have closed its port
 			lost[cmp.Or(n.Zone, n.Name)] = true
 			why := "These credentials do not trust the certificate"
@@ -109,6 +112,17 @@ func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 		s.Summary[0] = fmt.Sprintf("Serving, and %s leads, but not every node can be used from here. Count on surviving %d more failures.", s.Leader, s.Survives)
 	}
 	return s, nil
+}
+
+// probe says why a client cannot use a node, if it cannot.
+func probe(ctx context.Context, c *client.Client, n wire.NodeStatus, firstAnswer time.Duration) error {
+	wait := handshakeWait
+	if n.State == wire.NodeHealthy {
+		wait = silenceWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait+firstAnswer)
+	defer cancel()
+	return c.CannotUse(ctx, n.Address)
 }
 
 // unanswered gives scripts a status of the usual shape when there is none to be had.

@@ -12,10 +12,7 @@ import (
 )
 
 func TestStatusDoesNotCountOnANodeWhosePublicPortDropsPackets(t *testing.T) {
-	d, ok := openBugDesk(t, "OPS-19", "status counts on node3, which no client can reach")
-	if !ok {
-		return
-	}
+	d := newDesk(t)
 	d.foundThree()
 	silent := strings.TrimPrefix(must(config.Load(d.file("node3.json"))).Self().Public, "https://")
 	throughFirewall := func(ctx context.Context, network, address string) (net.Conn, error) {

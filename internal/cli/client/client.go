@@ -114,8 +114,11 @@ func TLSConfig(credentials wire.Credentials) (*tls.Config, error) {
 	return config, err
 }
 
+// ErrSilent is how a firewall that drops packets shows.
+var ErrSilent = errors.New("no reply came in time")
+
 // CannotUse says why the certificate at an address fails to verify, or why no connection can be made to one of the client's own addresses.
-// It sends no token, and gives nil for any other outcome, such as silence.
+// Silence there until the deadline of ctx is ErrSilent. It sends no token, and gives nil for any other outcome.
 func (c *Client) CannotUse(ctx context.Context, address string) error {
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, address+"/healthz", nil)
 	if err == nil {
@@ -127,7 +130,13 @@ func (c *Client) CannotUse(ctx context.Context, address string) error {
 	if refused, ok := errors.AsType[revokedError](err); ok {
 		return refused
 	}
-	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" && !failed.Timeout() && slices.Contains(c.credentials.Addresses, address) {
+	if !slices.Contains(c.credentials.Addresses, address) {
+		return nil
+	}
+	if failed, ok := errors.AsType[net.Error](err); ok && failed.Timeout() {
+		return ErrSilent
+	}
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
 		return failed
 	}
 	return nil
