@@ -8,14 +8,10 @@ import (
 
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/api"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestARequestThatIsInAHungReadIsServedFromAPeersCopy(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "REC-9", "the request waits for as long as the disk hangs") {
-		return
-	}
 	const promised = 3 * time.Second
 	nodes := startNodes(t, 3, node.ListThresholds{})
 	c := newCrowd(nodes[0], 1, 1, oneValue)

@@ -36,6 +36,8 @@ type Batch struct {
 	entries   []entry
 	records   [][]byte // those that are mapped
 	loans     []loan
+	// fromFiles, if not nil, has the memory of the contents that were read from files.
+	fromFiles *Batch
 	// memory is in use up to its length.
 	memory []byte
 }
@@ -57,7 +59,7 @@ func newBatch(count int) *Batch {
 	return b
 }
 
-// ReadBatch is ViewEarly for several payloads. It returns the indices of those that this node cannot give.
+// ReadBatch is ViewPromptly for several payloads. It returns the indices of those that this node cannot give.
 // What has been preloaded, if anything, must be for the same digests. The caller must release the batch.
 func (s *Store) ReadBatch(digests []wire.Digest, preloaded Preloaded) (b *Batch, lacking []int) {
 	b = newBatch(len(digests))
@@ -70,12 +72,28 @@ func (s *Store) ReadBatch(digests []wire.Digest, preloaded Preloaded) (b *Batch,
 			b.contents[r.index], b.checksums[r.index] = content, sum
 		}
 	}
+	return b, s.readFiles(b, digests)
+}
+
+// readFiles obtains what a batch still lacks, and returns the indices of the payloads that it could not.
+func (s *Store) readFiles(b *Batch, digests []wire.Digest) (lacking []int) {
+	var wanted []wire.Digest
 	for i, d := range digests {
-		if b.contents[i] == nil && s.readInto(b, i, d) != nil {
-			lacking = append(lacking, i)
+		if b.contents[i] == nil {
+			lacking, wanted = append(lacking, i), append(wanted, d)
 		}
 	}
-	return b, lacking
+	if len(wanted) > 0 {
+		b.fromFiles = s.readAside(wanted)
+	}
+	if b.fromFiles == nil {
+		return lacking
+	}
+	b.Seeks += b.fromFiles.Seeks
+	for at, i := range lacking {
+		b.contents[i], b.checksums[i] = b.fromFiles.contents[at], b.fromFiles.checksums[at]
+	}
+	return slices.DeleteFunc(lacking, func(i int) bool { return b.contents[i] != nil })
 }
 
 // Set copies a content. It tests the digest once more, since a bit may have flipped between its unpacking and its checksum.
@@ -101,6 +119,10 @@ func (b *Batch) Use(use func([]wire.Content)) (intact bool) {
 
 // Release lets others use the memory of the contents.
 func (b *Batch) Release() {
+	if b.fromFiles != nil {
+		b.fromFiles.Release()
+		b.fromFiles = nil
+	}
 	for _, l := range b.loans {
 		l.end()
 	}

@@ -7,7 +7,11 @@ State: fixed.
 **Cause.** Only writes and syncs could make a node slow.
 
 **Fix.** A read that has been outstanding for 2 s counts too. The node then advises its clients to leave, gives up the lead, and is passed over by its peers.
+That verdict takes a little over 3 s, and did not help a request that was already in such a read. So files of payloads are now read on another goroutine, which the request leaves behind after half a second without progress.
+It then takes the payloads from a peer, as later requests do at once until that read has ended. If no peer has them, it waits for its own disk after all.
 
-**What remains.** The verdict comes a little over 3 s after the first read hangs. A request that is already in that read still waits for it. `TestARequestThatIsInAHungReadIsServedFromAPeersCopy` shows that wait, and is expected to fail.
+**Cost.** A batch of payloads that is not in locked memory changes goroutines twice, and the scheduler does not charge its reading to the token.
 
-**Test.** `TestAReadThatHangsOnOneFileIsTrouble`. What a slow node does has tests of its own; only the independent check ran the two together.
+**What remains.** Only reads of payloads can be left behind. A lookup that hangs in the archive of receipts still waits, and its site leaves once the node is slow.
+
+**Tests.** `TestARequestThatIsInAHungReadIsServedFromAPeersCopy` and `TestAReadThatHangsOnOneFileIsTrouble`. What a slow node does has tests of its own; only the independent check ran the two together.

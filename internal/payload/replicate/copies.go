@@ -81,6 +81,10 @@ func New(self string, store *payload.Store, network *peer.Network, cluster Clust
 	network.Handle(inquiryService, c.serveInquiry)
 	c.background.Go(c.watch)
 	c.background.Go(c.repair)
+	store.SetHasPeers(func() bool {
+		m := cluster.Membership()
+		return m != nil && len(m.Members) > 1
+	})
 	return c
 }
 

@@ -29,7 +29,7 @@ const viewHedgeAfter = 150 * time.Millisecond
 func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int, data []byte)) error {
 	var wanted []int
 	for i := range items {
-		if !c.viewHere(items, i, use) {
+		if c.store.ViewPromptly(items[i].Digest, func(data []byte) { use(i, data) }) != nil {
 			wanted = append(wanted, i)
 		}
 	}
@@ -42,8 +42,13 @@ func (c *Copies) ViewFromPeers(ctx context.Context, items []payload.Item, wanted
 		return nil
 	}
 	wanted, err := c.gather(ctx, items, wanted, forReader, unpacking(use))
-	// They may have arrived meanwhile.
-	if wanted = slices.DeleteFunc(wanted, func(i int) bool { return c.viewHere(items, i, use) }); len(wanted) > 0 {
+	// They may have arrived meanwhile. And with no other copy to be had, a slow disk is worth waiting for.
+	view := c.store.ViewEarly
+	if ctx.Err() != nil {
+		view = c.store.ViewPromptly
+	}
+	wanted = slices.DeleteFunc(wanted, func(i int) bool { return view(items[i].Digest, func(data []byte) { use(i, data) }) == nil })
+	if len(wanted) > 0 {
 		if errors.Is(err, payload.ErrMissing) && slices.ContainsFunc(wanted, func(i int) bool { return !c.store.Lacks(items[i].Digest) }) {
 			err = fmt.Errorf("%w: %w", ErrUnreachable, payload.ErrUnreadable) // this node's own copy may be intact
 		}
@@ -51,11 +56,6 @@ func (c *Copies) ViewFromPeers(ctx context.Context, items []payload.Item, wanted
 		return fmt.Errorf("fetching %d payloads of shard %d: %w", len(wanted), items[wanted[0]].Group, err)
 	}
 	return nil
-}
-
-// viewHere also finds a payload that still waits for its sync, as many do on the node that is not part of the quickest majority.
-func (c *Copies) viewHere(items []payload.Item, i int, use func(int, []byte)) bool {
-	return c.store.ViewEarly(items[i].Digest, func(data []byte) { use(i, data) }) == nil
 }
 
 // Owner is a peer that is better placed than this node to read a group, and that is there; or nil. If this node
