@@ -92,7 +92,7 @@ func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 	for i, n := range s.Nodes {
 		_, isClosed := errors.AsType[*net.OpError](refusals[i])
 		isClosed = isClosed || errors.Is(refusals[i], client.ErrSilent)
-		if refusals[i] != nil && (!isClosed || n.State == wire.NodeHealthy) { // any other node is not counted on, and may have closed its port
+		if refusals[i] != nil && (!isClosed || n.Serves()) { // any other node is not counted on, and may have closed its port
 			lost[cmp.Or(n.Zone, n.Name)] = true
 			why := "These credentials do not trust the certificate"
 			if isClosed {
@@ -117,7 +117,7 @@ func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 // probe says why a client cannot use a node, if it cannot.
 func probe(ctx context.Context, c *client.Client, n wire.NodeStatus, firstAnswer time.Duration) error {
 	wait := handshakeWait
-	if n.State == wire.NodeHealthy {
+	if n.Serves() {
 		wait = silenceWait
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait+firstAnswer)
