@@ -72,7 +72,7 @@ throughout the default staleness bound. Stale ones are dropped, so an ordinary s
 What remains:
 
 - A model that the cluster never heard of is new to it. "Made, imaged, wiped, another sent, restored" and "another sent, wiped, made" leave the
-  same spool and the same cluster, so only a clock could tell them apart.
+  same spool and the same cluster, so only a clock can tell them apart. From level 2 [one does](bugs/KNOWN-B11-unsent-model-of-an-old-image.md).
 - Past the 1,024, new work made offline after a restore can be refused. An old model that had been raised, and 1,024 raised since,
   can be told `superseded` or `stale` where it had a receipt.
 

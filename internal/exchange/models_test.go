@@ -134,8 +134,8 @@ func TestOneRequestCannotUseUpASitesRevisions(t *testing.T) {
 }
 
 // An image was taken with a model that the cluster never heard of. Another disk sent a later model of that generation,
-// and the image is restored.
-func TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration(t *testing.T) {
+// and the image is restored. The client is of release 0.2, and does not say when a model was made.
+func TestAnEarlierClientsImageReplacesNoLaterModelOfItsGeneration(t *testing.T) {
 	if knownbug.Expect(t, "KNOWN-B11", "the old model has revision") {
 		return
 	}

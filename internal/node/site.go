@@ -26,6 +26,10 @@ func (n *Node) NumberModels(c Caller, models wire.Models) (wire.Numbering, error
 	n.Machine.View(func(s *exchange.State) {
 		command.Models.AboveIsParent = models.AboveIsParent && s.Level >= wire.Level1
 		isRestored := s.Level >= wire.Level2 && s.Incarnation != 0
+		if s.Level < wire.Level2 {
+			command.Models.Made = nil
+			command.Models.AskedAtMs = 0
+		}
 		command.AreNew = isRestored && !mayBeRepeated
 		command.AboveMuted = isRestored
 	})

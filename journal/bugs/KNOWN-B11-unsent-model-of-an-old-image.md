@@ -1,15 +1,29 @@
-# KNOWN-B11. An unsent model in a restored image replaces the site's later work
+# KNOWN-B11. An unsent model in a restored image replaced the site's later work
 
-State: fixed at level 1, but for models of one generation.
+State: fixed at level 2.
+
+**Found by** an independent check of sites.
 
 **How it showed.** An image of a site's disk was taken with a model of which the cluster never heard. Another disk then sent a later model. Once the image was restored, its model got the higher revision.
 
-**Cause.** The cluster puts a model in order when it first hears of it.
+**Cause.** The cluster put a model in order when it first heard of it.
 
-**Fix.** A model whose parent is not the site's newest replaces no upload of a later generation. It still counts on other shards. New work with an older generation counts too, if its parent is the newest.
+**Fix.** At level 1, a model whose parent is not the newest replaces no upload of a later generation. That left models of one generation, and caused [L-45](L-45-reimaged-boxs-new-model-yields.md).
+It also failed whenever the other model had the count of the parent and a higher tag.
 
-Within one generation no fix is right in every case. A model that was really made last, on a disk that was offline meanwhile, leaves the same spool and the same cluster ([the working](../spool-and-revisions.md)). Both models are then equally fresh.
+An old model and new offline work leave the same spool and the same cluster, but for the time. So the client now notes when it made each model, and the highest revision that it had heard of.
+A model whose disk missed later work is new only if either shows that. Otherwise it gets `superseded`, with the remedy, wherever that work has an upload of the same or a later generation.
 
-**Cost.** A re-imaged box that makes a model before it connects dates it by its credentials, and that model now yields to the site's later work.
+| option | why not, or why |
+| --- | --- |
+| Refuse every such model until the site confirms it | Each wiped box, and each job with a fresh spool, would lose its offline work. |
+| Compare the times of the two models | A board with no clock would date the later work at 1970, and lose it in silence. |
+| Compare the age of the model with that of the last numbering | A clock that stood still in the image makes an old model young. |
+| **The earlier of its time and its age, against the clock of the cluster** | A wrong clock then gives a refusal, and not a silent loss. |
 
-**Test.** `TestAnUnsentModelOfAnOldImageReplacesNoLaterOne`, and `TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration`, which is expected to fail.
+The first build compared a model only with the last one that was not in doubt. With a slow clock the later work was in doubt too, and was still replaced.
+
+**Cost.** Two parameters of `POST X/models`, and two columns in the spool. A wiped box whose clock is behind must connect before it makes a model.
+A clock that was ahead when the model was made, and has since been set back, can still mislead. Clients of 0.1 and 0.2 give no time, so for them the two cases still look the same, and the rule of level 1 stays.
+
+**Test.** `TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration` and `test_reimaged.py`. `TestAnEarlierClientsImageReplacesNoLaterModelOfItsGeneration` is expected to fail.

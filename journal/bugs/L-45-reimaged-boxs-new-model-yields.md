@@ -1,13 +1,13 @@
-# L-45. A re-imaged box's new model yields to its older work
+# L-45. A re-imaged box's new model yielded to its older work
 
-State: open.
+State: fixed at level 2.
 
 **Found by** a reading of the fix of KNOWN-B11.
 
-**How it showed.** A box loses its spool, and makes a model before it connects. On a shard where the site has an upload of a later generation than its credentials name, the new one gets `superseded`.
+**How it showed.** A box lost its spool, and made a model before it connected. On a shard where the site had an upload of a later generation than its credentials name, the new one got `superseded`.
 
-**Cause.** Offline, the box dates the model by its credentials. To the cluster it looks like an unsent model of an old image, which must not replace later work.
+**Cause.** Offline, the box dates the model by its credentials. To the cluster it looked like an unsent model of an old image.
 
-**Fix.** None was built. Connect the box before it makes a model.
+**Fix.** The model says when it was made, [which tells the two apart](KNOWN-B11-unsent-model-of-an-old-image.md). It keeps the generation that it was given, so it is still `stale` if the credentials are older than the bound.
 
-**Test.** `test_a_reimaged_boxs_offline_model_replaces_its_older_work`, which is expected to fail.
+**Test.** `test_a_reimaged_boxs_offline_model_replaces_its_older_work`.

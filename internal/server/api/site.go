@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
@@ -23,6 +24,12 @@ func (a *API) models(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 		return err
 	}
 	models.AboveIsParent = r.URL.Query().Get("parent") == "above"
+	models.AskedAtMs = time.Now().UnixMilli()
+	made, refusal := wire.ParseMade(r.URL.Query().Get("made"), r.URL.Query().Get("clock_ms"), models.AskedAtMs)
+	if refusal != nil {
+		return refusal
+	}
+	models.Made = made
 	numbering, err := a.node.NumberModels(c, models)
 	return reply(w, numbering, err)
 }

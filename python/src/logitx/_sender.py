@@ -235,7 +235,8 @@ class Sender:
         """Has the cluster settle their revisions. Its answer also has the site's status."""
         models = [_declaration(m, m["revision"]) for m in unfixed]
         asked = {"above": self._backlog.highest_fixed(), "models": models}
-        answer = self._link.ask("POST", "/models", params={"parent": "above"}, json=asked).json()
+        params = {"parent": "above", "made": ",".join(map(_made, unfixed)), "clock_ms": time.time_ns() // 1_000_000}
+        answer = self._link.ask("POST", "/models", params=params, json=asked).json()
         self._backlog.fix(zip(unfixed, answer["models"], strict=True))
         return answer
 
@@ -431,6 +432,12 @@ def _in_view_of(verdict: Verdict, answer: dict[str, Any]) -> dict[str, Any]:
 def _is_level_0(standing: dict[str, Any]) -> bool:
     """Such a cluster does not hear what uploads were made for, so the site has to see to that."""
     return "generation_proof" not in standing
+
+
+def _made(model: sqlite3.Row) -> str:
+    """What tells a re-imaged box's new work from an old image's. An earlier release did not note it."""
+    facts = model["knew"], model["made_at_ms"]
+    return "{}-{}".format(*facts) if all(fact is not None and 0 <= fact < 2**53 for fact in facts) else "0-0"
 
 
 def _declaration(model: sqlite3.Row, provisional: int) -> dict[str, Any]:

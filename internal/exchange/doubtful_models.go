@@ -1,0 +1,56 @@
+package exchange
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// Doubtful is a model that may be older than some with lower revisions: those above Knew, up to its Rival.
+// It does not even replace their uploads of its own generation.
+type Doubtful struct {
+	Revision, Knew uint64
+	// Rival is the last model of another disk.
+	Rival Numbering
+}
+
+// Numbering says when a revision was given, as a Unix time.
+type Numbering struct {
+	Revision uint64
+	AtMs     int64
+}
+
+func (n Numbering) cameBefore(made wire.Made) bool {
+	return made.Knew >= n.Revision || made.AtMs > n.AtMs
+}
+
+// countOf is the same for a model's revision, and for those under which it sends a lost upload again.
+func countOf(revision uint64) uint64 { return revision / wire.RevisionTags }
+
+// numberingOf is empty if the site chose its highest revision by itself, or was given it below level 2.
+func (ms *Models) numberingOf(highest uint64) Numbering {
+	if countOf(highest) > countOf(ms.Last.Revision) {
+		return Numbering{}
+	}
+	return ms.Last
+}
+
+func (ms *Models) doubtful(revision uint64) (_ Doubtful, found bool) {
+	i, found := slices.BinarySearchFunc(ms.Doubtful, countOf(revision), func(d Doubtful, count uint64) int {
+		return cmp.Compare(countOf(d.Revision), count)
+	})
+	if !found {
+		return Doubtful{}, false
+	}
+	return ms.Doubtful[i], true
+}
+
+// mayBeOlder says whether the model of a revision may have been made before that of a lower one.
+func (ms *Models) mayBeOlder(revision, lower uint64) bool {
+	if !ms.hasBranched(revision) { // first, since only then has the upload had these lists' checksum tested
+		return false
+	}
+	d, found := ms.doubtful(revision)
+	return found && countOf(d.Knew) < countOf(lower) && countOf(lower) <= countOf(d.Rival.Revision)
+}
