@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +49,43 @@ func TestAnErasedUploadLeavesTheDiskHoweverTheNodeLearnsOfIt(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestAnErasureReachesPayloadsFromBeforeAnOverridePutTheClockBack(t *testing.T) {
+	for _, order := range []string{"erase join", "join erase", "join restart erase"} {
+		t.Run(order, func(t *testing.T) {
+			t.Parallel()
+			r := newErasureRig(t, wire.Level2)
+			restart := func() {
+				must(0, r.payloads.Close())
+				r.payloads = must(payload.Open(vfs.Default, r.dir, payload.Options{Log: slog.New(slog.DiscardHandler)}))
+				r.uses.counting.Wait()
+				r.uses.payloads = r.payloads
+				r.restoreOwnSnapshot()
+			}
+			must(0, r.payloads.Put(r.items, uint64(24*time.Hour.Milliseconds())))
+			r.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 5}})
+			restart()
+			files := must(filepath.Glob(r.dir + "/*"))
+			for step := range strings.FieldsSeq(order) {
+				switch step {
+				case "erase":
+					r.administer(t, withdrawAnn(true))
+				case "join":
+					r.NoteCaughtUp()
+				case "restart":
+					for deadline := time.Now().Add(time.Minute); slices.ContainsFunc(files, r.holdsErasedUpload); time.Sleep(10 * time.Millisecond) {
+						if time.Now().After(deadline) {
+							t.Fatal("the files were not written again")
+						}
+					}
+					restart()
+				}
+				r.passAMinute()
+			}
+			r.awaitErasure(t)
+		})
 	}
 }
 
@@ -96,10 +134,12 @@ func (r *erasureRig) passAMinute() {
 }
 
 func (r *erasureRig) hasErasedUpload() bool {
-	return slices.ContainsFunc(must(filepath.Glob(r.dir+"/*")), func(path string) bool {
-		content, _ := os.ReadFile(path) // it may have just been removed
-		return bytes.Contains(content, r.items[0].Data)
-	})
+	return slices.ContainsFunc(must(filepath.Glob(r.dir+"/*")), r.holdsErasedUpload)
+}
+
+func (r *erasureRig) holdsErasedUpload(path string) bool {
+	content, _ := os.ReadFile(path) // it may have just been removed
+	return bytes.Contains(content, r.items[0].Data)
 }
 
 func (r *erasureRig) awaitErasure(t *testing.T) {

@@ -64,6 +64,8 @@ type Machine struct {
 
 	clock  atomic.Pointer[Clock]
 	resets atomic.Uint64
+	// hasCaughtUp is true from NoteCaughtUp until the next Apply.
+	hasCaughtUp atomic.Bool
 	// savingExpired counts the expired slots of the latest save.
 	savingExpired atomic.Int64
 	size          atomic.Pointer[state.Size]
@@ -262,6 +264,9 @@ func (m *Machine) Replaying(last uint64) { m.uses.holdBack(last) }
 // ReplayEndsAt implements ledger.Machine.
 func (m *Machine) ReplayEndsAt(last uint64) { m.uses.moveHold(last) }
 
+// NoteCaughtUp says that the state has been current since the node started, so that no stamp from before can rightly be ahead of its clock.
+func (m *Machine) NoteCaughtUp() { m.hasCaughtUp.Store(true) }
+
 // Apply implements ledger.Machine. An entry's result is an exchange.Outcome.
 func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	commands := make([]exchange.Command, len(entries))
@@ -314,6 +319,9 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 		panic(err) // the ledger has just encoded it
 	}
 	m.uses.add(usesAt{uses: uses, first: first, last: mark.Index, cutoffMs: st.CutoffMs(), erasedBeforeMs: erasedBeforeMs}, st, members)
+	if m.hasCaughtUp.Swap(false) && st.Incarnation != 0 && m.uses.payloads.LowerStamps(st.ClockMs) {
+		m.uses.recount(st, mark.Index, members)
+	}
 	if unsaved > maxUnsaved+int(m.savingExpired.Load())/expiredPerUnsaved {
 		_ = m.Saved(func(*state.Store) error { return nil }) // as in Run
 	}

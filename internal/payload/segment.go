@@ -37,6 +37,8 @@ type segment struct {
 	faulty atomic.Int32
 	// suspicions counts the reasons to think that the file has erased payloads: see erase.go.
 	suspicions atomic.Uint32
+	// hasLoweredStamps says that the table has earlier stamps than the file: see restamp.go.
+	hasLoweredStamps atomic.Bool
 	// coldness is how many more quick reads it takes until the segment is no longer cold: see inTurn.
 	coldness atomic.Int32
 	// coldReads has a token for each of its reads that is in the store's queue or beyond it.
