@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -87,6 +89,24 @@ func TestAnErasureReachesPayloadsFromBeforeAnOverridePutTheClockBack(t *testing.
 			r.awaitErasure(t)
 		})
 	}
+}
+
+func TestAnErasureReachesShardsThatWereHandedOver(t *testing.T) {
+	r := newErasureRig(t, wire.Level2)
+	r.administer(t, exchange.AdminOp{Exchange: "x", Change: &wire.ExchangeChange{PayloadRetention: wire.Duration(time.Hour)}})
+	var founders []ledger.Member
+	for i, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		founders = append(founders, ledger.Member{Name: name, Peer: name, Zone: []string{"x", "y", "z"}[i%3]})
+	}
+	r.members = must(ledger.Change{Verb: ledger.Remove, Node: ledger.Member{Name: "a"}}.Apply(roster.Found(founders)))
+	for range 2 {
+		r.members = r.members.Move(func(ledger.Member) bool { return true })
+	}
+	r.passAMinute()
+	r.administer(t, withdrawAnn(true))
+	r.passAMinute()
+	r.items = r.items[:1]
+	r.awaitErasure(t)
 }
 
 // erasureRig has one upload in exchange x, and 19 in exchange y.

@@ -59,7 +59,8 @@ func (q *uses) withShare(u usesAt, st *exchange.State, members *ledger.Membershi
 	u.held = q.members.HeldBy(q.self)
 	q.members = members
 	if held := members.HeldBy(q.self); held != u.held {
-		gained, lost, untilMs := held.Without(u.held), u.held.Without(held), max(st.KeptUntilMs(), 1)
+		// What is lost dies at once, as at a restart, since no later erasure would release it here.
+		gained, lost, untilMs := held.Without(u.held), u.held.Without(held), max(st.ClockMs, 1)
 		u.shifted = make([]exchange.Rows[exchange.Use], parallel.Workers())
 		st.EachUseOf(func(shard uint32) bool { return lost.Has(shard) || gained.Has(shard) }, len(u.shifted), func(worker int, use exchange.Use) {
 			if lost.Has(use.Shard) {

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // finishErasure is settle, as if a long time passed between the segments too.
@@ -83,5 +85,28 @@ func TestAnErasedPayloadLeavesTheEndOfAReusedFile(t *testing.T) {
 	requireHas(t, s, true, fresh)
 	if isInAFile(t, fs, erased[39]) {
 		t.Error("it is still there")
+	}
+}
+
+func TestAnErasedFileThatCouldNotBeRemovedIsTriedAgain(t *testing.T) {
+	var failing atomic.Bool
+	fs := vfs.NewMem()
+	s := openStill(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && failing.Load() {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))
+	items := newItems(20, 1000)
+	must(t, s.Put(items, 1))
+	recount(s, 0, items[1:]...)
+	s.Erase(5)
+	s.Collect(6)
+	for _, fails := range []bool{true, false} {
+		failing.Store(fails)
+		s.finishErasure()
+		if isInAFile(t, fs, items[0]) != fails {
+			t.Errorf("whether removals fail is %t, and the opposite holds of the erased payload being in a file", fails)
+		}
 	}
 }

@@ -6,21 +6,16 @@ package payload
 // LowerStamps gives the present time to the payloads that were found at Open with a later one. nowMs must be from a state
 // that has been current since Open. If it returns true, nothing is reclaimed until the next Recount. It is for the same goroutine.
 func (s *Store) LowerStamps(nowMs uint64) (lowered bool) {
-	for _, g := range s.segments.all() {
-		if g.createdAt.IsZero() && g.newest > nowMs {
-			s.counted.Store(false)
-			g.hasLoweredStamps.Store(true)
-			g.keep.Store(nowMs)
-			lowered = true
-		}
-	}
-	if !lowered {
+	if s.newestAtOpen <= nowMs {
 		return false
 	}
+	s.counted.Store(false)
+	s.keptUntil.Store(nowMs) // for a reclaim that is under way
 	s.table.each(func(p *part) {
 		for _, e := range p.entries.all() {
-			if e.segment != 0 && e.stamp > nowMs && s.segments.get(e.segment).hasLoweredStamps.Load() {
+			if e.segment != 0 && e.stamp > nowMs {
 				e.stamp, e.keep = nowMs, nowMs
+				s.segments.get(e.segment).hasLoweredStamps.Store(true)
 			}
 		}
 	})

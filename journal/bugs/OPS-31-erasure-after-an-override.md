@@ -2,7 +2,7 @@
 
 State: fixed.
 
-**How it showed.** An independent check overrode at a node that had been down for a minute. Another node joined with its payloads kept, as the guide says. It still had all of an erased site's uploads after 130 s and a restart.
+**How it showed.** An independent check overrode at a node that had been down for a minute. Another node joined with its payloads kept, as the guide says. It still had all of an erased site's uploads after 130 s and a restart. Another check found the same, as REC-23.
 
 **Cause.** The override put the ledger's clock back, so those payloads' stamps were later than the erasure.
 
