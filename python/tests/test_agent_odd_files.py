@@ -185,7 +185,7 @@ def test_a_lossless_jpeg_that_stops_halfway_is_refused(tmp_path: Path) -> None:
         items.load(path, Preprocess())
 
 
-@pytest.mark.parametrize(("name", "sign"), [("-aVR", -1), ("ECG_-aVR", -1), ("ECG-aVR", 1)])
+@pytest.mark.parametrize(("name", "sign"), [("-aVR", -1), ("ECG_-aVR", -1), ("ECG-aVR", 1), ("aVR-", -1)])
 def test_an_inverted_lead_gets_the_sign_that_is_asked_for(tmp_path: Path, name: str, sign: int) -> None:
     path = write_record(tmp_path / "a.hea", leads=f"II {name}")
     read = items.load(path, Preprocess(leads=("aVR", "-aVR")))
@@ -209,6 +209,29 @@ def test_a_gain_that_is_malformed_or_unknown_is_refused(tmp_path: Path, gain: st
     path.write_text(path.read_text().replace("1000/mV", gain))
     with pytest.raises(UnreadableError, match=r"gain|signal line"):
         items.load(path, Preprocess())
+
+
+@pytest.mark.parametrize("rate", ["1.000000e+02", "1,00"])
+def test_a_rate_is_never_read_in_part(tmp_path: Path, rate: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    path = write_record(tmp_path / "a.hea", hz=1)
+    as_on_python_3_10 = records._headers(path)
+    monkeypatch.setattr(records, "_headers", lambda _: as_on_python_3_10)
+    path.write_text(path.read_text().replace("2 1 200", f"2 {rate} 200"))
+    with pytest.raises(UnreadableError, match="its rate"):
+        items.load(path, Preprocess(rate_hz=100))
+
+
+def test_a_signal_may_end_in_zeros_or_have_a_wrong_checksum_but_not_both(tmp_path: Path) -> None:
+    def load(signal: Any, summed: Any) -> Any:
+        path = write_record(tmp_path / "a.hea", signal, "II", "mV")
+        path.write_text(path.read_text().replace("0 0 II", f"{int(np.rint(summed * 1000).sum())} 0 II"))
+        return items.load(path, Preprocess())
+
+    whole, cut = SIGNAL[:, :1], SIGNAL[:, :1] * (np.arange(200)[:, None] < 120)
+    assert load(cut, cut) == pytest.approx(cut.T, abs=1e-3)
+    assert load(whole, cut) == pytest.approx(whole.T, abs=1e-3)
+    with pytest.raises(UnreadableError, match="checksum"):
+        load(cut, whole)
 
 
 def test_a_models_yes_or_no_answers_are_not_taken_for_probabilities(tmp_path: Path) -> None:

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -90,7 +91,7 @@ func formOf(root, item string) recordForm {
 	}
 	framesHz := float64(defaultRateHz)
 	if len(lines[0]) > 2 {
-		framesHz = leadingNumber(lines[0][2], defaultRateHz)
+		framesHz = numberBefore(lines[0][2], "/(", defaultRateHz)
 	}
 	signals := lines[1:]
 	if strings.Contains(lines[0][0], "/") { // the first segment has the layout
@@ -104,15 +105,15 @@ func formOf(root, item string) recordForm {
 	for _, fields := range signals {
 		_, perFrame, _ := strings.Cut(fields[min(1, len(fields)-1)], "x")
 		form.Leads = append(form.Leads, strings.Join(fields[min(leadField, len(fields)):], " "))
-		form.RatesHz = append(form.RatesHz, framesHz*leadingNumber(perFrame, 1))
+		form.RatesHz = append(form.RatesHz, framesHz*numberBefore(perFrame, ":+", 1))
 	}
 	return form
 }
 
-// leadingNumber reads the 500 of "500/1000(0)".
-func leadingNumber(field string, otherwise float64) float64 {
-	digits := strings.TrimSuffix(field, strings.TrimLeft(field, "0123456789."))
-	if number, err := strconv.ParseFloat(digits, 32); err == nil {
+// numberBefore reads a field up to the first of these marks.
+func numberBefore(field, marks string, otherwise float64) float64 {
+	end := strings.IndexAny(field+marks, marks)
+	if number, err := strconv.ParseFloat(field[:end], 64); err == nil && 0 < number && number < math.MaxFloat32 {
 		return number
 	}
 	return otherwise

@@ -63,7 +63,7 @@ class Addresses:
         """A site that was given a tunnel or a gateway, and not a node's own address, keeps to it."""
         with self._lock:
             has_moved = set(told) != set(self._enrolled)
-            is_news = set(told) != set(self.current) or (has_moved and cluster != self._cluster)
+            is_news = list(told) != self.current or (has_moved and cluster != self._cluster)
             if asked not in told or not is_news or not _are_https(told):
                 return
             self.current = list(told)

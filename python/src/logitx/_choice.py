@@ -15,6 +15,18 @@ _SILENT_S = 15.0
 """How long a node that has let another answer first counts as slow, unless it answers after all."""
 _FIRST_AWAY_S, _LONGEST_AWAY_S = 4.0, 64.0
 """How long to stay away before looking whether the home node is well again. Each look costs a handshake."""
+_FEWEST_WITH_ZONES = 6
+"""A cluster has three zones or five. In a smaller one, no zone has more nodes than a link allows to fail anyway."""
+
+
+def _in_other_zones(node: str, nodes: list[str]) -> list[str]:
+    """A site is not told the zones. But the cluster lists its nodes zone by zone, and credentials so or in turns."""
+    count = len(nodes)
+    if count < _FEWEST_WITH_ZONES or node not in nodes:
+        return []
+    far = [step for step in range(count) if count <= 3 * step <= 2 * count]
+    far = [step for step in far if all(count % zones or step % zones for zones in (3, 5))]
+    return [nodes[(nodes.index(node) + step) % count] for step in far]
 
 
 class Choice:
@@ -32,13 +44,18 @@ class Choice:
         self.node = self._home
 
     def in_order(self, first: str) -> list[str]:
-        """Every address once. Each link has its own order, so the sites of a failed node spread over all the rest."""
+        """Every address once. Each link has its own order, so the sites of a failed node spread over others.
+
+        The second is in another zone than the first, since a whole zone can fall silent.
+        """
         current = self._addresses.current
 
         def rank(node: str) -> tuple[bool, bool, int]:
             return node not in current, self.is_slow(node), hash((self._salt, node))
 
-        return [first, *sorted(self._addresses.beginning_with(first)[1:], key=rank)]
+        others = sorted(self._addresses.beginning_with(first)[1:], key=rank)
+        elsewhere = [node for node in _in_other_zones(first, current) if not self.is_slow(node)]
+        return list(dict.fromkeys([first, *sorted(elsewhere, key=rank)[:1], *others]))
 
     def is_slow(self, node: str) -> bool:
         return time.monotonic() < self._slow_until.get(node, 0.0)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import itertools
 import json
+import math
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -33,7 +34,10 @@ _NO_VOLTAGE = re.compile(
 _NO_UNIT = re.compile(r"nu|a\.?u\.?|adu|none|n/?a|\?")
 """So are these, except in a lead of an ECG, whose size matters."""
 _ECG_LEAD = re.compile(r"(?:ECG|EKG|LEAD)?(?:D|ML)?(I{1,3}|AV[RLF]|V[1-9]R?)")
-_GAIN = re.compile(r"([-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)(?:\(-?\d*\)[^/]*)?(?:/.*)?")
+_NUMBER = r"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?"
+_BLOCK_BYTES = 4096
+_LEAST_FILLED = 0.9
+_GAIN = re.compile(rf"({_NUMBER})(?:\(-?\d*\)[^/]*)?(?:/.*)?")
 _NO_FILE = "~"
 FORMS = f"{FOLDER}/record-forms.json"
 """Where `manifest build` lists one record of each form, if the reference set has several."""
@@ -51,7 +55,11 @@ def is_record(path: Path) -> bool:
 
 def read(path: Path, preprocess: Preprocess) -> Floats:
     """Gives leads x samples, with voltages in millivolts."""
-    headers = _headers(path).values()
+    by_file = _headers(path)
+    headers = by_file.values()
+    for file, header in by_file.items():
+        _check_rate(file, header)
+        _check_is_whole(file, header)
     per_frame = _samples_per_frame(headers, None)
     # By default wfdb gives the mean of each frame's samples.
     record = need("wfdb", "wfdb", f"Reading {path}").rdrecord(str(path.with_suffix("")), smooth_frames=per_frame == 1)
@@ -98,8 +106,8 @@ def _plain(lead: str) -> str:
 
 
 def _sign(lead: str) -> int:
-    """The Cabrera layout has -aVR. The hyphen of ECG-II is no minus."""
-    return -1 if re.search(r"^\s*[-\u2212\u2013]|[ _][-\u2212\u2013]\w", lead) else 1
+    """The Cabrera layout has -aVR, or aVR-. The hyphen of ECG-II is no minus."""
+    return -1 if re.search(r"^\s*[-\u2212\u2013]|[ _(][-\u2212\u2013]\w|\w\s*[-\u2212\u2013]\s*$", lead) else 1
 
 
 def _samples_per_frame(headers: Iterable[Any], used: Sequence[str] | None) -> int:
@@ -112,11 +120,40 @@ def _samples_per_frame(headers: Iterable[Any], used: Sequence[str] | None) -> in
     return most
 
 
+def _lines(header: Path) -> list[list[str]]:
+    """The fields of each that is no comment."""
+    lines = (line.split() for line in header.read_text("utf-8-sig", "replace").splitlines())
+    return [fields for fields in lines if fields and not fields[0].startswith("#")]
+
+
+def _check_rate(file: Path, header: Any) -> None:
+    """Before Python 3.11 wfdb reads only the first digits of a rate, and so takes 5e2 for 5."""
+    for field in _lines(file)[0][2:3]:
+        rate = re.fullmatch(rf"({_NUMBER})(?:[/(].*)?", field)
+        if not rate or not math.isclose(float(rate[1]), header.fs, rel_tol=1e-6):
+            raise ValueError(f"its rate {field!r:.40} is not written as in 500 or 128.5")
+
+
+def _check_is_whole(file: Path, header: Any) -> None:
+    """A copy that was cut short can leave zeros. Many sound records have wrong checksums, so it takes both signs."""
+    names = set(getattr(header, "file_name", None) or ()) - {_NO_FILE}
+    if not any(getattr(header, "checksum", None) or ()) or not any(_has_gap(file.parent / name) for name in names):
+        return
+    wfdb = need("wfdb", "wfdb", f"Reading {file}")
+    stored = wfdb.rdrecord(str(file.with_suffix("")), physical=False, smooth_frames=False, ignore_skew=True).e_d_signal
+    if any(stated and (int(lead.sum()) - stated) % 2**16 for lead, stated in zip(stored, header.checksum, strict=True)):
+        raise ValueError("part of its signal is all zeros, against its checksum: copy it again")
+
+
+def _has_gap(signal_file: Path) -> bool:
+    content = signal_file.read_bytes()
+    return bytes(_BLOCK_BYTES) in content or len(content.rstrip(b"\0")) < _LEAST_FILLED * len(content)
+
+
 def _check_gains(path: Path, calibrated: Sequence[str]) -> None:
     """wfdb takes a gain of 0 for 200. Before Python 3.11 it takes the unit for millivolts if a gain is malformed."""
     for file, header in _headers(path).items():
-        lines = [line.split() for line in file.read_text("utf-8-sig", "replace").splitlines()]
-        signals = [fields for fields in lines if fields and not fields[0].startswith("#")][1:]
+        signals = _lines(file)[1:]
         leads = header.sig_name if getattr(header, "file_name", None) else ()  # a list of segments has none
         for fields, lead in zip(signals, leads, strict=False):
             if len(fields) < 3 or fields[0] == _NO_FILE:
