@@ -37,5 +37,5 @@ To let an unpinned shard's uploads count, and end them at a later pin, would hav
 - An exchange whose generation had stood still takes no upload for up to 11 minutes, if the backup is older than the staleness bound and some site is away.
 - An operator who repeats an append must now confirm it, for earlier clients, for those that send no `Logitx-History`, and for shards that no manifest lists.
 - If only sites that come after the wait know of the last generations, a stale upload counts until they come.
-- An override begins no such wait. Its node is mostly seconds behind, and can show only when its last act was, which may be weeks ago. So most overrides would be followed by a needless outage.
+- An override does not wait for the generation. Its node is mostly seconds behind, and can show only when its last act was, which may be weeks ago. So most overrides would be followed by a needless outage.
 - A list from level 2 is taken at its word, however old it is.

@@ -56,6 +56,7 @@ func TestAnOverrideGivesNoSecondMeaningToANumberOfTheOldHistory(t *testing.T) {
 		return admin.VersionAt(t.Context(), leader, "xray", client.Query{Labels: wire.NoLabels, List: true}, new(bytes.Buffer))
 	})
 	ensure(err)
+	d.run("status --timeout 2m", "--confirm-repeated")
 	if v.Number == receipt.Version && len(v.List) == 0 {
 		t.Errorf("version %d has two meanings: it had the receipt %s, and now lists nothing", v.Number, receipt.ID)
 	}

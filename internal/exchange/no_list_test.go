@@ -203,3 +203,18 @@ func TestAScoreOnTheFormerSetOutlastsARestart(t *testing.T) {
 	}
 	c.pass(2)
 }
+
+func TestAnUndoneScoreReturnsAfterTwoRepeatedReplacements(t *testing.T) {
+	if knownbug.Expect(t, "REST-13", "the score gets wrong_validation_set") {
+		return
+	}
+	lost := newCluster(t, wire.Level2)
+	c := lost.restore(lost.backup(), nil)
+	for _, name := range []string{"spring", "summer"} {
+		c.must("x", exchange.AdminOp{Validation: &wire.ValidationSet{Name: name, Labels: []byte{0, 1, 1, 0}}})
+	}
+	site, _ := c.state.Principal(wire.HashToken("site-0"))
+	if _, refusal := c.state.WouldScore(&exchange.ScoreRequest{By: site, ValidationSerial: 1, Revision: 1, Generation: 1}); refusal != nil {
+		t.Errorf("the score gets %v", refusal)
+	}
+}

@@ -87,7 +87,9 @@ func (s *State) noteResumption(g *Genesis) {
 	for _, e := range s.Exchanges {
 		e.resume(max(e.Generation, e.mostReached()), atS)
 		if g.LacksRecords && s.Level >= wire.Level2 && !e.Deleted {
-			e.unsettle(g.Incarnation)
+			if g.Provisional { // an override cannot tell how much time it has lost, and mostly it is none
+				e.unsettle(g.Incarnation)
+			}
 			e.Unconfirmed = cmp.Or(e.Unconfirmed, e.presentCounts())
 			e.saveProgress()
 		}

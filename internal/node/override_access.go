@@ -19,6 +19,7 @@ func (n *Node) planAccess(request wire.Override, newToken *wire.Digest) (next ex
 		if detail, err = n.planList(s, &next, list); err != nil {
 			return
 		}
+		next.LacksRecords = max(s.Level, next.Level) >= wire.Level2 && (list == nil || list.Level < wire.Level2)
 		hasEnded := func(token wire.Digest) bool {
 			return s.HasEnded(wire.MarkOf(token)) || list != nil && slices.Contains(list.EndedTokens, wire.MarkOf(token))
 		}

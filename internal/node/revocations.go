@@ -62,7 +62,7 @@ func (n *Node) restoreNotes() (lines []string) {
 					e.Name, e.Generation, highest))
 			}
 			if e.IsUnconfirmed() {
-				lines = append(lines, fmt.Sprintf(`Exchange %s was restored with no list from level 2, so some sites wait if they use later classes, shards or validation sets. `+
+				lines = append(lines, fmt.Sprintf(`Exchange %s has had a restore or an override with no list from level 2, so some sites wait if they use later classes, shards or validation sets. `+
 					`Once you have repeated any such changes exactly, run "logitx exchange set %[1]s --confirm-repeated".`, e.Name))
 			}
 			if sites, highest := e.AwaitingBacking(); sites > 0 {

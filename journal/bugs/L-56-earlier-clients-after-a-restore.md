@@ -8,8 +8,8 @@ State: fixed at level 2.
 
 **Cause.** Such a request has only the number of classes and the first pin. It is the same, byte for byte, as a right upload for the new class.
 
-**Fix.** After such a restore, uploads and scores for what is appended later get `leap`, unless they say that the client has compared them. That lasts until the client is updated, or the operator confirms that the same was appended.
+**Fix.** After such a restore or override, uploads and scores for what is appended later get `leap`, unless they say that the client has compared them. That lasts until the client is updated, or the operator confirms that the same was appended.
 
-**Cost and limits.** The right uploads of such clients wait too. An override begins no such wait. [The design](../waiting-after-a-restore.md) has the reasons.
+**Cost and limits.** The right uploads of such clients wait too. [The design](../waiting-after-a-restore.md) has the reasons.
 
 **Test.** `test_an_earlier_clients_uploads_do_not_go_to_another_class` and `TestWhatIsAppendedAfterARestoreWithNoListAwaitsConfirmation`.

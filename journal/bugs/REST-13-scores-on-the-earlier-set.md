@@ -14,3 +14,4 @@ With no list from level 2, a set that is replaced before `--confirm-repeated` ke
 **Cost and limits.** The list is larger for one staleness bound after a replacement. With no list, only the last set that was replaced is kept, and only if the two have at most 1,048,576 labels together. So let the sites connect between two repeated replacements.
 
 **Test.** `TestScoresOnAReplacedSetOutlastARestore` and `test_undone_scores_return_though_their_set_has_been_replaced_again`.
+`TestAnUndoneScoreReturnsAfterTwoRepeatedReplacements` shows what remains, and is expected to fail.
