@@ -12,6 +12,13 @@ type AwaitedSet struct {
 	Manifest wire.Digest `json:",omitzero"`
 	// Earlier has the names of the sets that it had replaced. To give one of those again does not end the wait.
 	Earlier []string `json:",omitempty"`
+	// Weighs says that uploads are weighed meanwhile as beside a validation set, even if the backup had none.
+	Weighs bool `json:",omitempty"`
+}
+
+// weighsByScores is false if every upload gets the full quality weight.
+func (e *Exchange) weighsByScores() bool {
+	return e.hasValidationSet() || e.Awaited != nil && e.Awaited.Weighs
 }
 
 // endWaitFor follows the arrival of a validation set. The caller must save the progress.

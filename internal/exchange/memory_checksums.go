@@ -230,7 +230,7 @@ func (s *Site) earlierRowsChecksum() (sum checksum.Sum) {
 
 // headChecksum covers what a receipt takes from a score, and what the score is found by.
 func (s *Score) headChecksum(sum checksum.Sum) checksum.Sum {
-	return sum.With(s.Revision, uint64(s.ScoredIn), uint64(s.Calibration))
+	return sum.With(s.Revision, uint64(s.ScoredIn), uint64(s.Calibration), s.LastHeir)
 }
 
 func (s *Site) scoresChecksum() (sum checksum.Sum) {

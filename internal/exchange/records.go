@@ -35,6 +35,8 @@ type siteRecord struct {
 	WithdrawnBelowVersion uint64        `json:",omitempty"`
 	FirstNumbered         FirstNumbered `json:",omitzero"`
 	WasHospital           bool          `json:",omitempty"`
+	// LastHeirs has each Score.LastHeir, by the score's revision.
+	LastHeirs map[uint64]uint64 `json:",omitempty"`
 	// InMarks says that the site is withdrawn and the withdrawal marks show it, which they do not of a correction.
 	InMarks bool `json:",omitempty"`
 }
@@ -80,6 +82,16 @@ func (e *Exchange) record() exchangeRecord {
 	return r
 }
 
+// listedRecord is record for a list of revocations.
+func (e *Exchange) listedRecord() exchangeRecord {
+	r := e.record()
+	if r.Progress.Awaited != nil {
+		r.Progress.Awaited = new(*r.Progress.Awaited)
+		r.Progress.Awaited.Weighs = true
+	}
+	return r
+}
+
 func (s *Site) record() siteRecord {
 	return siteRecord{
 		Place: Place{s.pool, s.group}, PositivesCap: s.PositivesCap, OwnQuotaBytes: s.OwnQuotaBytes,
@@ -102,8 +114,9 @@ func (r siteRecord) keptIn(p Profile) Profile {
 // They must do so again when they return, even if the mute has ended by then.
 func (e *Exchange) listedRecordOf(id uint32) siteRecord {
 	r := e.testedSite(id).record()
+	r.LastHeirs = e.lastHeirs(id)
 	for _, score := range e.Sites[id].Scores {
-		if !score.frozen() || score.ScoredIn < e.oldestAccepted() {
+		if !score.frozen() || e.hasLapsed(&score) && r.LastHeirs[score.Revision] == 0 {
 			continue
 		}
 		listed := listedScore{Score: score}

@@ -104,7 +104,7 @@ func (e *Exchange) addTo(list *wire.Revocations, sites []wire.Member) {
 			x.Members[i].Record = nil
 		}
 	} else if list.Level >= wire.Level2 {
-		x.Record = encodeRecord(e.record())
+		x.Record = encodeRecord(e.listedRecord())
 	}
 	if e.Deleted {
 		list.Deleted = append(list.Deleted, x.Fingerprint)

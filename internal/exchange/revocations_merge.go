@@ -218,6 +218,7 @@ func (m *merge) members(e *Exchange, x listedExchange) {
 			if hasRecord {
 				done = append(done, e.mergeLimits(p.ID, record)...)
 				e.mergeScores(p.ID, record.FrozenScores)
+				e.Sites[p.ID].mergeHeirs(record.LastHeirs)
 			}
 		}
 		e.saveMember(p)

@@ -180,7 +180,7 @@ func (e *Exchange) appendQualityWeights(weights []byte, site *Site, score *Score
 	for class := range e.Classes {
 		var weight byte
 		switch {
-		case !e.hasValidationSet():
+		case !e.weighsByScores():
 			weight = scoring.FullQuality
 		case score == nil:
 		case score.frozen():

@@ -106,6 +106,7 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 		if refusal == nil {
 			siteStatus = e.SiteStatusOf(c.ID, f.Revision)
 			request.For = s.Heeds(c.For)
+			request.Renews = s.Level >= wire.Level2
 			if e.Validation.Name == set.Name { // it may have been replaced, and have come back
 				request.ValidationSerial = e.Validation.Serial
 			}
