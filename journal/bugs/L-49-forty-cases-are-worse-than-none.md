@@ -1,6 +1,6 @@
 # L-49. A clinic with 40 cases can get a worse model than one with none
 
-State: open.
+State: fixed.
 
 **Found by** a reading of the journal and the known issues.
 
@@ -8,7 +8,7 @@ State: open.
 
 **Cause.** Ten held-out cases choose the consensus's worth.
 
-**Fix.** Two rules were tried on the same clinics. Each helps with a good consensus, and does more harm with a poor one. Cross-validation fails because the consensus carries back the cases that the uploaded head has seen.
+**Fix.** Two rules were first tried on the same clinics. Each helps with a good consensus, and does more harm with a poor one. Cross-validation fails because the consensus carries back the cases that the uploaded head has seen.
 
 | consensus | today | the most worth within a standard error | cross-validation on all cases |
 | --- | --- | --- | --- |
@@ -17,4 +17,20 @@ State: open.
 | the clinic's own uploads, one class | 0.772 | 0.754 | 0.750 |
 | those and noise, three classes | 0.754 | 0.686 | 0.699 |
 
-**Test.** `test_forty_cases_give_no_worse_model_than_none`, which is expected to fail.
+The third rule sets a least worth if all the cases bear the consensus out (`trust.py`). To beat cross-validation was not enough: it gave 0.742 with noise, 0.750 with an echo, and 0.677 with both.
+So each class must also reach an AUROC of 0.8, differ from the site's own head, and expect about the right number of positive cases; and the held-out cases must be ranked no worse.
+
+| consensus | before | now |
+| --- | --- | --- |
+| good, one class | 0.923 | 0.938 |
+| noise, one class or three | 0.761, 0.765 | the same |
+| the clinic's own uploads | 0.772 | the same |
+| those and noise | 0.758 | 0.754 |
+| fair, three classes | 0.827 | 0.825 |
+| worse than the clinic's own cases | 0.931 | 0.927 |
+
+With the good consensus, 5 clinics of 40 lost over 0.03 against one with no cases, and now none does. Giving the most worth in every such case cost the last row 0.014.
+
+**Cost.** The small losses in the table. The rule leaves a softmax as it was. It does not help against a consensus that is shifted, or is no better than 0.8: with one class, 6 of 40 clinics still do worse than that.
+
+**Test.** `test_forty_cases_give_no_worse_model_than_none`, and `test_forty_cases_do_not_bear_out_a_poor_consensus`.

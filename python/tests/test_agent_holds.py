@@ -359,7 +359,6 @@ def test_a_commands_model_can_be_rolled_back(cluster: Cluster, tmp_path: Path) -
     network.command("rollback")
 
 
-@known_bug("L-49: ten held-out cases choose how far to trust the consensus", symptom="worse than with no cases")
 def test_forty_cases_give_no_worse_model_than_none() -> None:
     exchange, losses = logitx.Exchange("x", ("a",), 1, 1), []
     for seed in range(20):
@@ -373,6 +372,20 @@ def test_forty_cases_give_no_worse_model_than_none() -> None:
         with_none, with_cases = (roc_auc_score(truth, model.logits(items)) for model in heads)
         losses.append(with_none - with_cases)
     assert max(losses) < 0.03, "worse than with no cases"
+
+
+@pytest.mark.parametrize("fault", ["noise", "echo", "shift"])
+def test_forty_cases_do_not_bear_out_a_poor_consensus(fault: str) -> None:
+    exchange, held_out = logitx.Exchange("x", ("a",), 1, 1), np.arange(40) % 4 == 3
+    for seed in range(10):
+        rng = np.random.default_rng(seed)
+        labels, truth = (rng.random((n, 1)) < 0.45 for n in (40, 1500))
+        own, items = ((rng.normal(size=(len(y), 64)) + 2.2 * y @ np.eye(1, 64)).astype("f") for y in (labels, truth))
+        none, consensus = (head.Consensus(np.full((1, 1), has), 64, single_label=False) for has in (False, True))
+        uploaded = learner.learn(own, labels.astype(float), held_out, none, exchange)[0].shared.logits(items)
+        logits = {"noise": 2 * items[:, 9:10], "echo": uploaded, "shift": 2.2 * items[:, :1] + 0.4}[fault]
+        consensus.add(0, items, (1 / (1 + np.exp(-logits))).astype("f"))
+        assert not learner.learn(own, labels.astype(float), held_out, consensus, exchange)[0].is_trusted
 
 
 @known_bug(

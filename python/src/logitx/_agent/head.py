@@ -78,6 +78,14 @@ class Consensus:
             if labelled[classes[0]]:
                 total += gram
 
+    def correlation(self, head: Head, other: Head, c: int) -> float:
+        """That of their logits for class `c`, over its labelled items."""
+        gram = next(gram for classes, gram in zip(self.groups, self.grams, strict=True) if c in classes)
+        weights = np.stack([head.weights[:, c], other.weights[:, c]])
+        sums = weights @ gram[-1]
+        scatter = weights @ gram @ weights.T - np.outer(sums, sums) / max(gram[-1, -1], 1)
+        return float(scatter[0, 1] / np.sqrt(max(scatter[0, 0] * scatter[1, 1], 1e-24)))
+
     @property
     def known(self) -> NDArray[np.bool_]:
         return np.asarray(self._labelled.any(axis=0))

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from .._exchange import Exchange
 from .._values import Doubles, Floats
-from . import rare
+from . import rare, trust
 from .head import Consensus, Fitter, Head, mean_auroc, mean_loss
 
 _DECAYS = (100.0, 10.0, 1.0, 0.1)
@@ -56,6 +56,8 @@ class Lesson:
     trial: rare.Trial
     from_consensus: NDArray[np.bool_]
     """The classes in which `twin` and `triage` have learnt from the consensus, judged or not."""
+    is_trusted: bool
+    """Whether all the cases bear out the consensus, which then has much worth whatever the held-out loss."""
 
 
 @dataclass(frozen=True)
@@ -132,6 +134,10 @@ def learn(
     # Of many rounds some win by luck, and a lucky head would then be kept for triage.
     if held_out.sum() >= MANY_HELD_OUT and not judge.is_surely_better(recipes[best], recipes[decay, 0.0]):
         best = decay, 0.0
+    is_small = int(held_out.sum()) < MANY_HELD_OUT and not single_label
+    least_worth = trust.least_worth(features, labels, held_out, judged, consensus, alone[decay]) if is_small else 0
+    if is_trusted := least_worth > 0:
+        best = min(decay, 1.0), max(best[1], least_worth)
     shared = recipes[best]
     # A softmax is learnt as a whole, and the site's cases reward one that never gives a class which they lack.
     # Of many rare classes some pass their trial by luck, so most must.
@@ -152,7 +158,9 @@ def learn(
     elif not echoed.any():
         shared = recipes[best]
     heads = recipes[best], shared, triage, alone[decay]
-    return Lesson(*heads, best[1], positives, has_cases, judged, borrowed, known, trial, from_consensus), judge
+    return Lesson(
+        *heads, best[1], positives, has_cases, judged, borrowed, known, trial, from_consensus, is_trusted
+    ), judge
 
 
 def from_consensus_alone(features: Floats, consensus: Consensus, exchange: Exchange) -> Head:
