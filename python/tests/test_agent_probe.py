@@ -214,3 +214,37 @@ def test_noise_hides_no_training_of_weights_that_the_agent_knows(cluster: Cluste
     clinic.pass_generations(10)
     weigh(clinic, 2.5)
     clinic.once()
+
+
+def test_weights_that_came_and_went_during_a_stop_leave_no_outputs(cluster: Cluster, tmp_path: Path) -> None:
+    fault = """
+def predict(paths, plain=predict):
+    places = [int(path.stem) % 40 for path in paths[:2]]
+    if pathlib.Path("fault").exists() and places == [16, 17]:
+        file.write_text("-3")
+    if file.read_text() == "-3" and len(paths) > 1 and places != [16, 17]:
+        __import__("os")._exit(1)
+    return plain(paths)
+"""
+    clinic = with_function(cluster, tmp_path, AT_EACH_CALL.replace('file.write_text("-3")', "pass") + fault)
+    (tmp_path / "fault").touch()
+    clinic.once(ok=False)
+    (tmp_path / "fault").unlink()
+    weigh(clinic, 2)
+    clinic.once()
+    for shard in range(SHARDS):
+        assert clinic.version(shard).probabilities[:, 0] == pytest.approx(1 / (1 + np.exp(-2)), abs=0.01)
+
+
+def test_a_damaged_item_of_the_trial_neither_hides_new_weights_nor_renews_old_ones(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    clinic = with_function(cluster, tmp_path, AT_IMPORT, *AGEING)
+    clinic.once()
+    clinic.pass_generations(10)
+    for first_of_a_shard in ("000", "040", "080"):
+        (tmp_path / f"reference/{first_of_a_shard}.png").write_bytes(b"")
+    weigh(clinic, -3)
+    clinic.once()
+    weigh(clinic, 2)
+    assert "is stale" in clinic.once(ok=False)

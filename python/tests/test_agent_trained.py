@@ -169,6 +169,21 @@ def test_no_other_exchange_uploads_a_failed_trainings_checkpoint(cluster: Cluste
     assert (first.logit(0), second.logit(0)) == (-3, -3)
 
 
+def test_two_students_with_one_source_file_keep_their_notes_apart(cluster: Cluster, tmp_path: Path) -> None:
+    networks, text = [Network(cluster, tmp_path / name, validated=False) for name in "ab"], ""
+    (tmp_path / "model.py").write_text("def predict(paths): return [[0.0] for _ in paths]")
+    for network, teachers in zip(networks, (HOSPITALS, HOSPITALS[:1]), strict=True):
+        network.teach(teachers)
+        name = cluster.enrol(network.exchange, network.folder / "student.json", "reader").parent.name
+        text += f'[[exchange]]\ncredentials = "{name}/student.json"\nreference = "{name}/reference"\n'
+        text += (
+            f'model = {{ python = "model.py:predict", classes = ["c0"] }}\nlearn.command = ["touch", "{name}/ran"]\n'
+        )
+    (tmp_path / "site.toml").write_text(text)
+    assert "holds back" not in agents.command(tmp_path, "run", "--once")
+    assert len(list(tmp_path.glob("*/ran"))) == 2
+
+
 STEPS = ["teach"] * 3 + ["round"] * 4 + ["back"] * 2 + ["resume"] * 2 + ["fail", "away", "withdraw", "append"]
 
 

@@ -278,12 +278,15 @@ class Context:
         if self._outputs and self._outputs.key != key:
             self._outputs.close()
             self._outputs = None
-        self._outputs = self._outputs or Outputs(self.settings.state, network, self.room, key)
+        self._outputs = self._outputs or Outputs(
+            self.settings.state, network, self.room, key, partial(self.confirm, is_quick=True)
+        )
         return self._outputs
 
-    def confirm(self) -> None:
+    def confirm(self, *, is_quick: bool = False) -> None:
         """Raises if a function no longer gives what it did when it was loaded."""
-        if self._network and self._probe and not self._probe.still_holds(self._network, self.settings.reference):
+        holds = Probe.still_seems_to_hold if is_quick else Probe.still_holds
+        if self._network and self._probe and not holds(self._probe, self._network, self.settings.reference):
             raise models.ModelChangedError(
                 f"{self.settings.model.file} no longer gives what it gave for the same items a moment ago, so the "
                 "agent starts again. If this goes on, show it to the model's author."

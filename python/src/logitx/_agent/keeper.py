@@ -128,6 +128,7 @@ def examine(
     old_logits: Doubles | None = None
     notes = {}
     has_failed = False
+    old = None
     try:
         old = export.present(settings.export, backbone, x, threads)
         notes = old.notes if old else {}
@@ -141,7 +142,8 @@ def examine(
         raise
     except ProblemError as error:
         has_failed = True
-        misreads = isinstance(error.__cause__, SliverError)  # it is from before `bits` was set, and is of no use
+        # It may be from before `bits` or `leads` was set, and is then of no use.
+        misreads = isinstance(error.__cause__, SliverError) or bool(old and old.is_outdated_for(paths, backbone))
         if not heads and not misreads and _is_as_it_was_left(context, settings.export):
             raise export.TrialError(
                 f"The triage model {settings.export} cannot be compared with the new one just now, so it is left as "
@@ -206,6 +208,9 @@ def choose(
     if is_retested:
         marks = judge.marks(heads["kept"])
         is_no_worse = new_loss <= marks["loss"]
+        # A head that had little of the consensus may have been lucky with so few cases.
+        if lesson.is_trusted and notes.get("worth", 0) < lesson.worth:
+            is_no_worse = is_no_worse or judge.marks(lesson.twin)["auroc"] >= marks["auroc"]
     elif old_logits is not None:
         file_loss = mean_loss(old_logits, judge.labels, single_label=x.single_label)
         is_no_worse = new_loss <= max(marks["loss"] if marks else 0, file_loss)
@@ -223,6 +228,7 @@ def choose(
     known = np.where(taken, lesson.known, old_known)
     notes = {
         "kept": judge.marks(heads["kept"]) if is_kept else marks,
+        "worth": lesson.worth if is_kept else notes.get("worth", 0),
         "known_classes": _names(x.classes, known),
         "borrowed_classes": _names(x.classes, np.where(taken, lesson.borrowed, old_borrowed)),
         "case_classes": _names(x.classes, known & np.where(taken, lesson.has_cases, from_cases(stated, x.classes))),

@@ -51,8 +51,11 @@ class Table:
 class Outputs:
     """It holds those of one network. After a power cut it may lack the latest, which are then computed again."""
 
-    def __init__(self, folder: Path, network: Network, room: Room, key: str = "") -> None:
-        """A `key` takes the place of the network's own."""
+    def __init__(
+        self, folder: Path, network: Network, room: Room, key: str = "", confirm: Callable[[], None] = lambda: None
+    ) -> None:
+        """A `key` takes the place of the network's own. `confirm` raises to keep a batch from being saved."""
+        self._confirm = confirm
         self.network = network
         self.key = key or network.key
         self._room = room
@@ -131,6 +134,7 @@ class Outputs:
                 else:
                     rows[i] = computed[keys[i]] = row
             if computed:
+                self._confirm()
                 is_saved &= self._save(computed, time.monotonic() - began)
             began = time.monotonic()
             on_batch()

@@ -61,6 +61,7 @@ class Probe:
     def __post_init__(self) -> None:
         self._shown_noise = 0.0
         """The noise that the function has shown since it was loaded."""
+        self._glance: Doubles = np.zeros(0)
 
     def edition_of(self, files_digest: str) -> str:
         return self.by_files.get(files_digest, files_digest)
@@ -139,7 +140,8 @@ class Probe:
         return found
 
     def _summary(self, logits: Doubles) -> Doubles:
-        table = np.nan_to_num(logits).reshape(len(self.items), -1)
+        table = logits.reshape(len(self.items), -1)
+        table = np.where(np.isnan(table).all(axis=1, keepdims=True), np.nan, np.nan_to_num(table))
         return np.concatenate([table.mean(axis=0), table.mean(axis=1)])
 
     def _has_same_columns(self, now: Doubles, noisy: Iterable[Doubles]) -> bool:
@@ -154,20 +156,30 @@ class Probe:
         now = self._ask(network, root)
         return now is not None and self._is_alike(now, self._noisy_answers(now, network, root), JITTER)
 
+    def still_seems_to_hold(self, network: Network, root: Path) -> bool:
+        """Is cheap enough for every batch. It tries one item, and the others only if that one has moved."""
+        item = next(filter(is_intact, self._items(root)), None)
+        last, self._glance = self._glance, _predict(network, [item])
+        return _gaps(last, self._glance).max() <= max(JITTER, NOISES * self._shown_noise) or self.still_holds(
+            network, root
+        )
+
     def has_items(self, root: Path) -> bool:
-        return bool(self.items) and all(map(is_intact, self._items(root)))
+        return 2 * sum(map(is_intact, self._items(root))) > len(self.items)
 
     def _items(self, root: Path) -> list[Item]:
         return [Item(root, tuple(File(*file) for file in files)) for files in self.items]
 
     def _ask(self, network: Network, root: Path) -> Doubles | None:
-        """It is flat, and NaN for an item that the function fails on. It is None if that is so of all."""
-        if not self.has_items(root):
+        """It is flat, and NaN for an item that is damaged or that the function fails on. It is None if of no use."""
+        items = [item if is_intact(item) else None for item in self._items(root)]
+        if 2 * items.count(None) >= len(items):
             return None
-        items = self._items(root)
-        unread = np.full(network.width, np.nan)
-        rows = [unread if isinstance(row, UnreadableError) else row for row in network.run([i.path for i in items])]
-        given = as_logits(rows, network).ravel()
+        given = _predict(network, items)
+        if None in items and not self.noise:  # the answers may depend on the batch
+            fewer = [None if item is next(filter(None, items)) else item for item in items]
+            if _gaps(given, _predict(network, fewer)).max() > JITTER / NOISES:
+                return None
         return None if np.isnan(given).all() else given
 
     def _gaps(self, now: Doubles) -> Doubles:
@@ -194,6 +206,12 @@ class Probe:
                 given = len(answers)
             if len(answers) > REPEATS:
                 return
+
+
+def _predict(network: Network, items: Sequence[Item | None]) -> Doubles:
+    rows, unread = iter(network.run([item.path for item in items if item])), np.full(network.width, np.nan)
+    given = [next(rows) if item else unread for item in items]
+    return as_logits([unread if isinstance(row, UnreadableError) else row for row in given], network).ravel()
 
 
 def as_logits(outputs: ArrayLike, network: Network) -> Doubles:
