@@ -19,7 +19,7 @@ func (s *Store) SetHasPeers(has func() bool) { s.hasPeers.Store(&has) }
 func (s *Store) ViewPromptly(d wire.Digest, use func(data []byte)) error {
 	if b := s.readAside([]wire.Digest{d}); b != nil {
 		defer b.Release()
-		if b.contents[0] != nil {
+		if b.contents[0] != nil && !b.checksums[0].broken() {
 			use(b.contents[0])
 			return nil
 		}
@@ -29,17 +29,18 @@ func (s *Store) ViewPromptly(d wire.Digest, use func(data []byte)) error {
 
 // readAside returns nil if the disk hangs. It keeps the slice of digests.
 func (s *Store) readAside(digests []wire.Digest) *Batch {
+	b := newBatch(len(digests))
+	b.digests = digests
 	if has := s.hasPeers.Load(); has == nil || !(*has)() {
-		b := newBatch(len(digests))
 		for i, d := range digests {
 			_ = s.readInto(b, i, d) // its content stays nil
 		}
 		return b
 	}
 	if s.hungReads.Load() > 0 { // each would take another thread, and make its reader wait again
+		b.Release()
 		return nil
 	}
-	b := newBatch(len(digests))
 	var leftBehind atomic.Bool
 	var panicked *panics.Error
 	hung, done := time.NewTimer(hungRead), make(chan struct{})

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func TestAPayloadCanBeReadEarlyButIsNotStoredUntilItsSync(t *testing.T) {
@@ -31,6 +33,11 @@ func TestAPayloadCanBeReadEarlyButIsNotStoredUntilItsSync(t *testing.T) {
 				t.Errorf("an early read gave %d bytes and the error %v", len(got), err)
 				return
 			}
+			batch, lacking := s.ReadBatch([]wire.Digest{item.Digest}, Preloaded{})
+			if len(lacking) > 0 || !batch.Use(func(c []wire.Content) { got = bytes.Clone(c[0]) }) || !bytes.Equal(got, item.Data) {
+				t.Error("a batch does not give a payload that waits for its sync")
+			}
+			batch.Release()
 		}
 	}
 	synced := make(chan error, maxCommits+1)
