@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -43,6 +45,20 @@ func withLock(ctx context.Context, path string, do func() error) error {
 		return withLock(ctx, path, do) // whoever had the lock has put another file in its place
 	}
 	return do()
+}
+
+// lockingSetUp has a command that rewrites the files in its --dir wait for any other that does.
+func lockingSetUp(cmd *cobra.Command) *cobra.Command {
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dir := cmp.Or(cmd.Flag("dir").Value.String(), filepath.Dir(credentialsFile(cmd)))
+		confirm := cmd.Flag("confirm")
+		if _, err := os.Stat(config.AuthorityFile(dir)); err != nil || confirm != nil && !confirm.Changed {
+			return run(cmd, args) // which writes nothing
+		}
+		return withLock(cmd.Context(), dir, func() error { return run(cmd, args) })
+	}
+	return cmd
 }
 
 // lockWait is far longer than a rotation takes in a cluster that answers.

@@ -176,3 +176,16 @@ func TestAReplacementThatCannotLockTheCredentialsCanBeRepeated(t *testing.T) {
 		t.Errorf("after the replacement the addresses are %v", got)
 	}
 }
+
+func TestCommandsThatRewriteTheSetUpDirectoryTakeTurns(t *testing.T) {
+	d := newDesk(t)
+	d.run("init --dir . --data-dir {name} " + unusedHost())
+	held := must(os.Open(d.dir))
+	defer held.Close()
+	ensure(syscall.Flock(int(held.Fd()), syscall.LOCK_EX))
+	var commands sync.WaitGroup
+	for _, line := range []string{"node add node2 127.0.0.1:1", "node replace node1 127.0.0.1:1", "node remove node1", "node override node1 --confirm", "renew node1.json"} {
+		commands.Go(func() { d.fails(line+" --dir .", "another command is rewriting") })
+	}
+	commands.Wait()
+}

@@ -39,5 +39,5 @@ The running node takes them up within seconds, with no restart, and sites need n
 		}
 		return nil
 	}
-	return cmd
+	return lockingSetUp(cmd)
 }
