@@ -51,7 +51,7 @@ Administrators whom a thief has added can bring each other back, so --revoke-adm
 			return nil
 		}
 		// Other commands lock the file, but two recoveries may have none to lock.
-		return withLock(ctx, *dir, func() error {
+		return withSetUpLock(ctx, *dir, func() error {
 			if _, err := os.Stat(path); err != nil {
 				return replace()
 			}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,14 +50,25 @@ func withLock(ctx context.Context, path string, do func() error) error {
 func lockingSetUp(cmd *cobra.Command) *cobra.Command {
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dir := cmp.Or(cmd.Flag("dir").Value.String(), filepath.Dir(credentialsFile(cmd)))
-		confirm := cmd.Flag("confirm")
-		if _, err := os.Stat(config.AuthorityFile(dir)); err != nil || confirm != nil && !confirm.Changed {
+		if confirm := cmd.Flag("confirm"); confirm != nil && !confirm.Changed {
 			return run(cmd, args) // which writes nothing
 		}
-		return withLock(cmd.Context(), dir, func() error { return run(cmd, args) })
+		dir := cmd.Flag("dir").Value.String()
+		if dir == "" && cmd.Flag("credentials") != nil {
+			dir = filepath.Dir(credentialsFile(cmd))
+		}
+		return withSetUpLock(cmd.Context(), dir, func() error { return run(cmd, args) })
 	}
 	return cmd
+}
+
+// withSetUpLock locks a file of its own, since "logitx dev" holds the lock of its directory while it runs.
+func withSetUpLock(ctx context.Context, dir string, do func() error) error {
+	path := filepath.Join(dir, ".lock")
+	if _, err := os.Stat(config.AuthorityFile(dir)); err != nil || os.WriteFile(path, nil, 0o600) != nil {
+		return do() // it is no set-up directory, or one that cannot be rewritten
+	}
+	return withLock(ctx, path, do)
 }
 
 // lockWait is far longer than a rotation takes in a cluster that answers.

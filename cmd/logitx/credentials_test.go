@@ -180,7 +180,7 @@ func TestAReplacementThatCannotLockTheCredentialsCanBeRepeated(t *testing.T) {
 func TestCommandsThatRewriteTheSetUpDirectoryTakeTurns(t *testing.T) {
 	d := newDesk(t)
 	d.run("init --dir . --data-dir {name} " + unusedHost())
-	held := must(os.Open(d.dir))
+	held := must(os.Create(d.file(".lock")))
 	defer held.Close()
 	ensure(syscall.Flock(int(held.Fd()), syscall.LOCK_EX))
 	var commands sync.WaitGroup

@@ -34,7 +34,7 @@ func (d desk) startInZones(addresses []config.Address, zones string) (nodes map[
 	return nodes, d.client("site.json")
 }
 
-// A node that has handed shards over keeps their payloads for one more period of payload retention, with nothing to hold them.
+// A node that has handed shards over keeps their payloads for some seconds more, with nothing to hold them.
 func TestAnOverrideKeepsTheHandedOverCopiesThatItsPlanCounted(t *testing.T) {
 	d := newDesk(t)
 	addresses := must(local.Addresses(4))
