@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"regexp"
 	"strings"
 	"unicode"
 
@@ -32,3 +33,6 @@ func Fold(name string) string {
 	}
 	return folded.String()
 }
+
+// denial matches the punctuation that turns a finding into its absence, as in "TB-" and "!TB". Fold leaves that out.
+var denial = regexp.MustCompile(`^\pP*[\p{Pd}!]|\p{Pd}\pP*$`)

@@ -149,7 +149,9 @@ func (t *Table) readRows(r *csv.Reader) {
 // Two columns that could both be meant are a fault.
 func (t *Table) Column(name string, others ...string) int {
 	exact := func(heading string) bool { return heading == name }
-	folded := func(heading string) bool { return isOneOf(heading, []string{name}) }
+	folded := func(heading string) bool {
+		return isOneOf(heading, []string{name}) && denial.MatchString(heading) == denial.MatchString(name)
+	}
 	other := func(heading string) bool { return isOneOf(heading, others) }
 	return t.find(name, exact, folded, other)
 }

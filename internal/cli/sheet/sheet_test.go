@@ -91,3 +91,13 @@ func TestFoldJoinsOnlySpellingsOfOneName(t *testing.T) {
 		seen[key] = true
 	}
 }
+
+func TestAFindingsAbsenceIsNotItsColumn(t *testing.T) {
+	table, err := open(t, "name,TB-,TB (\u2013),!TB,TB+,T-B\na,0,0,0,1,1\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := table.Columns([]string{"tb"}); got[0] != 5 || table.Err() != nil {
+		t.Errorf("tb is read from column %d: %v", got[0], table.Err())
+	}
+}
