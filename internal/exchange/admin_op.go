@@ -35,15 +35,17 @@ type AdminOp struct {
 	// Exchange is the one that Change, Delete, Enrol, Amend, Join, Manifest, Validation and Audit are for.
 	Exchange string `json:",omitempty"`
 
-	Create     *wire.NewExchange    `json:",omitempty"`
-	Change     *wire.ExchangeChange `json:",omitempty"`
-	Delete     *struct{}            `json:",omitempty"`
-	Enrol      *Enrol               `json:",omitempty"`
-	Amend      *Amend               `json:",omitempty"`
-	Join       *Join                `json:",omitempty"`
-	Manifest   *wire.Digest         `json:",omitempty"`
-	Validation *wire.ValidationSet  `json:",omitempty"`
-	Audit      *wire.AuditChange    `json:",omitempty"`
+	Create *wire.NewExchange    `json:",omitempty"`
+	Change *wire.ExchangeChange `json:",omitempty"`
+	Delete *struct{}            `json:",omitempty"`
+	// KeepsMuted goes with Delete, from level 2: see noteMutedUploads.
+	KeepsMuted bool                `json:",omitempty"`
+	Enrol      *Enrol              `json:",omitempty"`
+	Amend      *Amend              `json:",omitempty"`
+	Join       *Join               `json:",omitempty"`
+	Manifest   *wire.Digest        `json:",omitempty"`
+	Validation *wire.ValidationSet `json:",omitempty"`
+	Audit      *wire.AuditChange   `json:",omitempty"`
 	// AdminTokenHash replaces the token of the administrator who acts.
 	AdminTokenHash *wire.Digest      `json:",omitempty"`
 	AddUser        *wire.NewUser     `json:",omitempty"`
@@ -194,6 +196,9 @@ func (s *State) carryOut(a *AdminOp) (what string, refusal *wire.Refusal) {
 	case a.Change != nil:
 		return e.change(a.Change)
 	case a.Delete != nil:
+		if a.KeepsMuted {
+			e.noteMutedUploads()
+		}
 		return e.delete(), nil
 	case a.Enrol != nil:
 		return e.enrol(a.Enrol, a.Time)

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -33,11 +34,14 @@ func (e *Exchange) endWaitFor(name string) {
 	}
 }
 
-// MayHaveLostSet is for a restore with no list. It is true of a name that the exchange does not know, until it is given any set.
+func (e *Exchange) replacedSets() []string { return *cmp.Or(e.ReplacedSets, new([]string)) }
+
+// MayHaveLostSet is true of a name that a restored exchange does not know, until the operator gives any set or confirms that none is missing.
 // Only a site can tell whether there was such a set.
 func (e *Exchange) MayHaveLostSet(name string) bool {
 	isResumedAtLevel2 := e.Resumed.Bound != nil
 	return isResumedAtLevel2 && e.Awaited == nil && e.Validation.Serial == e.Resumed.ValidationSerial &&
+		!e.Resumed.LostNoSet && !slices.Contains(e.replacedSets(), name) &&
 		!slices.ContainsFunc(e.TestedValidation().Earlier, func(set NamedLabels) bool { return set.Name == name })
 }
 

@@ -78,6 +78,15 @@ func (e *Exchange) delete() string {
 	return fmt.Sprintf("deleted exchange %s, which had %d sites", e.Name, len(e.Sites))
 }
 
+// noteMutedUploads has the tombstone name the uploads that abstain, which a list otherwise finds in the slots.
+func (e *Exchange) noteMutedUploads() {
+	for id := range uint32(len(e.Sites)) {
+		if mutes := e.listedRecordOf(id).Mutes; len(mutes) > 0 {
+			e.changeSite(id, func(s *Site) { s.Mutes = mutes })
+		}
+	}
+}
+
 // dropSlots takes the shards out of the state's sums, and ends the use of the live payloads. It leaves the slots themselves
 // as they are, for a save that is under way. It returns the highest version that the exchange's name has had.
 func (e *Exchange) dropSlots() (highest uint64) {

@@ -112,6 +112,8 @@ type Progress struct {
 	// These are empty below level 2, and until a restore or an override. Awaited is replaced, never modified.
 	GivenBack GivenBack   `json:",omitzero"`
 	Awaited   *AwaitedSet `json:",omitempty"`
+	// ReplacedSets names the validation sets that a list of revocations has shown to be over. It is replaced, never modified.
+	ReplacedSets *[]string `json:",omitempty"`
 	// These are empty but after a restore with no list from level 2.
 	Unsettled   Unsettled   `json:",omitzero"`
 	Unconfirmed Unconfirmed `json:",omitzero"`

@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -25,7 +26,7 @@ type Mute struct {
 	Failures uint32 `json:",omitempty"`
 	// Begun counts the mutes of both kinds, and never falls.
 	Begun uint32
-	// Uploads abstained from the class before a restore undid them. Only a list of revocations fills it.
+	// Uploads abstained from the class before a restore undid them, or were lost while the mute held.
 	Uploads UploadSet `json:",omitempty"`
 	// BelowVersion says that a mute which has been ended had reached all receipts of lower versions, even those that a restore has undone.
 	BelowVersion uint64 `json:",omitempty"`
@@ -107,6 +108,16 @@ func (e *Exchange) abstainAgain(positives []byte, site *Site, u *Upload) {
 	}
 }
 
+// abstainAsBefore is abstainWhereMuted for an upload that takes the place of a lost one.
+func (s *Site) abstainAsBefore(positives []byte, lost Row) {
+	for _, m := range s.Mutes {
+		hadAbstained := int(m.Class) < len(lost.positives()) && lost.Weights[m.Class] == 0
+		if hadAbstained || m.Until > lost.AcceptedIn || m.Uploads.has(lost.Shard, lost.Revision) {
+			positives[m.Class] = 0
+		}
+	}
+}
+
 // mutedBelowVersion covers the receipts of all earlier incarnations, if the mute has held at any time in this one.
 func (e *Exchange) mutedBelowVersion(m *Mute) uint64 {
 	if m.holdsIn(e.Resumed.Generation) {
@@ -147,6 +158,13 @@ func (e *Exchange) changeMute(id uint32, c *wire.MuteChange) string {
 		e.voidQualityReports()
 		if c.ReachesUndone {
 			m.BelowVersion = e.mutedBelowVersion(&m)
+			lost := map[uint32]uint64{}
+			for _, row := range e.LostSlots(id) {
+				if m.holdsIn(row.AcceptedIn) {
+					lost[row.Shard] = row.Revision
+				}
+			}
+			m.Uploads = m.Uploads.with(maps.All(lost))
 		}
 		e.setMute(id, Mute{Class: m.Class, Begun: m.Begun, Uploads: m.Uploads, BelowVersion: m.BelowVersion})
 		return "ended its mute in " + c.Class

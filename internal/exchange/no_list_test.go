@@ -2,6 +2,7 @@ package exchange_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -216,5 +217,80 @@ func TestAnUndoneScoreReturnsAfterTwoRepeatedReplacements(t *testing.T) {
 	site, _ := c.state.Principal(wire.HashToken("site-0"))
 	if _, refusal := c.state.WouldScore(&exchange.ScoreRequest{By: site, ValidationSerial: 1, Revision: 1, Generation: 1}); refusal != nil {
 		t.Errorf("the score gets %v", refusal)
+	}
+}
+
+func TestNoSiteWaitsForASetThatHadBeenReplaced(t *testing.T) {
+	spring := exchange.AdminOp{Validation: &wire.ValidationSet{Name: "spring", Labels: []byte{0, 1, 1, 0}}}
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	lost.must("y", creating("y"), spring)
+	c := lost.restore(backup, lost.list())
+	c.must("y", spring)
+	c = c.restore(c.backup(), c.list())
+	if y := c.state.Exchanges[1]; y.MayHaveLostSet(wire.InitialValidationSet) || !y.MayHaveLostSet("summer") {
+		t.Error("sites wait for the first set, or not for one that is newer than the list")
+	}
+	c.must("y", changing(wire.ExchangeChange{ConfirmRepeated: true}))
+	if c.state.Exchanges[1].MayHaveLostSet("summer") {
+		t.Error("the operator's word does not end the wait")
+	}
+}
+
+func TestALostUploadStaysWithdrawnOrMutedWhenItIsSentAgain(t *testing.T) {
+	for _, steps := range []string{"lose", "lose withdraw", "mute lose", "lose mute"} {
+		c, digest := newCluster(t, wire.Level2), digestOf("content")
+		site, _ := c.state.Principal(wire.HashToken("site-0"))
+		counts := func(revision uint64) (does bool) {
+			u := exchange.Upload{Serial: site.Serial, Revision: revision, Generation: 1, Digest: digest, Positives: []byte{1, 1}, KeepsFate: true}
+			c.apply(exchange.Command{Record: &exchange.Record{StampMs: c.state.ClockMs, Uploads: []exchange.Upload{u}}})
+			for _, weights := range c.x().LiveRows(0) {
+				does = weights[1] != 0
+			}
+			return does
+		}
+		counts(1)
+		for step := range strings.FieldsSeq(steps) {
+			switch step {
+			case "withdraw":
+				c.amend("site-0", withdrawal, admission)
+			case "mute":
+				c.amend("site-0", mutingB(false), mutingB(true))
+			default:
+				opened := c.apply(exchange.Command{OpenInquiry: &exchange.OpenInquiry{Payloads: []wire.Digest{digest}}})
+				c.apply(exchange.Command{DeclareLost: &exchange.DeclareLost{Inquiry: opened.Inquiry, Payloads: []wire.Digest{digest}}})
+			}
+		}
+		if again, anew := counts(2), counts(9); again != (steps == "lose") || !anew {
+			t.Errorf("%s: the lost upload counts: %t; a new model with the same predictions: %t", steps, again, anew)
+		}
+		c.reload()
+	}
+}
+
+func TestAnUploadThatWasErasedAndReplacedBeforeTheUpgradeStaysOut(t *testing.T) {
+	if knownbug.Expect(t, "REC-25", `gets "" and not "superseded"`) {
+		return
+	}
+	lost := newCluster(t, wire.Level1)
+	backup := lost.backup()
+	lost.send("site-0", 0, 1, 1, "")
+	lost.amend("site-0", erasure, admission)
+	lost.send("site-0", 0, 2, 1, "")
+	lost.raise(wire.Level2)
+	lost.restore(backup, lost.list()).send("site-0", 0, 1, 1, wire.Superseded)
+}
+
+func TestAnExchangeThatIsBroughtBackKeepsItsUploadsMuted(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	lost.send("site-0", 0, 1, 1, "")
+	lost.amend("site-0", mutingB(false), mutingB(true))
+	lost.must("x", exchange.AdminOp{Delete: &struct{}{}, KeepsMuted: true})
+	lost.reload()
+	list := lost.list()
+	list.Deleted = nil
+	if lost.restore(backup, list).countsInB(exchange.Upload{Revision: 1}) {
+		t.Error("the muted upload counts")
 	}
 }

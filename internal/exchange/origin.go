@@ -82,6 +82,7 @@ const (
 	flagReplaces
 	flagHidesReceipt
 	flagUnsearched
+	flagKeepsFate
 )
 
 const marksBytes = 2 * 8
@@ -98,6 +99,9 @@ func appendOrigin(b []byte, u *Upload, before wire.MadeFor) []byte {
 	if u.Unsearched {
 		b[flagsAt] |= flagUnsearched
 	}
+	if u.KeepsFate {
+		b[flagsAt] |= flagKeepsFate
+	}
 	if u.Replaces != 0 {
 		b[flagsAt] |= flagReplaces
 		b = binary.AppendUvarint(b, u.Replaces)
@@ -111,7 +115,7 @@ func appendOrigin(b []byte, u *Upload, before wire.MadeFor) []byte {
 }
 
 func cutOrigin(b []byte, u *Upload, before wire.MadeFor) (rest []byte, ok bool) {
-	if len(b) == 0 || b[0] > flagFixed|flagMarksFollow|flagReplaces|flagHidesReceipt|flagUnsearched {
+	if len(b) == 0 || b[0] > flagFixed|flagMarksFollow|flagReplaces|flagHidesReceipt|flagUnsearched|flagKeepsFate {
 		return nil, false
 	}
 	flags, rest := b[0], b[1:]
@@ -119,6 +123,7 @@ func cutOrigin(b []byte, u *Upload, before wire.MadeFor) (rest []byte, ok bool) 
 	u.For.Fixed = flags&flagFixed != 0
 	u.HidesReceipt = flags&flagHidesReceipt != 0
 	u.Unsearched = flags&flagUnsearched != 0
+	u.KeepsFate = flags&flagKeepsFate != 0
 	if flags&flagReplaces != 0 {
 		version, size := binary.Uvarint(rest)
 		if size <= 0 {

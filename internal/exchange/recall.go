@@ -45,6 +45,8 @@ type Resumed struct {
 	Bound *uint32 `json:",omitempty"`
 	// ValidationSerial is that of the set at that point.
 	ValidationSerial uint32 `json:",omitempty"`
+	// LostNoSet says that the operator has confirmed that no later set is missing.
+	LostNoSet bool `json:",omitempty"`
 	// EarlierPeriod is the shortest generation period that has been replaced since, or 0.
 	EarlierPeriod wire.Duration `json:",omitzero"`
 }

@@ -88,6 +88,10 @@ func (e *Exchange) listedRecord() exchangeRecord {
 	if r.Progress.Awaited != nil {
 		r.Progress.Awaited = new(*r.Progress.Awaited)
 		r.Progress.Awaited.Weighs = true
+		if names := slices.Concat(e.replacedSets(), r.Progress.Awaited.Earlier); len(names) > 0 {
+			slices.Sort(names)
+			r.Progress.ReplacedSets = new(slices.Compact(names))
+		}
 	}
 	return r
 }

@@ -23,6 +23,11 @@ func (s *State) MayRepeatLoss(u *Upload) bool {
 	return found && sh.receipt(i).Digest == u.Digest && sh.receipt(i).Revision < u.Revision && e.testedSite(u.Site).LostReceipts > 0
 }
 
+// repeatsLost tells a lost upload from a new model with the same predictions by its revision. latest may be nil.
+func (u *Upload) repeatsLost(latest *Receipt) bool {
+	return u.KeepsFate && latest != nil && latest.Status == Lost && latest.Digest == u.Digest && latest.Revision+1 == u.Revision
+}
+
 // checkSearched turns back a Repeat whose proposer did not yet know of the ban, or of the losses.
 func (e *Exchange) checkSearched(u *Upload, lost *Receipt) *wire.Refusal {
 	if !u.Unsearched || !e.ForbidFixedModels || lost.Revision == lost.FirstRevision {

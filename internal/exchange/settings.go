@@ -58,7 +58,8 @@ func (e *Exchange) endWaits(c *wire.ExchangeChange) (done []string) {
 		e.settle()
 		done = append(done, fmt.Sprintf("settled the generation at %d", e.Generation))
 	}
-	if c.ConfirmRepeated && e.IsUnconfirmed() {
+	if c.ConfirmRepeated && e.Resumed.Generation != 0 && !e.Resumed.LostNoSet {
+		e.Resumed.LostNoSet = true
 		e.Unconfirmed = Unconfirmed{}
 		e.LengthenedIn = 0
 		done = append(done, "confirmed that the changes which a restore had undone have been repeated")

@@ -97,11 +97,15 @@ func (e *Exchange) hadEndedReceipt(u *Upload) bool {
 }
 
 // checkNotWithdrawn gives a reason at which clients of every release drop the upload. At "withdrawn" they would keep it.
-func (e *Exchange) checkNotWithdrawn(u *Upload) *wire.Refusal {
-	if !e.Sites[u.Site].WithdrawnUploads.has(u.Shard, u.Revision) && !e.hadEndedReceipt(u) {
+func (e *Exchange) checkNotWithdrawn(u *Upload, latest *Receipt) *wire.Refusal {
+	revision, why := u.Revision, "the cluster was restored"
+	if u.repeatsLost(latest) {
+		revision, why = latest.Revision, "it was sent again"
+	}
+	if !e.Sites[u.Site].WithdrawnUploads.has(u.Shard, revision) && !e.hadEndedReceipt(u) {
 		return nil
 	}
-	refusal := wire.Refuse(wire.Superseded, "a withdrawal of the site had ended revision %d of shard %d before the cluster was restored", u.Revision, u.Shard)
+	refusal := wire.Refuse(wire.Superseded, "a withdrawal of the site had ended revision %d of shard %d before %s", revision, u.Shard, why)
 	refusal.Next = "drop this upload, and submit the shard with a new model"
 	return refusal.With("revision", u.Revision)
 }

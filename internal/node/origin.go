@@ -23,6 +23,7 @@ func (u *Upload) SetOrigin(c *Caller, index int) {
 // recordOrigin puts as much of it into the record as the level allows.
 func (u *Upload) recordOrigin(s *exchange.State) {
 	u.record.For = s.Heeds(u.madeFor)
+	u.record.KeepsFate = s.Level >= wire.Level2
 	u.record.Unsearched = s.Level >= wire.Level2 && !u.wasSearched
 	if s.Level >= wire.Level2 && s.Incarnation != 0 {
 		u.record.Replaces = u.replaces

@@ -23,7 +23,7 @@ type AuditChange struct {
 type MuteChange struct {
 	Class string `json:"class"`
 	Undo  bool   `json:"undo,omitempty"`
-	// ReachesUndone is set by the node, from level 2. The mute then goes on covering the receipts that a restore has undone.
+	// ReachesUndone is set by the node, from level 2. The mute then goes on covering the receipts that are lost, or that a restore has undone.
 	ReachesUndone bool `json:"reaches_undone,omitempty"`
 }
 
