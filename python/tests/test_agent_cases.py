@@ -87,3 +87,10 @@ def test_a_table_gives_the_same_cases_however_it_was_saved(tmp_path: Path, text:
 def test_a_table_that_could_be_misread_is_refused_with_the_cause(tmp_path: Path, text: str, told: str) -> None:
     with pytest.raises(ProblemError, match=told):
         read(tmp_path, text)
+
+
+@pytest.mark.parametrize("table", ["TB-,TB+\na,0,1", "TB (-)\na,1", "-tb\na,1", "TB\u2212\na,1", "label\na,TB-"])
+def test_a_heading_or_a_label_with_a_minus_does_not_pass_for_its_class(tmp_path: Path, table: str) -> None:
+    (tmp_path / "cases.csv").write_text(f"file,{table}\n", encoding="utf-8")
+    with pytest.raises(ProblemError, match="Correct the name"):
+        cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("tb",), 1, 1))

@@ -30,6 +30,8 @@ def load(folder: Path, stated: dict[str, Any], preprocess: Preprocess) -> None:
     [
         ({"classes": ["effusion", "nodule"]}, 'classes = ["effusion", "nodule"]'),
         ({"classes": ["mass", "Nodule"]}, 'classes = ["mass", "Nodule"]'),
+        ({"preprocess": {"channels_last": True}}, "channels_last = true"),
+        ({"preprocess": {"channels": 1}}, "channels = 1"),
         ({"preprocess": {"mean": 0.4}}, "mean = 0.4"),
         ({"preprocess": {"standardise": True}}, "standardise = true"),
         ({"preprocess": {"fit": "crop"}}, 'fit = "crop"'),

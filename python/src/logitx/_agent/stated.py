@@ -15,6 +15,7 @@ from .settings import ModelSettings, Preprocess
 from .sheet import fold
 
 _NUMBERS = ("rate_hz", "size", "standardise", "scale", "mean", "std")
+_LAYOUT = ("channels", "channels_last")
 _MINUS = re.compile(r"^\W*[-\u2212\u2013!~\u00ac]|[-\u2212\u2013]\W*$|[\s(]-ve\b")
 _DENIAL = re.compile(rf"{_MINUS.pattern}|\b(?:no[nt]?|without|neg|negative|absent|free)\b", re.IGNORECASE)
 
@@ -38,7 +39,8 @@ def check(metadata: Mapping[str, str], model: ModelSettings, preprocess: Preproc
         raise refuse("preprocess", "leads", leads)
     if fit in ("stretch", "crop", "pad") and fit != preprocess.fit:
         raise refuse("preprocess", "fit", fit)
-    for key in _NUMBERS:
+    # `bits` is not compared, since it is of the site's scanner. Channels that nothing has set are each file's own.
+    for key in (*_NUMBERS, *(key for key in _LAYOUT if getattr(preprocess, key) is not None)):
         if _numbers_differ(steps.get(key), getattr(preprocess, key)):
             raise refuse("preprocess", key, steps[key])
 
