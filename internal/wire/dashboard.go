@@ -2,6 +2,8 @@ package wire
 
 // Overview is what the dashboard shows of an exchange. It has only a page of the sites, and counts the rest.
 type Overview struct {
+	// Role is the caller's, so that a page offers only what it may ask for.
+	Role Role `json:"role"`
 	// Quality and Coverage leave out what they otherwise say of each site.
 	Quality  Quality  `json:"quality"`
 	Coverage Coverage `json:"coverage"`

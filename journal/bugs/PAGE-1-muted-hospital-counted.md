@@ -10,4 +10,4 @@ State: fixed.
 
 **Fix.** It counts those that answer some class.
 
-**Test.** `TestAHospitalThatAnswersNoClassIsNotCounted`.
+**Test.** `test_a_hospital_that_is_muted_in_every_class_leaves_the_map` and `TestAHospitalThatAnswersNoClassIsNotCounted`.

@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** The filter knew only the word "muted".
 
-**Fix.** The link filters by "muted in" and its class.
+**Fix.** The link filters by "muted in" and its class, by its exact name. Like the count, it leaves out withdrawn and revoked sites.
 
-**Test.** `TestAFilterFindsTheMutesOfOneClassAndASiteWithItsRegionsName`.
+**Test.** `test_a_link_to_sites_finds_just_those_that_it_counts` and `TestAFilterFindsTheMutesOfOneClassAndASiteWithItsRegionsName`.

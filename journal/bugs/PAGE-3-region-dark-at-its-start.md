@@ -10,4 +10,4 @@ State: fixed.
 
 **Fix.** It is of those that have started.
 
-**Test.** `TestARegionIsNotDarkForItsSitesThatHaveNotStarted`.
+**Test.** `test_a_region_is_in_touch_once_its_first_site_has_started` and `TestARegionIsNotDarkForItsSitesThatHaveNotStarted`.

@@ -6,8 +6,8 @@ State: fixed.
 
 **How it showed.** The page quoted the API's route.
 
-**Cause.** It showed every refusal as it came.
+**Cause.** It did not know its user's role, and showed every refusal as it came.
 
-**Fix.** It says what a viewer may not see, and whom to ask. It still offers the search, since it does not know the role beforehand.
+**Fix.** A first fix only reworded the refusal. The overview now has the role. A viewer is offered no search, and gets the figures of a shard that it chooses.
 
 **Test.** `test_a_viewer_is_in_until_it_is_revoked`.

@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** Both links used the bare name as their filter.
 
-**Fix.** That of a site begins with "site:".
+**Fix.** That of a site begins with "site:", and that of a region with "region:". Names that differ only in a hyphen are told apart.
 
-**Test.** `TestAFilterFindsTheMutesOfOneClassAndASiteWithItsRegionsName`.
+**Test.** `test_a_link_to_sites_finds_just_those_that_it_counts` and `TestAFilterFindsTheMutesOfOneClassAndASiteWithItsRegionsName`.

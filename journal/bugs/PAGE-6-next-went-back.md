@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** The buttons came and went, behind a text whose width changes.
 
-**Fix.** Both always stand before that text.
+**Fix.** Both always stand before that text. Quick presses could also pass the last page, which led to the first; they now stop there.
 
-**Test.** `test_the_whole_network_with_hostile_names`.
+**Test.** `test_quick_presses_on_next_end_at_the_last_page` and `test_the_whole_network_with_hostile_names`.

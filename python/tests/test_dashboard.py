@@ -140,7 +140,15 @@ def test_a_viewer_is_in_until_it_is_revoked(page: Page, cluster: Cluster, exchan
     page.get_by_role("button", name="Log in").click()
     expect(page.locator("#verdict")).to_have_text("Healthy")
     expect(page.locator(".needs-majority").first).to_be_visible()
-    look_up(page, "0", "role viewer may not see receipts")
+    expect(page.locator("#shards h2")).to_contain_text("how many sites")
+    expect(page.locator("#query")).to_be_hidden()
+    with logitx.Site(cluster.enrol(exchange, tmp_path / "clinic.json")) as site:
+        submit(site, 1, [0])
+        drain(site)
+    page.click("#coverage", position={"x": 2, "y": 2})
+    expect(page.locator("#chosen-shard")).to_contain_text("Shard 0: 1 site")
+    page.locator("#coverage-note").get_by_role("button", name="7").press("Enter")
+    expect(page.locator("#chosen-shard")).to_have_text("Shard 7 has no upload")
     cluster.run("user", "revoke", "lead")
     expect(page.locator("#login-error")).to_contain_text("revoked")
 
@@ -154,6 +162,68 @@ def test_the_address_names_the_exchange_that_is_shown(page: Page, cluster: Clust
     expect(page.locator("#exchange")).to_have_value(exchange)
     page.goto(f"{cluster.credentials['addresses'][0]}/dashboard/?exchange=gone")
     expect(page.locator("#about")).to_contain_text("There is no exchange gone")
+
+
+def test_an_address_that_named_no_exchange_gets_the_one_that_is_shown(page: Page, cluster: Cluster) -> None:
+    made = {cluster.exchange(), cluster.exchange()}
+    log_in(page, cluster)
+    first = page.input_value("#exchange")
+    page.evaluate("location.hash = 'sites'")
+    page.select_option("#exchange", min(made - {first}))
+    page.go_back()
+    expect(page.locator("#exchange")).to_have_value(first)
+    expect(page).to_have_url(re.compile(f"exchange={first}$"))
+
+
+def test_a_hospital_that_is_muted_in_every_class_leaves_the_map(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(5, 0)
+    with closing(Network(cluster, tmp_path, members, ["mass", "edema"], shards=8)) as network:
+        network.train(members)
+        open_exchange(page, cluster, network.name)
+        expect(page.locator("#coverage-key")).to_contain_text("Enough 8")
+        for name in ("mass", "edema"):
+            cluster.run("site", "mute", "hospital-0", "--exchange", network.name, "--class", name)
+        expect(page.locator("#coverage-key")).to_contain_text("Under 5 hospitals 8Enough 0")
+        expect(page.locator("#exchange-warnings")).not_to_contain_text("skill")
+
+
+def test_a_link_to_sites_finds_just_those_that_it_counts(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    regions = {"lakes": "lakes", "a-b": "lakes", "a_b": "hills", "hills": "lakes"}
+    members = [Member(name, "hospital", region, range(2)) for name, region in regions.items()]
+    with closing(Network(cluster, tmp_path, members, ["Af", "AF", "mass"], shards=2)) as network:
+        network.train(members)
+        for site, name in zip(regions, ("Af", "AF", "mass", "mass"), strict=True):
+            cluster.run("site", "mute", site, "--exchange", network.name, "--class", name)
+        cluster.run("site", "withdraw", "hills", "--exchange", network.name)
+        open_exchange(page, cluster, network.name)
+        listed = page.locator("#site-table td:first-child")
+        for name, site in (("Af", "lakes"), ("AF", "a-b"), ("mass", "a_b")):
+            page.locator("#classes tr", has_text=re.compile(name)).get_by_role("button", name="1 muted").click()
+            expect(listed).to_have_text([site])
+        page.locator("#region-table").get_by_role("button", name="lakes").click()
+        expect(listed).to_have_count(3)
+        page.locator("#site-table").get_by_role("button", name="lakes").click()
+        expect(listed).to_have_text(["lakes"])
+        expect(page.locator("#site-count")).to_contain_text("of its quota")
+        page.locator("#region-table").get_by_role("button", name="hills").click()
+        expect(listed).to_have_text(["a_b"])
+
+
+def test_a_region_is_in_touch_once_its_first_site_has_started(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(0, 12)
+    with closing(Network(cluster, tmp_path, members, ["mass"], shards=8)) as network:
+        network.train(members[:1])
+        open_exchange(page, cluster, network.name)
+        expect(page.locator("#attention-list")).to_contain_text("11 sites Not started")
+        expect_answer(page, "regions", "good", "None", "The one region is in touch")
+
+
+def test_quick_presses_on_next_end_at_the_last_page(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    with closing(Network(cluster, tmp_path, make_members(0, 25), ["mass"], shards=8)) as network:
+        open_exchange(page, cluster, network.name)
+        expect(page.locator("#site-count")).to_contain_text("Showing 1 to 10 of 25")
+        page.get_by_role("button", name="Next").evaluate("button => { for (const _ of Array(4)) button.click(); }")
+        expect(page.locator("#site-count")).to_contain_text("Showing 21 to 25 of 25")
 
 
 def test_receipts_and_versions_are_found(page: Page, cluster: Cluster, exchange: str, file: Path) -> None:

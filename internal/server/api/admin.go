@@ -74,7 +74,9 @@ func (a *API) overview(w http.ResponseWriter, r *http.Request, c node.Caller) er
 		return err
 	}
 	from.Contacts = a.node.Recent.Sum(0, a.node.ActivityKey(c.Of), 0).Sites
-	return reply(w, overview.Make(&from, query), nil)
+	made := overview.Make(&from, query)
+	made.Role = c.Role
+	return reply(w, made, nil)
 }
 
 // readQuality also calls f for each stretch of the sites.

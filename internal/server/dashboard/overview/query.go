@@ -20,6 +20,7 @@ const (
 // A Query chooses a page of the sites.
 type Query struct {
 	filter        string
+	exactFilter   string
 	order         order
 	descending    bool
 	offset, limit int
@@ -73,7 +74,7 @@ func ParseQuery(params url.Values) (Query, error) {
 	if err != nil || limit > largestPage {
 		return Query{}, wire.Refuse(wire.Malformed, "limit must be a decimal number up to %d", largestPage)
 	}
-	return Query{filter: plain(params.Get("filter")), order: order, descending: descending, offset: int(offset), limit: int(limit)}, nil
+	return Query{filter: plain(params.Get("filter")), exactFilter: params.Get("filter"), order: order, descending: descending, offset: int(offset), limit: int(limit)}, nil
 }
 
 func (q Query) page(sites []*site) (matching int, page []wire.SiteOverview) {
@@ -90,13 +91,18 @@ func (q Query) filtered(sites []*site) []*site {
 	if q.filter == "" {
 		return sites
 	}
-	var whole, partly []*site
+	var linked, whole, partly []*site
 	for _, s := range sites {
-		if words := s.words(); slices.Contains(words, q.filter) || s.isLinkedBy(q.filter) {
+		if s.isLinkedBy(q.exactFilter, strings.TrimSpace) {
+			linked = append(linked, s)
+		} else if words := s.words(); slices.Contains(words, q.filter) || s.isLinkedBy(q.filter, plain) {
 			whole = append(whole, s)
 		} else if slices.ContainsFunc(words, func(word string) bool { return strings.Contains(word, q.filter) }) {
 			partly = append(partly, s)
 		}
+	}
+	if len(linked) > 0 {
+		return linked
 	}
 	if len(whole) > 0 {
 		return whole
@@ -105,12 +111,16 @@ func (q Query) filtered(sites []*site) []*site {
 }
 
 // isLinkedBy is for the filters of the page's own links, which must find nothing else.
-func (s *site) isLinkedBy(filter string) bool {
-	if class, found := strings.CutPrefix(filter, plain("muted in")); found {
-		return slices.ContainsFunc(s.Mutes, func(m wire.Mute) bool { return plain(m.Class) == plain(class) })
+// Names may differ only in their capitals or hyphens, so their exact spelling is tried first.
+func (s *site) isLinkedBy(filter string, spelt func(string) string) bool {
+	if class, found := strings.CutPrefix(filter, "muted in "); found {
+		return s.active() && slices.ContainsFunc(s.Mutes, func(m wire.Mute) bool { return spelt(m.Class) == spelt(class) })
+	}
+	if region, found := strings.CutPrefix(filter, "region:"); found {
+		return spelt(region) == spelt(s.Region)
 	}
 	name, found := strings.CutPrefix(filter, "site:")
-	return found && plain(name) == plain(s.Name)
+	return found && spelt(name) == spelt(s.Name)
 }
 
 // words are those that a site is found by, with some that people use and the page does not.

@@ -5,7 +5,7 @@ import { showConsensus } from "./consensus.js";
 import { byId, capitalised, counted, element, explain, get, session, show, showAnswer, symbol } from "./page.js";
 import { showRegions } from "./regions.js";
 import { clearSearch } from "./search.js";
-import { showShards } from "./shards.js";
+import { clearShard, showShards } from "./shards.js";
 import { clearFilter, onOtherPage, pageQuery, showSites } from "./sites.js";
 
 const REFRESH_MS = 2000;
@@ -23,6 +23,7 @@ let refreshes = 0;
 let chosen;
 let shownAt;
 let lastStatus;
+let role;
 
 // A name can be used again after its exchange has been deleted.
 const keyOf = (exchange) => exchange && `${exchange.name} ${exchange.identity}`;
@@ -30,17 +31,20 @@ const keyOf = (exchange) => exchange && `${exchange.name} ${exchange.identity}`;
 function chooseExchange(exchanges) {
   const select = byId("exchange");
   const wanted = new URLSearchParams(location.search).get("exchange");
-  const exchange = exchanges.find((x) => x.name === (wanted ?? select.value)) ?? exchanges[0];
+  const exchange = exchanges.find((x) => x.name === wanted) ?? exchanges[0];
   show(select, exchanges.map((x) => element("option", {}, x.name)));
   if (exchange && select.value !== exchange.name) select.value = exchange.name;
   select.hidden = !exchange;
+  if (exchange && !wanted) history.replaceState(null, "", `?exchange=${encodeURIComponent(exchange.name)}${location.hash}`);
   if (chosen !== keyOf(exchange)) {
     chosen = keyOf(exchange);
     shownAt = undefined;
     byId("class").value = "";
     clearFilter();
     clearSearch();
+    clearShard();
   }
+  byId("lookup").hidden = !exchange || !role || role === "viewer";
   for (const section of document.querySelectorAll(".of-exchange")) {
     const lacksFigures = section.classList.contains("needs-majority") && !shownAt;
     section.hidden = !exchange || lacksFigures;
@@ -83,7 +87,9 @@ async function load(learnt, isCurrent) {
   showConsensus(exchange, overview);
   showSites(overview);
   showRegions(overview);
-  showShards(exchange, overview.coverage);
+  role = overview.role;
+  byId("lookup").hidden = role === "viewer";
+  showShards(exchange, overview.coverage, role);
 }
 
 // Says at the top why the page is out of date, or why nothing new is coming in. Old answers must not pass for current ones.

@@ -7,7 +7,7 @@ import { Table } from "./table.js";
 const TONES = { not_started: "neutral", dark: "bad", mostly_dark: "warn", in_touch: "good" };
 
 const table = new Table("region-table", [
-  { heading: "Region", value: (r) => r.name, cell: (r) => link("filter", r.name, r.name, "name") },
+  { heading: "Region", value: (r) => r.name, cell: (r) => link("filter", `region: ${r.name}`, r.name, "name") },
   { heading: "State", greatestFirst: true, value: (r) => URGENCY[r.tone], cell: (r) => state(r.tone, labelOf(r.state)) },
   { heading: "Sites in touch", figure: true, value: (r) => r.share, cell: (r) => [`${number(r.in_touch)} of ${number(r.sites)}`, bar(r)] },
   { heading: "Last heard", figure: true, greatestFirst: true, value: (r) => r.ago_s, cell: (r) => ago(r.ago_s) },

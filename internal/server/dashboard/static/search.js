@@ -3,8 +3,6 @@
 import { byId, counted, element, explain, get, link, number, onClick, qualityWeight, show, state } from "./page.js";
 import { Table } from "./table.js";
 
-const NOT_FOR_VIEWERS = "The role viewer may not see receipts or who is on a shard. Ask an auditor or an administrator.";
-
 const mean = (values) => values.reduce((a, b) => a + b) / values.length;
 
 const receiptTable = new Table("listed", [
@@ -28,7 +26,7 @@ byId("search").onsubmit = (event) => {
 export async function search(query) {
   byId("query").value = query;
   const mine = ++searches;
-  const { words, receipts = [] } = await answer(query).catch((problem) => ({ words: state("warn", problem.status === 403 ? NOT_FOR_VIEWERS : explain(problem)) }));
+  const { words, receipts = [] } = await answer(query).catch((problem) => ({ words: state("warn", explain(problem)) }));
   if (mine !== searches) return;
   show(byId("found"), element("p", {}, words));
   receiptTable.show(receipts);

@@ -1,17 +1,39 @@
 // The two maps of the shards. They are drawn on canvases, since an exchange can have tens of thousands.
 
-import { byId, counted, element, link, number, show } from "./page.js";
+import { byId, counted, element, link, number, onClick, show } from "./page.js";
 import { search } from "./search.js";
 
 const VOICES_FOR_A_VOTE = 3;
 const RANGES_NAMED = 40;
 const LARGEST_SQUARE = 28;
 
-export function showShards(exchange, { sites, hospitals, voices, newest, generation, shortage }) {
+// A viewer may not see who is on a shard, and gets the figures of the one that it chooses.
+let mayLookUp = false;
+let chosen;
+let showChosen;
+
+onClick("shard", (shard) => choose(Number(shard)));
+
+function choose(shard) {
+  if (mayLookUp) return search(String(shard));
+  chosen = shard;
+  showChosen();
+  byId("chosen-shard").scrollIntoView({ block: "nearest" });
+}
+
+export function clearShard() {
+  chosen = undefined;
+}
+
+export function showShards(exchange, { sites, hospitals, voices, newest, generation, shortage }, role) {
+  mayLookUp = role !== "viewer";
+  show(byId("shard-offer"), mayLookUp ? "Choose it to see who is on it." : "Choose it to see how many sites are on it.");
   const age = (shard) => generation - newest[shard];
   const describe = (shard) => (sites[shard] === 0 ? `Shard ${shard} has no upload`
     : `Shard ${shard}: ${counted(sites[shard], "site")}, with ${counted(hospitals[shard], "hospital")}, in ${counted(voices[shard], "voice")}. ` +
       `The newest model is ${counted(age(shard), "generation")} old.`);
+  showChosen = () => show(byId("chosen-shard"), chosen < sites.length && describe(chosen));
+  showChosen();
   const none = { style: "none", label: "No upload", has: (shard) => sites[shard] === 0 };
   const goal = shortage.hospital_goal;
 
@@ -33,7 +55,7 @@ function inWords(label, shards) {
     if (ranges.at(-1)?.last === shard - 1) ranges.at(-1).last = shard;
     else ranges.push({ first: shard, last: shard });
   }
-  const shardLink = (shard) => link("query", shard, String(shard));
+  const shardLink = (shard) => link("shard", shard, String(shard));
   const named = ranges.slice(0, RANGES_NAMED);
   const beyond = shards.filter((shard) => shard > named.at(-1).last).length;
   return shards.length > 0 && element("p", {}, `${label}: `,
@@ -82,7 +104,7 @@ function drawMap(id, shards, describe, grades) {
 
   const under = (event) => Math.min(Math.floor(event.offsetY / size) * columns + Math.floor(event.offsetX / size), shards - 1);
   canvas.onmousemove = (event) => { canvas.title = describe(under(event)); };
-  canvas.onclick = (event) => search(String(under(event)));
+  canvas.onclick = (event) => choose(under(event));
   return graded;
 }
 

@@ -17,6 +17,7 @@ const MANY_ROWS = 100;
 
 let generation;
 let offset = 0;
+let matches = 0;
 let limit = FEW_ROWS;
 let fetchPage;
 
@@ -54,7 +55,11 @@ onClick("filter", (text) => {
   byId("sites").scrollIntoView();
   byId("site-table").focus({ preventScroll: true });
 });
-onClick("turn", (pages, button) => button.ariaDisabled !== "true" && turnTo(Math.max(0, offset + limit * pages)));
+// Presses can come faster than pages, so the buttons' own state may be out of date.
+onClick("turn", (pages) => {
+  const first = offset + limit * pages;
+  if (first >= 0 && first < matches) turnTo(first);
+});
 onClick("rows", () => {
   limit = limit === FEW_ROWS ? MANY_ROWS : FEW_ROWS;
   turnTo(0);
@@ -128,6 +133,7 @@ function answer(problems, totals) {
 
 function showTable({ sites, matching, totals, silent_after_s: silentAfterS }) {
   if (sites.length === 0 && offset > 0) return turnTo(0); // fewer sites match than before
+  matches = matching;
   table.show(sites);
   if (matching === 0) return show(byId("site-count"), totals.enrolled ? "No site matches." : "There is no site yet.");
   if (matching === 1) return show(byId("site-count"), details(sites[0], silentAfterS));
