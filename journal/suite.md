@@ -85,3 +85,5 @@ These are the worst figures in the logs of two whole runs on 32 cores, at 8c4b08
 | `TestAStrangersRequestsCannotStopTheOthers` | 0.7 s | 3 s |
 
 `test_sites_with_no_code_end_up_with_better_models` once ran out of its 240 s of kills, on three overloaded cores. Timed by itself, that step took 126 s twice at 8c4b08c9, and 126 s at 16fe8aef.
+Most of that was the test's own sleeps. The killed agent lives 3 to 12 s at a time, of which starting over a satellite link takes about five, and it predicted nothing until it had all eight shards or a cut broke off the fetching.
+An agent that was killed now first uploads the shards that it has. In one run each, the second receipt came about 65 s after the first start, in place of about 105 s.

@@ -309,3 +309,24 @@ def test_a_redirect_to_a_malformed_host_does_not_stop_the_shards_that_are_here(
     with hostile_server(clinic, lambda caller: caller.sendall(answer)):
         done = subprocess.run([agents.PROGRAM, "run", "--once"], cwd=tmp_path, capture_output=True, text=True)
     assert clinic.listed()["receipts"] == 2, done.stdout
+
+
+def test_an_agent_that_was_killed_while_fetching_first_uploads_what_it_has(cluster: Cluster, tmp_path: Path) -> None:
+    clinic, is_over = make_clinic(cluster, tmp_path), threading.Event()
+    clinic.once()
+    (tmp_path / "reference/logitx-manifest/0000002.sha256").unlink()
+    clinic.edit("triage.py", "-1.0", "-2.0")
+    record = tmp_path / "clinic.json.agent/record.json"
+    record.write_text(record.read_text().replace('"doing": ""', '"doing": "fetching the items of shard 2"'))
+    with closing(WebServer(tmp_path / "archives")) as server:
+        receipts: list[int] = []
+
+        def on_request() -> None:
+            receipts.append(clinic.listed()["receipts"])
+            is_over.set()
+
+        server.on_request = on_request
+        cluster.run("exchange", "set", clinic.exchange, "--archives", server.url)
+        with agents.running(tmp_path):
+            assert is_over.wait(120), "it never went back to fetching"
+    assert receipts[0] == SHARDS + 2
