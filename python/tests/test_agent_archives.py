@@ -319,7 +319,7 @@ def test_an_agent_that_was_killed_while_fetching_first_uploads_what_it_has(clust
     record = tmp_path / "clinic.json.agent/record.json"
     record.write_text(record.read_text().replace('"doing": ""', '"doing": "fetching the items of shard 2"'))
     with closing(WebServer(tmp_path / "archives")) as server:
-        receipts: list[int] = []
+        receipts: list[object] = []
 
         def on_request() -> None:
             receipts.append(clinic.listed()["receipts"])
