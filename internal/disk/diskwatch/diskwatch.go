@@ -39,10 +39,11 @@ type Watcher struct {
 	vfs.FS
 	dataDir string
 	// stores are the directories below dataDir in which the node must be able to create files.
-	stores []string
-	timer  timer
-	reads  timer
-	files  files
+	stores    []string
+	timer     timer
+	reads     timer
+	slowReads slowReads
+	files     files
 	// probeFailure is nil if the last probe succeeded.
 	probeFailure atomic.Pointer[error]
 	// forbidden is nil unless the last probe was not allowed to create a file in one of stores.

@@ -80,15 +80,16 @@ func (w *Watcher) opened(name string, f vfs.File, err error) (vfs.File, error) {
 		return nil, err
 	}
 	w.files.remember(name)
-	return &timedFile{File: f, name: name, timer: &w.timer, reads: &w.reads}, nil
+	return &timedFile{File: f, name: name, timer: &w.timer, reads: &w.reads, slowReads: &w.slowReads}, nil
 }
 
 // timedFile times reads, writes and syncs. A read can hang on one bad sector while the probe still passes.
 type timedFile struct {
 	vfs.File
-	name  string
-	timer *timer
-	reads *timer
+	name      string
+	timer     *timer
+	reads     *timer
+	slowReads *slowReads
 }
 
 func (f *timedFile) Read(b []byte) (int, error) {
@@ -98,6 +99,7 @@ func (f *timedFile) Read(b []byte) (int, error) {
 
 func (f *timedFile) ReadAt(b []byte, offset int64) (int, error) {
 	defer f.reads.begin("read", f.name)()
+	defer f.slowReads.begin(len(b))()
 	return f.File.ReadAt(b, offset)
 }
 

@@ -12,6 +12,8 @@ type Health struct {
 	Waiting time.Duration
 	// Unfinished is the same, with reads included.
 	Unfinished time.Duration
+	// SlowRead is how long a read takes, if several in a row have taken longer than their queue explains.
+	SlowRead time.Duration
 	// Hung is true if Waiting is HungAfter or more, or if the node may not create the files that it needs.
 	Hung bool
 	// Trouble is empty if the disks can be relied on. Otherwise it names the disk, by a path on it, and says what is wrong.
@@ -24,13 +26,13 @@ func (h Health) Delay() time.Duration {
 	if h.Unfinished >= SlowAfter {
 		return h.Unfinished
 	}
-	return h.Waiting
+	return max(h.Waiting, h.SlowRead)
 }
 
 // Health never waits for the disk.
 func (w *Watcher) Health() Health {
 	oldest, slow := w.timer.worst()
-	health := Health{Waiting: oldest.took, Hung: oldest.took >= HungAfter}
+	health := Health{Waiting: oldest.took, SlowRead: w.slowReads.delay(), Hung: oldest.took >= HungAfter}
 	if forbidden := w.forbidden.Load(); forbidden != nil {
 		health.Hung = true
 		health.Trouble = fmt.Sprintf("%v; check the owner and the mode of that directory", *forbidden)

@@ -36,6 +36,21 @@ func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int,
 	return c.ViewFromPeers(ctx, items, wanted, use)
 }
 
+// Find says which of the items some node has given by the time that ctx ends. Unlike View, it does not wait for this node's disk.
+func (c *Copies) Find(ctx context.Context, items []payload.Item) (found []bool) {
+	found = make([]bool, len(items))
+	var wanted []int
+	for i := 0; i < len(items) && ctx.Err() == nil; i++ {
+		if c.store.ViewPromptly(items[i].Digest, func([]byte) { found[i] = true }) != nil {
+			wanted = append(wanted, i)
+		}
+	}
+	if len(wanted) > 0 {
+		_, _ = c.gather(ctx, items, wanted, forReader, unpacking(func(i int, _ []byte) { found[i] = true })) // found says all that matters
+	}
+	return found
+}
+
 // ViewFromPeers is View for the items at some indices, which this node has just failed to give.
 func (c *Copies) ViewFromPeers(ctx context.Context, items []payload.Item, wanted []int, use func(i int, data []byte)) error {
 	if len(wanted) == 0 {
@@ -43,11 +58,9 @@ func (c *Copies) ViewFromPeers(ctx context.Context, items []payload.Item, wanted
 	}
 	wanted, err := c.gather(ctx, items, wanted, forReader, unpacking(use))
 	// They may have arrived meanwhile. And with no other copy to be had, a slow disk is worth waiting for.
-	view := c.store.ViewEarly
-	if ctx.Err() != nil {
-		view = c.store.ViewPromptly
-	}
-	wanted = slices.DeleteFunc(wanted, func(i int) bool { return view(items[i].Digest, func(data []byte) { use(i, data) }) == nil })
+	wanted = slices.DeleteFunc(wanted, func(i int) bool {
+		return c.store.ViewEarly(items[i].Digest, func(data []byte) { use(i, data) }) == nil
+	})
 	if len(wanted) > 0 {
 		if errors.Is(err, payload.ErrMissing) && slices.ContainsFunc(wanted, func(i int) bool { return !c.store.Lacks(items[i].Digest) }) {
 			err = fmt.Errorf("%w: %w", ErrUnreachable, payload.ErrUnreadable) // this node's own copy may be intact
