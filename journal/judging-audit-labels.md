@@ -11,7 +11,7 @@ A balance is about the log-likelihood ratio of "these labels belong to these ite
 | The median site does worse than a guess | A class that only two specialists know has a blind median. |
 | Any site that does well clears the labels | Among 634 sites and 14 classes, some do by luck. |
 | More sites fail than do well | Five liars could switch off the audit of a class that one site knows. |
-| Correlations of values and labels | They say little more of the labels. They are now used to judge a site that fails alone. |
+| Correlations of values and labels | We guessed that they say little more. That was wrong, and they have since been added. |
 | **Chosen: four failures outweigh one success, unless a success is beyond the luck of all** | |
 
 All classes together show rows that are out of order, even with one site. In one class by itself, two sites that fail are enough, and [sometimes one](#one-site-that-fails-alone).
@@ -39,6 +39,11 @@ Each figure is of 80 simulated runs with weak models (AUROC 0.77) and 400 audit 
 | it shuffles the class | the same | 76 | 75 |
 
 A fixed limit of three standard errors took one sound site in 600 for reversed, so the limit now rises with the site's score. A blind model could also be muted by wrong labels, without carrying a verdict. Both were mended after these runs.
+
+With real X-ray models, right labels of hernia were declared wrong, and a crude liar took the class from 0.71 to 0.52. Five blind hospitals failed, and the one expert's gain of 15 nats was all taken off as what a constant would gain ([CORE-10](bugs/CORE-10-a-weak-site-bears-out-wrong-labels.md)).
+But a model that is calibrated to the validation set never has that gain. So a site now keeps its gain if its values clearly go with the labels (`TestAnExpertThatIsCalibratedTooLowStillBearsTheLabelsOut`).
+To let such values count without any gain muted sound sites where half of the labels were a row off.
+The class now has 0.69 under that liar, as with release 0.2. In one order of arrival of three it had 0.62, with or without the liar. We take that to be blind hospitals which come before the expert, and are no longer muted one by one.
 
 ## Until there is a verdict
 

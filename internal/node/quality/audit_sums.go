@@ -46,6 +46,16 @@ func (s association) errors() float64 {
 	return (float64(s.sumOfCases) - m.mean*cases) / (m.spread * math.Sqrt(cases*(1-cases/float64(s.items))))
 }
 
+// support is about the balance that the values would have under their best calibration, less the luck of choosing that.
+func (s association) support() int64 {
+	const fewestCases, luck = 10, 3 * nat
+	errors := s.errors()
+	if errors <= 0 || min(s.cases, s.items-s.cases) < fewestCases {
+		return 0
+	}
+	return int64(errors*errors/2*nat) - luck
+}
+
 // Only a score undoes the shift that training with pos_weight gives a model. So the audit tries some shifts for uploads that have none.
 const (
 	shiftStep = valuesPerLogit / 4

@@ -31,6 +31,8 @@ type testimony struct {
 	// The rest is kept only for single classes. The witnesses are the sites that are not blind there, and do not fail.
 	witnesses   int
 	ofWitnesses int64
+	// leaning adds up the standard errors by which the witnesses' values go with the labels, less one for each.
+	leaning float64
 	// These are the most audit items of a site that fails, and of a witness.
 	failedOn, passedOn uint64
 	// crude counts the sites that lose more than any labels explain.
@@ -116,11 +118,15 @@ func (a *audit) hear(e *exchange.Exchange) (all testimony, byClass []testimony) 
 				continue
 			}
 			unearned := int64(constants[class] * float64(site.items))
+			if shown := min(site.sums[class].support(), balance); shown >= supportingBalance {
+				unearned = min(unearned, balance-shown) // a model that is calibrated to the validation set has not gained it
+			}
 			if balance <= scoring.FailingBalance {
 				t.failedOn = max(t.failedOn, site.items)
 			} else if !isBlind {
 				t.passedOn = max(t.passedOn, site.items)
 				t.witnesses++
+				t.leaning += site.sums[class].errors() - 1
 				t.ofWitnesses += balance - unearned
 			}
 			all.add(id, balance, unearned)
@@ -178,12 +184,15 @@ const testedItems = 200
 
 // isTested says whether the uploads have shown that the rows are in order, and have had the chance to show up a wrong column.
 func (a *audit) isTested(all *testimony, byClass []testimony, misfits []uint16) bool {
-	if !all.bearsOut() && (all.supporting == 0 || all.rest <= 0) && !a.hasReversedSite() {
-		return false
-	}
-	inDoubt := false
+	inDoubt, gained, leaning := false, int64(0), 0.0
 	for class, t := range byClass {
 		inDoubt = inDoubt || a.scales[class].Labelled > 0 && !t.bearsOut() && !slices.Contains(misfits, uint16(class))
+		gained += t.ofWitnesses
+		leaning += t.leaning
+	}
+	// With a few cases, sound sites can lose a little on right labels.
+	if !all.bearsOut() && gained <= 0 && leaning <= 0 && !a.hasReversedSite() {
+		return false
 	}
 	covered := 0
 	for shard := range a.shards {

@@ -102,6 +102,30 @@ func TestTheOnlyTeacherOfAClassCannotSwitchTheAuditOff(t *testing.T) {
 	})
 }
 
+// The validation set has fewer cases than the audit, which costs every calibrated model alike.
+func TestAnExpertThatIsCalibratedTooLowStillBearsTheLabelsOut(t *testing.T) {
+	n := newNetwork(t, &qualitytest.Task{Classes: 2, Shards: 5, Items: 800, ValidationItems: 4000, Spread: 1})
+	labels := n.Labels()
+	for i := range n.ValidationItems {
+		if i%8 < 5 {
+			labels[i] = 0
+		}
+	}
+	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "healthier", Labels: labels}})
+	n.publish("h-expert", n.InFirstClass(n.Honest(0, 1.3), n.Honest(0, 0.5)))
+	for i := range uint64(2) {
+		sound := n.Honest(1+i, 0.5)
+		n.publish(fmt.Sprint("broken", i), qualitytest.OnShards(sound, n.InFirstClass(n.Shuffled(sound), sound)))
+	}
+	n.publish("liar", n.crude(n.Honest(9, 0.5)))
+	n.administer(exchange.AdminOp{Audit: n.Audit(800)})
+	n.wait(promised)
+	n.wantProtected(true, true)
+	if len(n.exchange().SiteStatus(n.site("liar").ID).Mutes) == 0 {
+		t.Error("the liar is not muted")
+	}
+}
+
 func TestSwappedColumnsOfOppositeClassesDoNotMuteALoneSite(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	labels := n.Audit(80)
