@@ -28,21 +28,21 @@ func TestSearchesOfTheArchiveWaitForAPermit(t *testing.T) {
 		other := sched.Caller{Role: "other"}
 		held, release := context.WithCancel(t.Context())
 		var running sync.WaitGroup
-		waitUntil(t, "every permit is taken", func() bool {
+		// The node's own jobs hold permits too, so one can come free after all have seemed taken.
+		waitUntil(t, what+" waits", func() bool {
 			running.Go(func() {
 				if permit, err := n.Scheduler.Continue(held, sched.Reads, other); err == nil {
 					<-held.Done()
 					permit.Release()
 				}
 			})
-			return n.Scheduler.IsWaiting(sched.Reads, other)
+			running.Go(func() {
+				if answers, err := search(); err != nil || len(answers) != 1 {
+					t.Errorf("%s: %v, %v", what, answers, err)
+				}
+			})
+			return n.Scheduler.IsWaiting(sched.Reads, site.Account())
 		})
-		running.Go(func() {
-			if answers, err := search(); err != nil || len(answers) != 1 {
-				t.Errorf("%s: %v, %v", what, answers, err)
-			}
-		})
-		waitUntil(t, what+" waits", func() bool { return n.Scheduler.IsWaiting(sched.Reads, site.Account()) })
 		release()
 		running.Wait()
 	}
