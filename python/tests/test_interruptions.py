@@ -236,7 +236,7 @@ def test_flush_works_while_ctrl_c_is_being_handled(file: Path) -> None:
 
 
 GO_ON_AFTER_CTRL_C = """
-import itertools, sys, threading
+import inspect, itertools, sys, threading
 import numpy as np, logitx
 
 def interrupt_at(step):
@@ -244,6 +244,8 @@ def interrupt_at(step):
     steps = itertools.count()
     def profile(frame, event, _):
         is_watched = frame.f_code.co_filename.endswith(WATCHED) and event in ("call", "c_return")
+        if sys.version_info < (3, 11) and event == "call" and frame.f_code.co_flags & inspect.CO_GENERATOR:
+            return  # there an error from this hook skips the generator's handlers, as a signal's does not
         if is_watched and next(steps) == step:
             raise KeyboardInterrupt
     sys.setprofile(profile)

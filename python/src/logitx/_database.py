@@ -163,7 +163,9 @@ class Database(_Connection, ABC):
 
     def _connect(self, options: str = "") -> None:
         name = f"{self._path.as_uri()}?{options}" if options else self._path
-        self._db = sqlite3.connect(name, BUSY_S, isolation_level=None, check_same_thread=False, uri=bool(options))
+        self._db = sqlite3.connect(
+            name, timeout=BUSY_S, isolation_level=None, check_same_thread=False, uri=bool(options)
+        )
         self._db.row_factory = sqlite3.Row
 
     def _configure(self, *, synchronous: str) -> None:

@@ -45,7 +45,7 @@ class Durable(Database):
     def _use(self) -> Iterator[None]:
         if not self._original or self._original.closed:
             raise SpoolError(f"cannot use {self._path}: it has been closed")
-        self._unlock_file()  # before Python 3.11, Ctrl-C can skip the end of a `with` statement
+        self._unlock_file()  # under a debugger, an interrupt can skip the end of a `with` statement
         with locks.open_beside(self._path) as beside, self._path.open("r+b", buffering=0) as file:
             self._file_locks = (file, beside)
             if not os.path.sameopenfile(file.fileno(), self._original.fileno()):
