@@ -10,6 +10,22 @@ import (
 
 func (e *Exchange) hasLapsed(score *Score) bool { return score.ScoredIn < e.oldestAccepted() }
 
+// scoreOfUpload is scoreOf, but gives an undone upload a score that had not lapsed when its model was made.
+// The generation can return at any moment, even just after the site has offered that score again.
+func (e *Exchange) scoreOfUpload(site *Site, u *Upload) *Score {
+	if score := e.scoreOf(site, u.Revision); score != nil || !site.hadReceiptBelow(u, e.state.versionFloor()) {
+		return score
+	}
+	i, known := e.testedSite(u.Site).findScore(u.Revision)
+	if !known {
+		i--
+	}
+	if i < 0 || u.Generation-min(u.Generation, *e.StalenessBound) > site.Scores[i].ScoredIn {
+		return nil
+	}
+	return &site.Scores[i]
+}
+
 // lastHeirs gives, by the revision of a score, the Score.LastHeir that it needs after a restore.
 func (e *Exchange) lastHeirs(id uint32) map[uint64]uint64 {
 	site, heirs := e.Sites[id], map[uint64]uint64{}

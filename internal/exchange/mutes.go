@@ -28,7 +28,7 @@ type Mute struct {
 	Begun uint32
 	// Uploads abstained from the class before a restore undid them, or were lost while the mute held.
 	Uploads UploadSet `json:",omitempty"`
-	// BelowVersion says that a mute which has been ended had reached all receipts of lower versions, even those that a restore has undone.
+	// BelowVersion says that a mute has reached all receipts of lower versions, even those that a restore has undone.
 	BelowVersion uint64 `json:",omitempty"`
 }
 
@@ -118,12 +118,21 @@ func (s *Site) abstainAsBefore(positives []byte, lost Row) {
 	}
 }
 
-// mutedBelowVersion covers the receipts of all earlier incarnations, if the mute has held at any time in this one.
+// mutedBelowVersion covers the receipts of all earlier incarnations, if an audit's mute cannot have lapsed in one of those.
 func (e *Exchange) mutedBelowVersion(m *Mute) uint64 {
-	if m.holdsIn(e.Resumed.Generation) {
+	if m.Until > e.mostReached() || e.auditMuteBeganSinceResumed(m) {
 		return e.state.versionFloor()
 	}
 	return m.BelowVersion
+}
+
+func (e *Exchange) auditMuteBeganSinceResumed(m *Mute) bool {
+	return m.Failures > 0 && m.Until > e.Resumed.Generation+auditMuteLength(m.Failures-1)
+}
+
+// auditMuteLength is in generations, with the one in which it begins.
+func auditMuteLength(earlierFailures uint32) uint32 {
+	return 1 + 1<<(2*min(earlierFailures, longestMuteSteps))
 }
 
 // highestMutedRevision is of uploads whose receipts a restore may have undone. A new model must be above it, or it would abstain too.
@@ -153,11 +162,15 @@ func (e *Exchange) changeMute(id uint32, c *wire.MuteChange) string {
 		return ""
 	}
 	m := e.Sites[id].muteOf(uint16(slices.Index(e.Classes, c.Class)))
+	// The end of a mute that the backup has may be a repeated one, after which the undone uploads had counted.
+	if floor := e.state.versionFloor(); c.ReachesUndone && m.BelowVersion < floor && (!c.Undo || e.auditMuteBeganSinceResumed(&m)) {
+		m.BelowVersion = floor
+		e.setMute(id, m)
+	}
 	switch {
 	case c.Undo && (m.ByOperator || m.Failures > 0):
 		e.voidQualityReports()
 		if c.ReachesUndone {
-			m.BelowVersion = e.mutedBelowVersion(&m)
 			lost := map[uint32]uint64{}
 			for _, row := range e.LostSlots(id) {
 				if m.holdsIn(row.AcceptedIn) {
@@ -185,7 +198,7 @@ func (e *Exchange) failAudit(at SiteClass) {
 	if m.holdsIn(e.Generation) {
 		return
 	}
-	m.Until = e.Generation + 1 + 1<<(2*min(m.Failures, longestMuteSteps))
+	m.Until = e.Generation + auditMuteLength(m.Failures)
 	m.Failures++
 	e.beginMute(at.Site, m)
 	e.countAuditMute(at)

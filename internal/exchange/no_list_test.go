@@ -294,3 +294,37 @@ func TestAnExchangeThatIsBroughtBackKeepsItsUploadsMuted(t *testing.T) {
 		t.Error("the muted upload counts")
 	}
 }
+
+func TestARepeatedEndOfAMuteSilencesNoUndoneUpload(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	lost.amend("site-0", mutingB(false))
+	c := lost.restore(lost.backup(), lost.list())
+	c.amend("site-0", mutingB(true))
+	if !c.countsInB(exchange.Upload{Revision: 1, Replaces: 1}) {
+		t.Error("the upload abstains")
+	}
+}
+
+func TestAnUndoneUploadKeepsAScoreThatLapsesAsTheGenerationReturns(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	site, _ := lost.state.Principal(wire.HashToken("site-0"))
+	request := exchange.ScoreRequest{By: site, ValidationSerial: 1, Revision: 1, Generation: 1}
+	lost.apply(exchange.Command{RecordScore: &exchange.RecordScore{ScoreRequest: request, Scale: []uint8{9, 9}, Offset: []int8{1, -7}, Losses: []uint32{500, 500}}})
+	backup := lost.backup()
+	lost.pass(4)
+	c := lost.restore(backup, nil)
+	c.call("site-1", lost.proof())
+	c.call("site-2", lost.proof())
+	// The second was made after the score had lapsed, and the third had never been sent.
+	for shard, u := range []exchange.Upload{{Generation: 3, Replaces: 1}, {Generation: 4, Replaces: 1}, {Generation: 3}} {
+		u.Shard, u.Revision, u.Positives = uint32(shard), 2, []byte{1, 1}
+		if reason := c.sendAs(wire.HashToken("site-0"), u); reason != "" {
+			t.Fatal(reason)
+		}
+		for r := range c.x().LiveRows(u.Shard) {
+			if (r.Calibration != wire.Identity) != (shard == 0) {
+				t.Errorf("upload %d has calibration %d", shard, r.Calibration)
+			}
+		}
+	}
+}
