@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** The scales were compared on 24 cases, and only a fifth of them together counted.
 
-**Fix.** Every array and record among the cases is compared with the others. One that varies eight times more or less counts as unreadable, in `check` too.
+**Fix.** Every array and record among the cases is compared with the others. One that varies eight times more, or far less, counts as unreadable, in `check` too, [unless that is its finding](FILE-71-quiet-finding-taken-for-other-units.md).
 
 **Cost.** Each round reads those files again.
 

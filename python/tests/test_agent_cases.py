@@ -94,3 +94,12 @@ def test_a_heading_or_a_label_with_a_minus_does_not_pass_for_its_class(tmp_path:
     (tmp_path / "cases.csv").write_text(f"file,{table}\n", encoding="utf-8")
     with pytest.raises(ProblemError, match="Correct the name"):
         cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("tb",), 1, 1))
+
+
+def test_the_same_cases_are_held_out_however_their_patients_numbers_are_saved(tmp_path: Path) -> None:
+    def held_out(form: str) -> list[bool]:
+        rows = "".join(f'{n}.png,"{n:{form}}",1\n' for n in range(990, 1030))
+        (tmp_path / "cases.csv").write_text(f"file,patient,nodule\n{rows}")
+        return [case.held_out for case in cases.read(tmp_path / "cases.csv", XRAY)]
+
+    assert held_out("d") == held_out(".1f") == held_out(",d") == held_out(",.2f")

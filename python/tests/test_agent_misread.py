@@ -306,6 +306,24 @@ def test_a_reference_item_on_another_scale_teaches_nothing(tmp_path: Path) -> No
     assert list(scales.without_odd_items(Table(rows, {}), paths, backbone).unreadable) == [7]
 
 
+def test_cases_whose_finding_is_a_small_or_a_large_signal_are_kept(tmp_path: Path) -> None:
+    file = files.write_network(tmp_path / "backbone.onnx", (32,), ("Flatten", [], {}))
+    backbone = models.load(ModelSettings(tmp_path, file, None), Preprocess(), 1)
+    gains = {1: 0.07, 2: 0, 4: 20, 5: 20, 7: 1000, 8: 20, 10: 0.001}
+    rows = np.random.default_rng(0).normal(size=(50, 32)).astype(np.float32)
+    own = [cases.Case(tmp_path / f"{n}.npy", (), (n in (1, 2), n in (4, 5, 7)), held_out=False) for n in range(50)]
+    for n, case in enumerate(own):
+        np.save(case.path, rows[n] * gains.get(n, 1))
+    assert list(scales.without_odd_cases(Table(rows, {}), own, backbone).unreadable) == [7, 8, 10]
+
+
+def test_percentages_are_not_uploaded_as_logits(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "triage.py").write_text("def predict(paths):\n    return [[5, 95] for _ in paths]\n")
+    assert "seems to give percentages" in clinic.once(ok=False)
+    assert not clinic.listed()["receipts"]
+
+
 def test_one_logit_of_several_is_not_taken_for_a_sigmoids(cluster: Cluster, tmp_path: Path) -> None:
     clinic = make_clinic(cluster, tmp_path, "--single-label")
     clinic.edit("site.toml", '["c2", "c0"]', '["", "c0"]')

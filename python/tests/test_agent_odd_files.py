@@ -169,6 +169,69 @@ def test_a_signed_image_that_ends_at_its_white_spans_its_range(tmp_path: Path) -
         assert_is_grey(declaring_16(tmp_path / "a.dcm", lowest + GREY * (32767 - lowest), PixelRepresentation=1))
 
 
+@pytest.mark.parametrize("bits", [None, 14])
+@pytest.mark.parametrize("brightest", [0.2, 0.9])
+def test_a_sound_window_is_used_beside_a_marker(tmp_path: Path, bits: int | None, brightest: float) -> None:
+    stored = GREY * brightest * 8000
+    stored[0, 1:4] = 65535
+    path = declaring_16(tmp_path / "a.dcm", stored, WindowCenter=4000, WindowWidth=8000)
+    assert items.load(path, Preprocess(bits=bits))[0, 1:] == pytest.approx(GREY[1:] * brightest, abs=1e-3)
+
+
+@pytest.mark.parametrize("name", ["grey.jpg", "colour.jpg", "a.dcm"])
+def test_a_cut_jpeg_is_refused_though_it_has_its_end_marker(tmp_path: Path, name: str) -> None:
+    def load(stream: bytes) -> Any:
+        (path := tmp_path / name).write_bytes(stream)
+        if name == "a.dcm":
+            dataset = pydicom.dcmread(files.write_dicom(path, pixels / 255, BitsAllocated=8, BitsStored=8, HighBit=7))
+            dataset.file_meta.TransferSyntaxUID = pydicom.uid.JPEGBaseline8Bit
+            dataset.PixelData = pydicom.encaps.encapsulate([stream])
+            dataset["PixelData"].VR = "OB"
+            dataset.save_as(path)
+        return items.load(path, Preprocess())
+
+    pixels = np.random.default_rng(0).integers(256, size=(128, 128, 3)[: 2 + (name == "colour.jpg")], dtype=np.uint8)
+    pixels[96:] = 128  # padding
+    whole = bytes(imagecodecs.jpeg8_encode(pixels))
+    assert load(whole).shape[1:] == (128, 128)
+    with pytest.raises(UnreadableError, match="cut short"):
+        load(whole[: len(whole) * 45 // 100] + b"\xff\xd9")
+
+
+def test_a_colour_negative_of_12_bits_is_refused(tmp_path: Path) -> None:
+    colours = (65535 - np.dstack([GREY] * 3) * 4095).astype(np.uint16)
+    (tmp_path / "a.png").write_bytes(imagecodecs.png_encode(colours))
+    with pytest.raises(UnreadableError, match="part of its 16 bits"):
+        items.load(tmp_path / "a.png", Preprocess())
+
+
+def test_a_tiff_that_an_older_pillow_misreads_is_refused_there(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    Image.fromarray(np.rint(GREY * 255).astype(np.uint8)).convert("YCbCr").save(path := tmp_path / "a.tif")
+    monkeypatch.setattr("PIL.__version__", "12.3.0")
+    with pytest.raises(UnreadableError, match="Pillow misreads"):
+        items.load(path, Preprocess())
+    assert_is_grey(saved(path, GREY * 65535))
+
+
+@pytest.mark.parametrize(("has_layout", "leads"), [(False, "II I"), (True, "I MLII")])
+def test_segments_with_other_leads_are_not_joined(tmp_path: Path, has_layout: bool, leads: str) -> None:
+    write_record(tmp_path / "one.hea")
+    write_record(tmp_path / "two.hea")
+    (tmp_path / "plan.hea").write_text("plan 2 100 0\n~ 0 1000/mV 16 0 0 0 0 I\n~ 0 1000/mV 16 0 0 0 0 II\n")
+    segments = "plan 0\n" * has_layout + "one 200\ntwo 200\n"
+    (path := tmp_path / "both.hea").write_text(f"both/{2 + has_layout} 2 100 400\n{segments}")
+    assert items.load(path, Preprocess()) == pytest.approx(np.tile(SIGNAL.T, 2), abs=1e-3)
+    write_record(tmp_path / "two.hea", leads=leads)
+    with pytest.raises(UnreadableError, match="different leads"):
+        items.load(path, Preprocess())
+
+
+@pytest.mark.parametrize("swapped", [("ECG Lead II", "ECG Lead I"), ("D2", "D1")])
+def test_further_spellings_of_leads_show_their_order(swapped: tuple[str, str]) -> None:
+    assert records.leads_differ(swapped, ("I", "II"))
+    assert not records.leads_differ(swapped, ("II", "I"))
+
+
 def test_a_presentation_table_is_applied(tmp_path: Path) -> None:
     read = shown(tmp_path, PresentationLUTSequence=table(0, 12, np.arange(4096)[::-1]))
     assert read == pytest.approx(1 - STORED / 4095, abs=1e-6)
@@ -203,7 +266,7 @@ def test_each_sample_of_a_frame_is_read(tmp_path: Path) -> None:
         assert items.load(framed, steps) == pytest.approx(items.load(plain, steps))
 
 
-@pytest.mark.parametrize("gain", ["1(0.0)/uV", "1,0/uV", "0/mV"])
+@pytest.mark.parametrize("gain", ["1(0.0)/uV", "1,0/uV", "0/mV", "1 uV", "1 /uV", "1/ uV"])
 def test_a_gain_that_is_malformed_or_unknown_is_refused(tmp_path: Path, gain: str) -> None:
     path = write_record(tmp_path / "a.hea")
     path.write_text(path.read_text().replace("1000/mV", gain))

@@ -76,6 +76,12 @@ def read(file: Path, exchange: Exchange, warn: Callable[[str], None] = lambda _:
     return cases
 
 
+def _patient(cell: str) -> str:
+    """A table that is saved again may have 1019 as "1019.0" or "1,019"."""
+    number = re.fullmatch(r"(\d+)[.,]0{1,2}|(\d{1,3}(?:,\d{3})+)(?:\.0+)?", cell)
+    return (number[1] or number[2].replace(",", "")) if number else cell
+
+
 def _plain(name: str) -> tuple[str, list[str]]:
     """Marks that only join words do not count. Those of "?nodule" and "nodule (-)" do."""
     return sheet.fold(name), re.findall(r"[^\w\s]", re.sub(r"(?<=\w)[-.](?=\w)", "", name))
@@ -132,7 +138,7 @@ class _Table:
         if not name:
             raise ProblemError(f"{where} names no file. Fill it in, or delete the row.")
         labels = self._from_columns(where, line) if self._classes else self._from_label(where, line)
-        return _Row(line, Path(name.replace("\\", "/")), self._sheet.text(line, self._patient), labels)
+        return _Row(line, Path(name.replace("\\", "/")), _patient(self._sheet.text(line, self._patient)), labels)
 
     def _from_columns(self, where: str, line: int) -> Doubles:
         labels = np.full(len(self._exchange.classes), np.nan)

@@ -57,7 +57,7 @@ class _Trial:
         self._settings = context.settings
         self._groups: dict[str, list[Path]] = {}
         """The files of the cases and of one shard, by what they are called."""
-        self._own: list[Path] = []
+        self._cases: list[case_table.Case] = []
         self._reference: list[Path] = []
         """Some items of each of many shards."""
         context.record.warnings = []  # this copy of the record is never saved
@@ -119,7 +119,7 @@ class _Trial:
             self._context.warn(sentence)
         trainers.usable_cases(learner.cases, found, self._context.exchange)
         self._groups[f"cases of {learner.cases}"] = [case.path for case in cases]
-        self._own = [case.path for case in found]
+        self._cases = found
         positives = np.nansum(case_table.labels_of(found), axis=0)
         counts = ", ".join(
             f"{n:.0f} of {name}" for name, n in zip(self._context.exchange.classes, positives, strict=True)
@@ -186,8 +186,9 @@ class _Trial:
         paths = [path for group in self._groups.values() for path in items.sample([*filter(Path.is_file, group)])]
         if not paths:
             return f"{settings.model.file} can be loaded. There is no item to try it on yet."
+        own = [case.path for case in self._cases]
         if not settings.model.function:
-            records.check_alike([*self._reference, *self._own], settings.preprocess)
+            records.check_alike([*self._reference, *own], settings.preprocess)
         network.run(paths[:1])  # the first item is always slow
         began = time.monotonic()
         rows = network.run(paths)
@@ -199,9 +200,9 @@ class _Trial:
         for name, group in self._groups.items():
             if not failed.isdisjoint(group) or not all(map(Path.is_file, group)):
                 _refuse_too_many(network, name, group)
-        if self._own:
-            items.check_scale(self._reference, self._own, network.preprocess_for)
-            unreadable += _odd_cases(network, self._own)
+        if own:
+            items.check_scale(self._reference, own, network.preprocess_for)
+            unreadable += _odd_cases(network, self._cases)
         for error in unreadable:
             context.warn(f"{error}. It will be left out, unless you replace it with a good copy.")
         rows = [row for row in rows if not isinstance(row, UnreadableError)]
@@ -229,11 +230,11 @@ class _Trial:
             )
 
 
-def _odd_cases(backbone: models.Network, paths: list[Path]) -> list[UnreadableError]:
-    no_features = Table(np.zeros((len(paths), 0), np.float32), {})
-    odd = list(without_odd_cases(no_features, paths, backbone).unreadable.values())
-    if too_many(len(odd), len(paths)):
-        raise ProblemError(f"{len(odd)} of the {len(paths)} cases cannot be used, which is too many: {odd[0]}.")
+def _odd_cases(backbone: models.Network, cases: list[case_table.Case]) -> list[UnreadableError]:
+    no_features = Table(np.zeros((len(cases), 0), np.float32), {})
+    odd = list(without_odd_cases(no_features, cases, backbone).unreadable.values())
+    if too_many(len(odd), len(cases)):
+        raise ProblemError(f"{len(odd)} of the {len(cases)} cases cannot be used, which is too many: {odd[0]}.")
     return [UnreadableError(reason) for reason in odd]
 
 

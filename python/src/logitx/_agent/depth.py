@@ -145,7 +145,11 @@ def check_colours(upper_bytes: Any, preprocess: Preprocess) -> None:
     told = "it is in colour, and uses only a part of its 16 bits: save it in grey, or with 8 bits"
     if 0 < highest < SLIVER * 2**16:
         raise ValueError(told)
-    if 0 < highest < _SIGN and 16 not in preprocess.depths and not preprocess.standardise:
+    if 16 in preprocess.depths or preprocess.standardise:
+        return
+    if np.ptp(upper_bytes) and (255 - upper_bytes.min() < SLIVER * 256 or np.ptp(upper_bytes) <= _BAND * 256):
+        raise ValueError(told)
+    if 0 < highest < _SIGN:
         raise HalfError(told)
 
 

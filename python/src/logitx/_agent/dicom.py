@@ -18,6 +18,7 @@ from .problems import need
 from .settings import Preprocess
 
 _WORD = 2**16
+_SLIGHT = 0.005
 _MOST_CLIPPED = 0.95
 _FEW_GREYS, _FEW_SHARE = 256, 1 / 4
 """A plain background may be clipped, however large it is."""
@@ -46,6 +47,8 @@ def read(path: Path, preprocess: Preprocess) -> Doubles:
     if int(dataset.get("NumberOfFrames") or 1) > 1:
         raise ValueError("it has several frames")
     stored = dataset.pixel_array
+    if dataset.file_meta.TransferSyntaxUID in jpeg.CLASSIC:
+        jpeg.check_is_whole(stored, dataset.BitsStored)
     if dataset.get("BitsStored", np.inf) <= (dataset.get("HighBit") or 0) < dataset.BitsAllocated:
         raise ValueError("its HighBit is not BitsStored - 1")  # pydicom would drop the highest bits
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
@@ -71,13 +74,13 @@ def _of_greys(dataset: Any, stored: Any, preprocess: Preprocess) -> Doubles:
     """A window or a table may make up for bits that are not used. It may also have been made for other bits."""
     values, lowest, highest = _rescaled(dataset, stored.astype(np.float64))
     grey = _of_interest(dataset, values, lowest, highest)
-    span, plain_span = np.ptp(grey), np.ptp(values) / (highest - lowest)
-    if 0 < span <= depth.SLIVER and span < plain_span / 2 and not preprocess.standardise:
+    plain, span = (values - lowest) / (highest - lowest), np.ptp(grey)
+    if 0 < span <= depth.SLIVER and span < np.ptp(plain) / 2 and not preprocess.standardise:
         raise ValueError("its window is so wide that it would be almost blank: correct the window, or remove it")
-    is_unchanged = np.isclose(span * (2**dataset.BitsStored - 1), float(stored.max()) - float(stored.min()), rtol=0.01)
-    if is_unchanged and dataset.BitsStored == 16 and np.allclose(grey, stored / (_WORD - 1), atol=2 / _WORD):
+    is_unchanged = np.allclose(grey, plain, atol=_SLIGHT)
+    if dataset.BitsStored == 16 and np.allclose(grey, stored / (_WORD - 1), atol=2 / _WORD):
         return np.asarray(depth.of_16_bits(stored.astype(np.float64), preprocess))
-    if depth.is_flat(grey) or (is_unchanged and stored.min() >= 0):
+    if (depth.is_flat(grey) and not _makes_up(grey, plain)) or (is_unchanged and stored.min() >= 0):
         bits = depth.used_by(stored, dataset.BitsStored, preprocess)
         if bits < dataset.BitsStored:
             grey = _without_window(dataset, stored.astype(np.float64), bits)
@@ -86,6 +89,12 @@ def _of_greys(dataset: Any, stored: Any, preprocess: Preprocess) -> Doubles:
     if clipped.size > _MOST_CLIPPED * stored.size and len(np.unique(clipped)) > few_greys:
         raise ValueError("its window leaves nearly all of it white or black: correct the window, or remove it")
     return grey
+
+
+def _makes_up(grey: Doubles, plain: Doubles) -> bool:
+    """Whether a window stretches the values to their range. The image may still be a dark one."""
+    inside = (grey > 0) & (grey < 1)
+    return bool(np.ptp(grey) > depth.SLIVER and inside.any() and np.ptp(grey[inside]) > 3 * np.ptp(plain[inside]))
 
 
 def _of_presentation(dataset: Any, grey: Doubles) -> tuple[Doubles, int]:

@@ -33,7 +33,7 @@ _NO_VOLTAGE = re.compile(
 """Such units are taken as they are."""
 _NO_UNIT = re.compile(r"nu|a\.?u\.?|adu|none|n/?a|\?")
 """So are these, except in a lead of an ECG, whose size matters."""
-_ECG_LEAD = re.compile(r"(?:ECG|EKG|LEAD)?(?:D|ML)?(I{1,3}|AV[RLF]|V[1-9]R?)")
+_ECG_LEAD = re.compile(r"(?:ECG|EKG)?(?:LEAD)?(?:D|ML)?(I{1,3}|AV[RLF]|V[1-9]R?)")
 _NUMBER = r"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?"
 _BLOCK_BYTES = 4096
 _LEAST_FILLED = 0.9
@@ -57,6 +57,7 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
     """Gives leads x samples, with voltages in millivolts."""
     by_file = _headers(path)
     headers = by_file.values()
+    _check_segments(*headers)
     for file, header in by_file.items():
         _check_rate(file, header)
         _check_is_whole(file, header)
@@ -100,8 +101,9 @@ def _place_of(lead: str, names: Sequence[str]) -> int:
 
 
 def _plain(lead: str) -> str:
-    """Machines spell the leads of an ECG in many ways, such as II, DII, MLII and ECG II."""
-    standard = _ECG_LEAD.fullmatch(re.sub(r"[-_ \u2212\u2013]", "", lead.upper()))
+    """Machines spell the leads of an ECG in many ways, such as II, DII, D2, MLII and ECG II."""
+    joined = re.sub(r"[-_ \u2212\u2013]", "", lead.upper())
+    standard = _ECG_LEAD.fullmatch(re.sub(r"^D([123])$", lambda limb: "I" * int(limb[1]), joined))
     return standard[1] if standard else lead.upper()
 
 
@@ -124,6 +126,15 @@ def _lines(header: Path) -> list[list[str]]:
     """The fields of each that is no comment."""
     lines = (line.split() for line in header.read_text("utf-8-sig", "replace").splitlines())
     return [fields for fields in lines if fields and not fields[0].startswith("#")]
+
+
+def _check_segments(record: Any, *segments: Any) -> None:
+    """wfdb joins them by the places of their leads. If the first is a layout, it drops those that that lacks."""
+    for segment in segments[1:]:
+        first, own = segments[0].sig_name or [], segment.sig_name or []
+        names = [[name or "" for name in leads] for leads in (first, own)]
+        if leads_differ(*names) if record.seg_len[0] else not set(own) <= set(first):
+            raise ValueError(f"its segments have different leads: {' and '.join(map(', '.join, names))}")
 
 
 def _check_rate(file: Path, header: Any) -> None:
@@ -160,8 +171,14 @@ def _check_gains(path: Path, calibrated: Sequence[str]) -> None:
                 continue
             if not (gain := _GAIN.fullmatch(fields[2])):
                 raise ValueError(f"its gain {fields[2]!r:.40} is not written as in 200.5(0)/mV")
+            if fields[3:] and (fields[2].endswith("/") or _is_unit(fields[3])):
+                raise ValueError(f"its gain {' '.join(fields[2:4])!r:.40} is not written as in 200.5(0)/mV")
             if not float(gain[1]) and lead in calibrated and _ECG_LEAD.fullmatch(_plain(lead)):
                 raise ValueError(f"its lead {lead} has a gain of 0, which means that it is not calibrated")
+
+
+def _is_unit(field: str) -> bool:
+    return field.startswith(("/", "(")) or field.lower() in _MILLIVOLTS.keys() - {"v"}  # a lead may be called V
 
 
 def _units(path: Path, record: Any) -> list[str]:
