@@ -46,8 +46,10 @@ func startLargeShards(t *testing.T, count int) *largeShards {
 		values[i] = byte(random.IntN(100))
 	}
 	content := wire.NewContent(1, bytes.Repeat([]byte{1}, len(classes)), values)
+	handler := api.New(n.Node, slog.New(slog.DiscardHandler))
+	handler.Spills.Dir = "/dev/shm" // other tests can make a disk stall
 	return &largeShards{
-		t: t, handler: api.New(n.Node, slog.New(slog.DiscardHandler)), digest: content.Digest(),
+		t: t, handler: handler, digest: content.Digest(),
 		frame: wire.AppendFrame(nil, wire.Frame{Revision: 1, Content: content}, len(classes), wire.Plain),
 	}
 }

@@ -6,7 +6,10 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 const (
@@ -15,6 +18,14 @@ const (
 	maxSpilledBytes = 4 << 30
 	// tokenSpilledBytes is as much as one token can have of the memory.
 	tokenSpilledBytes = 32 << 20
+
+	// A write that takes writeTimeout is left behind, and its block stays in memory. So do later ones, up to maxUnwrittenBytes in all.
+	writeTimeout      = 250 * time.Millisecond
+	maxUnwrittenBytes = 32 << 20
+	// readTimeout is longer, since the request then fails.
+	readTimeout = 1500 * time.Millisecond
+	// maxHung bounds the threads that are left behind.
+	maxHung = 256
 )
 
 // ErrSpillFailed is the fault of the node's disk, and not of the caller.
@@ -29,6 +40,10 @@ type Spills struct {
 	Dir string
 
 	spareBytes func() int64
+	create     func(dir string) (file, error)
+	// hung counts the calls that have been left behind, and have not returned.
+	hung           atomic.Int32
+	unwrittenBytes atomic.Int64
 
 	mu sync.Mutex
 	// file is nil while no spill is open, so that its space is free.
@@ -37,9 +52,15 @@ type Spills struct {
 	held map[Holder]int64 // only those that hold something
 }
 
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+}
+
 // spillFile is shared, so that a crowd takes no descriptors. It has no name, and so does not outlast the process.
 type spillFile struct {
-	open func() (*os.File, error)
+	open func() (file, error)
 	// The rest is guarded by Spills.mu.
 	spills    int
 	sizeBytes int64
@@ -48,10 +69,10 @@ type spillFile struct {
 
 // NewSpills is told how much more of the disk may be used.
 func NewSpills(spareBytes func() int64) *Spills {
-	return &Spills{spareBytes: spareBytes, held: map[Holder]int64{}}
+	return &Spills{spareBytes: spareBytes, create: createUnnamed, held: map[Holder]int64{}}
 }
 
-func createUnnamed(dir string) (*os.File, error) {
+func createUnnamed(dir string) (file, error) {
 	f, err := os.CreateTemp(dir, "spill")
 	if err != nil {
 		return nil, err
@@ -60,6 +81,23 @@ func createUnnamed(dir string) (*os.File, error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
+}
+
+// within gives up waiting for a call of the disk. A node whose disk hangs still has to answer, or to refuse.
+func (s *Spills) within(timeout time.Duration, call func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(timeout):
+		s.hung.Add(1)
+		go func() {
+			<-result
+			s.hung.Add(-1)
+		}()
+		return os.ErrDeadlineExceeded
+	}
 }
 
 // Used is how much the open spills may take.
@@ -73,7 +111,7 @@ func (s *Spills) Used() int64 {
 type Spill struct {
 	of     *Spills
 	shared *spillFile
-	file   *os.File
+	file   file
 	holder Holder
 	bytes  int64
 
@@ -88,19 +126,21 @@ type spilledBlock struct {
 	offset   int64
 	length   int
 	checksum uint32
+	// unwritten is the block itself, if the disk did not take it in time.
+	unwritten []byte
 }
 
 // Open makes room for at most so many bytes. It returns nil if there is none.
 func (s *Spills) Open(holder Holder, bytes int) *Spill {
 	spill := &Spill{of: s, holder: holder, bytes: int64(bytes) + spillBlockBytes}
-	if !s.admit(spill) {
+	if s.hung.Load() > 0 || !s.admit(spill) {
 		return nil
 	}
-	var err error
-	if spill.file, err = spill.shared.open(); err != nil {
+	if s.within(writeTimeout, func() error { _, err := spill.shared.open(); return err }) != nil {
 		spill.Close()
 		return nil
 	}
+	spill.file, _ = spill.shared.open() // it has just succeeded
 	spill.buffer = make([]byte, spillBlockBytes)
 	return spill
 }
@@ -114,7 +154,7 @@ func (s *Spills) admit(spill *Spill) bool {
 	s.used += spill.bytes
 	s.held[spill.holder] += spill.bytes
 	if s.file == nil {
-		s.file = &spillFile{open: sync.OnceValues(func() (*os.File, error) { return createUnnamed(s.Dir) })}
+		s.file = &spillFile{open: sync.OnceValues(func() (file, error) { return s.create(s.Dir) })}
 	}
 	s.file.spills++
 	spill.shared = s.file
@@ -142,10 +182,41 @@ func (s *Spill) Fill(r io.Reader) error {
 }
 
 func (s *Spill) writeBlock(b []byte) error {
-	block := spilledBlock{offset: s.allocate(), length: len(b), checksum: crc32.ChecksumIEEE(b)}
+	block := spilledBlock{length: len(b), checksum: crc32.ChecksumIEEE(b)}
+	err := os.ErrDeadlineExceeded
+	if s.of.hung.Load() == 0 {
+		offset := s.allocate()
+		block.offset = offset
+		err = s.of.within(writeTimeout, func() error { _, err := s.file.WriteAt(b, offset); return err })
+	}
+	if err != nil {
+		s.buffer = make([]byte, spillBlockBytes) // the write may still have the old one
+		if s.of.unwrittenBytes.Add(int64(len(b))) > maxUnwrittenBytes {
+			s.of.unwrittenBytes.Add(-int64(len(b)))
+			return err
+		}
+		block.unwritten = slices.Clone(b)
+	}
 	s.blocks = append(s.blocks, block)
-	_, err := s.file.WriteAt(b, block.offset)
-	return err
+	return nil
+}
+
+func (s *Spill) readBlock(block spilledBlock) ([]byte, error) {
+	if block.unwritten != nil {
+		return block.unwritten, nil
+	}
+	if s.of.hung.Load() >= maxHung {
+		return nil, os.ErrDeadlineExceeded
+	}
+	b := s.buffer[:block.length]
+	if err := s.of.within(readTimeout, func() error { _, err := s.file.ReadAt(b, block.offset); return err }); err != nil {
+		s.buffer = make([]byte, spillBlockBytes) // the read may still have the old one
+		return nil, err
+	}
+	if crc32.ChecksumIEEE(b) != block.checksum {
+		return nil, errors.New("a block does not match its checksum")
+	}
+	return b, nil
 }
 
 func (s *Spill) allocate() (offset int64) {
@@ -167,13 +238,9 @@ func (s *Spill) Read(p []byte) (int, error) {
 		if s.next == len(s.blocks) {
 			return 0, io.EOF
 		}
-		block := s.blocks[s.next]
-		b := s.buffer[:block.length]
-		if _, err := s.file.ReadAt(b, block.offset); err != nil {
+		b, err := s.readBlock(s.blocks[s.next])
+		if err != nil {
 			return 0, fmt.Errorf("%w: %w", ErrSpillFailed, err)
-		}
-		if crc32.ChecksumIEEE(b) != block.checksum {
-			return 0, fmt.Errorf("%w: a block does not match its checksum", ErrSpillFailed)
 		}
 		s.next++
 		s.unread = b
@@ -193,8 +260,14 @@ func (s *Spill) Len() (bytes int) {
 
 // Close gives its room back.
 func (s *Spill) Close() {
-	if last := s.of.release(s); last && s.file != nil {
-		_ = s.file.Close() // nothing in it is needed
+	if last := s.of.release(s); last {
+		go s.shared.close()
+	}
+}
+
+func (f *spillFile) close() {
+	if file, err := f.open(); err == nil {
+		_ = file.Close() // nothing in it is needed
 	}
 }
 
@@ -202,7 +275,10 @@ func (s *Spills) release(spill *Spill) (last bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, block := range spill.blocks {
-		s.file.free = append(s.file.free, block.offset)
+		s.unwrittenBytes.Add(-int64(len(block.unwritten)))
+		if block.unwritten == nil { // a write that was left behind may yet land
+			s.file.free = append(s.file.free, block.offset)
+		}
 	}
 	s.used -= spill.bytes
 	s.held[spill.holder] -= spill.bytes
