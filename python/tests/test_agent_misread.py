@@ -317,6 +317,16 @@ def test_cases_whose_finding_is_a_small_or_a_large_signal_are_kept(tmp_path: Pat
     assert list(scales.without_odd_cases(Table(rows, {}), own, backbone).unreadable) == [7, 8, 10]
 
 
+def test_dark_16_bit_cases_are_read_though_each_patient_has_a_folder(tmp_path: Path) -> None:
+    paths, greys = [tmp_path / f"patient-{n}/a.png" for n in range(8)], [RAMP * (0.4, 0.9)[n % 2] for n in range(8)]
+    for path, grey in zip(paths, greys, strict=True):
+        path.parent.mkdir()
+        Image.fromarray(np.rint(grey * 65535).astype(np.uint16)).save(path)
+    files.write_cases(tmp_path / "cases.csv", paths, ["a"], np.arange(8)[:, None] % 2)
+    for case, grey in zip(cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("a",), 1, 1)), greys, strict=True):
+        assert items.load(case.path, Preprocess())[0] == pytest.approx(grey, abs=1e-4)
+
+
 def test_percentages_are_not_uploaded_as_logits(cluster: Cluster, tmp_path: Path) -> None:
     clinic = make_clinic(cluster, tmp_path)
     (tmp_path / "triage.py").write_text("def predict(paths):\n    return [[5, 95] for _ in paths]\n")

@@ -16,7 +16,7 @@ import numpy as np
 from .._errors import BadInputError
 from .._exchange import Exchange
 from .._values import Doubles, places
-from . import records, sheet
+from . import items, records, sheet
 from .models import stamps
 from .problems import ProblemError
 
@@ -73,6 +73,7 @@ def read(file: Path, exchange: Exchange, warn: Callable[[str], None] = lambda _:
         draw = hashlib.sha256((row.patient or name).encode()).digest()[0] / 256
         stamp = tuple(stamps([path, *records.further_files(path)]).values())
         cases.append(Case(path, stamp, tuple(labels.tolist()), held_out=draw < HELD_OUT_SHARE))
+    items.note_group([case.path for case in cases])
     return cases
 
 

@@ -187,6 +187,8 @@ class _Trial:
         if not paths:
             return f"{settings.model.file} can be loaded. There is no item to try it on yet."
         own = [case.path for case in self._cases]
+        for group in self._groups.values():
+            items.note_group(group)
         if not settings.model.function:
             records.check_alike([*self._reference, *own], settings.preprocess)
         network.run(paths[:1])  # the first item is always slow

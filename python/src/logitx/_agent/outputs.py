@@ -20,6 +20,7 @@ from .._errors import ManifestError
 from .._reference import Item
 from .._values import Floats
 from .cases import Case
+from .items import note_group
 from .models import Network, fingerprint
 from .problems import ProblemError, UnreadableError
 from .room import NoRoomError, Room
@@ -108,6 +109,7 @@ class Outputs:
 
     def saved(self, items: Sequence[Item | Case]) -> dict[int, Floats]:
         """Those that it has, by the item's place."""
+        note_group([item.path for item in items])
         keys = [_key(item) for item in items]
         with self._database.read() as db:
             query = "SELECT CAST(output AS BLOB) FROM outputs WHERE item = ?"

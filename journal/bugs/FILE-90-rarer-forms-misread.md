@@ -1,4 +1,4 @@
-# FILE-60. Rarer forms of images, records, tables and outputs were misread
+# FILE-90. Rarer forms of images, records, tables and outputs were misread
 
 State: fixed.
 
