@@ -215,6 +215,11 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 		if err := pinOrExtend(ctx, c, x, args[0], m, small); err != nil {
 			return err
 		}
+		pinned, err := c.Exchange(ctx, x.Name)
+		if err != nil {
+			return err
+		}
+		warnOfUnconfirmed(cmd, pinned)
 		if validation.Items > 0 {
 			pin := wire.ValidationManifest{Set: validation.Set, Digest: validation.Digest}
 			if _, err := c.ChangeExchange(ctx, x.Name, wire.ExchangeChange{ValidationManifest: &pin}); err != nil {

@@ -10,20 +10,26 @@ import (
 
 func (e *Exchange) hasLapsed(score *Score) bool { return score.ScoredIn < e.oldestAccepted() }
 
-// scoreOfUpload is scoreOf, but gives an undone upload a score that had not lapsed when its model was made.
+// renewInheritedScore is for an undone upload whose score had not lapsed when its model was made.
 // The generation can return at any moment, even just after the site has offered that score again.
-func (e *Exchange) scoreOfUpload(site *Site, u *Upload) *Score {
-	if score := e.scoreOf(site, u.Revision); score != nil || !site.hadReceiptBelow(u, e.state.versionFloor()) {
-		return score
+func (e *Exchange) renewInheritedScore(site *Site, u *Upload) {
+	if !e.hadReceiptBelow(u, e.state.versionFloor()) || e.scoreOf(site, u.Revision) != nil {
+		return
 	}
 	i, known := e.testedSite(u.Site).findScore(u.Revision)
 	if !known {
 		i--
 	}
 	if i < 0 || u.Generation-min(u.Generation, *e.StalenessBound) > site.Scores[i].ScoredIn {
-		return nil
+		return
 	}
-	return &site.Scores[i]
+	site.Scores = slices.Clone(site.Scores) // Changes may share the old list
+	site.Scores[i].ScoredIn = e.Generation
+	e.saveSite(u.Site)
+	site.weighed.forget()
+	if e.hasValidationSet() {
+		e.setReferenceLossAfterScore(u.Site)
+	}
 }
 
 // lastHeirs gives, by the revision of a score, the Score.LastHeir that it needs after a restore.

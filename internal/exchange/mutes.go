@@ -26,7 +26,7 @@ type Mute struct {
 	Failures uint32 `json:",omitempty"`
 	// Begun counts the mutes of both kinds, and never falls.
 	Begun uint32
-	// Uploads abstained from the class before a restore undid them, or were lost while the mute held.
+	// Uploads abstained from the class when an operator ended the mute, or before a restore undid them.
 	Uploads UploadSet `json:",omitempty"`
 	// BelowVersion says that a mute has reached all receipts of lower versions, even those that a restore has undone.
 	BelowVersion uint64 `json:",omitempty"`
@@ -102,7 +102,7 @@ func (e *Exchange) abstainWhereMuted(positives []byte, site *Site) {
 // abstainAgain is abstainWhereMuted for an upload that returns after a restore, when its mute may have ended.
 func (e *Exchange) abstainAgain(positives []byte, site *Site, u *Upload) {
 	for i := range site.Mutes {
-		if m := &site.Mutes[i]; m.Uploads.has(u.Shard, u.Revision) || site.hadReceiptBelow(u, e.mutedBelowVersion(m)) {
+		if m := &site.Mutes[i]; m.Uploads.has(u.Shard, u.Revision) || e.hadReceiptBelow(u, e.mutedBelowVersion(m)) {
 			positives[m.Class] = 0
 		}
 	}
@@ -171,13 +171,13 @@ func (e *Exchange) changeMute(id uint32, c *wire.MuteChange) string {
 	case c.Undo && (m.ByOperator || m.Failures > 0):
 		e.voidQualityReports()
 		if c.ReachesUndone {
-			lost := map[uint32]uint64{}
-			for _, row := range e.LostSlots(id) {
-				if m.holdsIn(row.AcceptedIn) {
-					lost[row.Shard] = row.Revision
+			covered := map[uint32]uint64{}
+			for shard, seat := range e.seatsOf(id) {
+				if r := e.shards[shard].receipt(seat); m.holdsIn(r.AcceptedIn) {
+					covered[shard] = r.Revision
 				}
 			}
-			m.Uploads = m.Uploads.with(maps.All(lost))
+			m.Uploads = m.Uploads.with(maps.All(covered))
 		}
 		e.setMute(id, Mute{Class: m.Class, Begun: m.Begun, Uploads: m.Uploads, BelowVersion: m.BelowVersion})
 		return "ended its mute in " + c.Class

@@ -126,7 +126,7 @@ func TestARepeatedWithdrawalEndsOnlyWhatMayHaveHadAReceipt(t *testing.T) {
 	number := func(revision uint64) {
 		site, _ := c.state.Principal(wire.HashToken("site-0"))
 		models := wire.Models{Models: []wire.Model{{ID: revision, Revision: revision, Generation: 1}}}
-		c.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: site, Models: models, AreNew: true}})
+		c.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: site, Models: models, AfterRestore: true}})
 	}
 	send(exchange.Upload{Revision: 5, Replaces: 1}, wire.Superseded)
 	send(exchange.Upload{Revision: 5, HidesReceipt: true}, wire.Superseded)
@@ -183,7 +183,7 @@ func TestANewModelIsNumberedAboveTheMutedUploadsThatWereUndone(t *testing.T) {
 	}
 	site, _ := c.state.Principal(wire.HashToken("site-0"))
 	models := wire.Models{Models: []wire.Model{{ID: 1, Revision: 1, Generation: 1}}}
-	given := c.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: site, Models: models, AboveMuted: true}}).Numbered[0]
+	given := c.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: site, Models: models, AfterRestore: true}}).Numbered[0]
 	if !c.countsInB(exchange.Upload{Revision: given.Revision}) {
 		t.Errorf("the new model abstains, as revision %d", given.Revision)
 	}
@@ -315,16 +315,33 @@ func TestAnUndoneUploadKeepsAScoreThatLapsesAsTheGenerationReturns(t *testing.T)
 	c := lost.restore(backup, nil)
 	c.call("site-1", lost.proof())
 	c.call("site-2", lost.proof())
-	// The second was made after the score had lapsed, and the third had never been sent.
-	for shard, u := range []exchange.Upload{{Generation: 3, Replaces: 1}, {Generation: 4, Replaces: 1}, {Generation: 3}} {
+	// The first was made after the score had lapsed, and the second had never been sent.
+	for shard, u := range []exchange.Upload{{Generation: 4, Replaces: 1}, {Generation: 3}, {Generation: 3, Replaces: 1}} {
 		u.Shard, u.Revision, u.Positives = uint32(shard), 2, []byte{1, 1}
 		if reason := c.sendAs(wire.HashToken("site-0"), u); reason != "" {
 			t.Fatal(reason)
 		}
 		for r := range c.x().LiveRows(u.Shard) {
-			if (r.Calibration != wire.Identity) != (shard == 0) {
+			if (r.Calibration != wire.Identity) != (shard == 2) {
 				t.Errorf("upload %d has calibration %d", shard, r.Calibration)
 			}
+		}
+	}
+	c.reload()
+	c.pass(2)
+}
+
+func TestOnlyTheFirstFixedModelsSinceARestoreMayBeOldOnes(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	c := lost.restore(lost.backup(), lost.list())
+	c.amend("site-0", withdrawal, admission)
+	site, _ := c.state.Principal(wire.HashToken("site-0"))
+	for i, want := range []wire.Reason{wire.Superseded, ""} {
+		u := exchange.Upload{Revision: uint64(i + 1), Generation: 1, Positives: []byte{1, 1}, HidesReceipt: true}
+		models := wire.Models{Models: []wire.Model{{ID: u.Revision, Revision: u.Revision, Generation: 1, Fixed: true}}}
+		c.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: site, Models: models, AfterRestore: true, MayBeRepeated: true}})
+		if got := c.sendAs(wire.HashToken("site-0"), u); got != want {
+			t.Errorf("revision %d gets %q, and not %q", u.Revision, got, want)
 		}
 	}
 }

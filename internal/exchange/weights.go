@@ -221,7 +221,7 @@ func (w *weighed) forget() { w.weights = w.weights[:0] }
 // the weights, which are laid out as in Row.
 func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	var scoredRevision uint64
-	score := e.scoreOfUpload(site, u)
+	score := e.scoreOf(site, u.Revision)
 	if score != nil {
 		scoredRevision = score.Revision
 		r.Calibration = e.calibrationOf(score)

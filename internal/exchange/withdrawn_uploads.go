@@ -57,7 +57,7 @@ type FirstNumbered struct{ Floor, Revision uint64 }
 
 func (s *State) noteFirstNumbered(c *RegisterModels, numbered []wire.Numbered) {
 	first := slices.IndexFunc(numbered, func(n wire.Numbered) bool { return !n.Known })
-	if !c.AreNew || first < 0 {
+	if !c.AfterRestore || first < 0 {
 		return
 	}
 	e := s.Exchanges[c.By.Exchange]
@@ -69,17 +69,20 @@ func (s *State) noteFirstNumbered(c *RegisterModels, numbered []wire.Numbered) {
 	isInUse := ended != 0 && site.FirstNumbered.Floor >= ended
 	if site.FirstNumbered.Floor < s.versionFloor() && !isInUse {
 		site.FirstNumbered = FirstNumbered{Floor: s.versionFloor(), Revision: numbered[first].Revision}
+		if c.MayBeRepeated {
+			site.FirstNumbered.Revision = site.Models.highest() + 1
+		}
 		e.saveSite(c.By.ID)
 	}
 }
 
 // hadReceiptBelow says whether an upload once had a receipt of a lower version. If the client does not say which
 // uploads had one, it is true of all those of the models that may have had one.
-func (s *Site) hadReceiptBelow(u *Upload, version uint64) bool {
+func (e *Exchange) hadReceiptBelow(u *Upload, version uint64) bool {
 	if u.Replaces != 0 {
 		return u.Replaces < version
 	}
-	return u.HidesReceipt && version != 0 && s.mayPrecede(u.Revision, version)
+	return u.HidesReceipt && version != 0 && u.Generation <= max(e.mostReached(), e.GivenBack.Below) && e.Sites[u.Site].mayPrecede(u.Revision, version)
 }
 
 // mayPrecede says whether a revision may have been given out before the incarnation with this floor of versions.
@@ -93,7 +96,7 @@ func (e *Exchange) hadEndedReceipt(u *Upload) bool {
 		return false
 	}
 	site := e.testedSite(u.Site)
-	return site.hadReceiptBelow(u, site.WithdrawnBelowVersion)
+	return e.hadReceiptBelow(u, site.WithdrawnBelowVersion)
 }
 
 // checkNotWithdrawn gives a reason at which clients of every release drop the upload. At "withdrawn" they would keep it.

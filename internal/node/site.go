@@ -30,8 +30,8 @@ func (n *Node) NumberModels(c Caller, models wire.Models) (wire.Numbering, error
 			command.Models.Made = nil
 			command.Models.AskedAtMs = 0
 		}
-		command.AreNew = isRestored && !mayBeRepeated
-		command.AboveMuted = isRestored
+		command.AfterRestore = isRestored
+		command.MayBeRepeated = isRestored && mayBeRepeated
 	})
 	o, err := n.decideFor(c, exchange.Command{RegisterModels: command})
 	if err != nil {

@@ -8,7 +8,7 @@ State: fixed at level 2.
 
 **Cause.** A model with no manifest fitted any.
 
-**Fix.** Nothing can tell which items an unpinned model saw. So after a restore with no list, the client sets aside its earlier predictions for a shard that has been appended since, until the operator confirms that it is the same. If a pin comes first, they get `wrong_exchange`. The first fix had only that last rule, which a site escaped by connecting before the pin.
+**Fix.** Nothing can tell which items an unpinned model saw. So after a restore with no list, the client sets aside its earlier predictions for a shard that has been appended since, until the operator confirms that it is the same. The first fix refused them if a pin had come, which a site escaped by connecting before the pin.
 
 **Cost.** The operator must run `exchange set --confirm-repeated`, as the append and `status` say. [The design](../waiting-after-a-restore.md) has the other option.
 

@@ -8,8 +8,8 @@ State: fixed at level 2.
 
 **Cause.** The client offered the score while it still held. The generation then returned, and nothing renewed it.
 
-**Fix.** An upload whose receipt was undone inherits a lapsed score, if that had not lapsed in its model's generation. To make the score wait too would have missed a return after the wait.
+**Fix.** An upload whose receipt was undone renews a lapsed score, if that had not lapsed in its model's generation. Only to lend it the score was built first, and gave four times the weight, since a lapsed score is no judge. To make the score wait too would have missed a return after the wait.
 
-**Cost.** An upload that had first been sent only after the lapse now returns with the score.
+**Cost.** An upload that had first been sent only after the lapse now returns with the score, which then ages from the restore.
 
 **Test.** `TestAnUndoneUploadKeepsAScoreThatLapsesAsTheGenerationReturns`.

@@ -151,7 +151,9 @@ def test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned(scene: Scene) 
     scene.restore()
     scene.set("--shards", 3)
     scene.pin("abc")
-    assert scene.connect() == {0: "receipt", 2: "wrong_exchange"}
+    assert scene.connect() == {0: "receipt"}
+    with pytest.raises(logitx.SetAsideError, match="--confirm-repeated"):
+        scene.connect()
 
 
 def test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned_later(scene: Scene) -> None:
@@ -163,7 +165,8 @@ def test_an_undone_shards_uploads_do_not_go_to_one_that_is_pinned_later(scene: S
     with pytest.raises(logitx.SetAsideError, match="--confirm-repeated"):
         scene.connect()
     scene.pin("abc")
-    assert scene.connect() == {2: "wrong_exchange"}
+    with pytest.raises(logitx.SetAsideError, match="--confirm-repeated"):
+        scene.connect()
     with logitx.Reader(scene.file) as reader:
         assert np.isnan(reader.labels([2])).all(), "it counts for the pinned items"
 
@@ -193,8 +196,10 @@ def test_only_undone_shards_wait_for_the_operators_word(scene: Scene) -> None:
     with logitx.Site(scene.file) as site:
         submit(site, 2, [4], site.new_model(site.generation()))
         assert [type(answer) for answer in site.flush(120)] == [logitx.Receipt]
-    scene.set("--confirm-repeated")
     scene.pin("abcde")
+    with pytest.raises(logitx.SetAsideError, match="--confirm-repeated"):
+        scene.connect()
+    scene.set("--confirm-repeated")
     assert scene.connect() == {3: "receipt"}
 
 
@@ -205,7 +210,8 @@ def test_an_undone_shards_uploads_do_not_go_to_one_that_comes_with_a_manifest(sc
     scene.restore()
     scene.pin("ab")
     scene.pin("abx")
-    assert scene.connect() == {2: "wrong_exchange"}
+    with pytest.raises(logitx.SetAsideError, match="--confirm-repeated"):
+        scene.connect()
 
 
 def test_a_site_that_opens_no_copy_learns_the_pin_all_the_same(scene: Scene) -> None:

@@ -115,13 +115,12 @@ class MadeFor:
 
     def _compare_unlisted_items(self, now: MadeFor) -> Verdict:
         """Nothing names the items, so only the operator knows whether an undone shard has returned with the same."""
-        if now.unconfirmed_from is None:
-            may_have_returned = now.lengthened_in > self.incarnation and self.shards > self.first_shards
-        else:
+        if now.unconfirmed_from is not None:
             may_have_returned = now.incarnation != self.incarnation and self.shards > now.unconfirmed_from
-        if may_have_returned and now.manifests:  # a pin that came with its return is no pin of the earlier items
-            return _OTHER_ITEMS
-        return _UNCONFIRMED if may_have_returned and now.unconfirmed_from is not None else _FITS
+            return _UNCONFIRMED if may_have_returned else _FITS
+        # A pin that came with an undone shard's return is no pin of the earlier items.
+        may_have_returned = now.lengthened_in > self.incarnation and self.shards > self.first_shards
+        return _OTHER_ITEMS if may_have_returned and now.manifests else _FITS
 
     def shares_a_manifest(self, other: MadeFor) -> bool:
         return not dict(self.manifests).keys().isdisjoint(dict(other.manifests))
