@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -21,14 +23,14 @@ func (e *Exchange) HasAUROC(class int, isGood func(AUROC) bool) bool {
 	return false
 }
 
-// An Opinion is what one model has predicted for one class of the validation set. The values may be thinned, and must not be modified.
-type Opinion struct {
-	Values []byte
-	Loss   uint32
+// HasHospital says whether any is enrolled and active.
+func (e *Exchange) HasHospital() bool {
+	return slices.ContainsFunc(e.Sites, func(s *Site) bool { return s.Kind == wire.Hospital && s.Active() })
 }
 
-// Opinions gives those of at most so many judges that answer a class, other than one site.
-func (e *Exchange) Opinions(class int, except uint32, most int) (opinions []Opinion) {
+// Opinions gives the validation predictions of at most so many judges that answer a class, other than one site.
+// They may be thinned, and must not be modified.
+func (e *Exchange) Opinions(class int, except uint32, most int) (opinions [][]byte) {
 	for id, site := range e.Sites {
 		if len(opinions) == most {
 			break
@@ -38,13 +40,23 @@ func (e *Exchange) Opinions(class int, except uint32, most int) (opinions []Opin
 		}
 		if p := e.currentPredictions(uint32(id)); p != nil {
 			items := len(p.Values) / len(p.Positives)
-			opinions = append(opinions, Opinion{p.Values[class*items:][:items], e.NewestScore(uint32(id)).Losses[class]})
+			opinions = append(opinions, p.Values[class*items:][:items])
 		}
 	}
 	return opinions
 }
 
-// warnOfDoubtedColumns names the classes that at least half of their scored models have left unscaled.
+func (e *Exchange) isKnown(class uint16) bool {
+	for id := range e.Sites {
+		score := e.NewestScore(uint32(id))
+		if score != nil && scoring.ShowsSkill(score.Losses[class:][:1]) && !slices.Contains(score.Blind, class) {
+			return true
+		}
+	}
+	return false
+}
+
+// warnOfDoubtedColumns names the classes that at least half of their scored models have left unscaled, and that none has come to know.
 func (e *Exchange) warnOfDoubtedColumns(q *wire.Quality) {
 	doubting := map[uint16]int{}
 	for id := range e.Sites {
@@ -56,7 +68,7 @@ func (e *Exchange) warnOfDoubtedColumns(q *wire.Quality) {
 	}
 	var names []string
 	for class, name := range e.Classes {
-		if count := doubting[uint16(class)]; count > 0 && 2*count >= e.referenceLoss.judges[class].Count() {
+		if count := doubting[uint16(class)]; count > 0 && 2*count >= e.referenceLoss.judges[class].Count() && !e.isKnown(uint16(class)) {
 			names = append(names, name)
 		}
 	}

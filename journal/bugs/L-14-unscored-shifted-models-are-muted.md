@@ -1,6 +1,6 @@
 # L-14. Honest shifted models with no score yet are muted
 
-State: fixed.
+State: partly fixed.
 
 **Found by** a reading of the known issues.
 
@@ -11,8 +11,11 @@ State: fixed.
 **Fix.** The audit forgives a site's unscored uploads one common shift. An honest model that was shifted by 3 logits had been muted in 640 simulated runs of 640, and now is in none.
 Lifting the mute at the first score would not bring the muted uploads back. A shift for each upload would let a liar rank whole shards. The loss that all sites share is now measured after the shift, or five shifted sites would cover for a liar.
 
-From level 2, a blind model that gains under 2 nats on 20 cases or more has a guess's loss, and so no weight, whoever comes later. Muting its receipts afterwards would have made versions that no request explains.
+From level 2, a blind model that gains under 2 nats on 80 cases or more has a guess's loss, and so no weight, whoever comes later. Muting its receipts afterwards would have made versions that no request explains.
 
-**Cost.** Where nobody is scored, a shifted model now counts, and shifts the labels. With under 20 validation cases a blind model cannot be told from a sound and unlucky one, and keeps its weight until it uploads again.
+**Cost.** Where nobody is scored, a shifted model now counts, and shifts the labels. [It must show skill for that](CORE-30-a-shift-excused-a-liar.md).
+
+**What stays open.** With under 80 validation cases, a blind model [cannot be told from a weak one](CORE-33-weak-models-sat-out.md) until a better one is scored, and keeps its weight until it uploads again.
+`TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialistInAClassWithFewCases` is expected to fail. What is left to try is to lower the weights of live receipts in a new version.
 
 **Test.** `TestAnHonestShiftedModelIsNotMutedBeforeItsFirstScore`, `TestTheLackOfAScoreExcusesNoLie` and `TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialist`.

@@ -11,7 +11,7 @@ One wrong column among right ones flattened its class in every model.
 
 **Fix.** At level 2, while no class has three judges and none shows skill, a score that shows none lends the identity. Using the median of one or two judges would miss those that score under 1000 by luck. Once three judges speak against the validation labels, no class is protected.
 
-By the losses, a wrong column is a class that nobody knows. But models that know a class agree with each other, and blind ones do not. So the node that makes a fit [gives such a class an offset alone](../../docs/reference/consensus.md#one-wrong-column), which needs no level.
+By the losses, a wrong column is a class that nobody knows. But models that know a class agree with each other, and blind ones [seldom](CORE-31-blind-models-that-agree.md) do. So the node that makes a fit [gives such a class an offset alone](../../docs/reference/consensus.md#one-wrong-column), which needs no level.
 It gives all models that agree the same standing. A search for the column that a model does fit was dropped, since it finds only swaps.
 The identity was tried first. But weak models can all fail a right column by bad luck, and one that was trained with `pos_weight` would then have kept its shift.
 

@@ -21,6 +21,8 @@ const (
 	priorCases = 20
 	// A model is blind in a class if its loss there, before it is drawn towards the overall loss, is above blindLoss.
 	blindLoss = 980
+	// With fewer cases than casesToShowBlindness, many weak but sound models look blind.
+	casesToShowBlindness = 80
 	// luckyGain is 2 nats, which a model that knows nothing gains over a guess about once in forty times.
 	luckyGain = 2 * 65536
 )
@@ -74,7 +76,7 @@ func Fit(level wire.Level, labels, values, positives []byte) Score {
 		if own > blindLoss {
 			score.Blind = append(score.Blind, uint16(c))
 			// A receipt keeps its weight, so skill that is borrowed from other classes would outvote a specialist who comes later.
-			if level >= wire.Level2 && overall <= blindLoss && fit.cases >= priorCases && fit.cost+luckyGain > fit.guess {
+			if level >= wire.Level2 && overall <= blindLoss && fit.cases >= casesToShowBlindness && fit.cost+luckyGain > fit.guess {
 				score.Losses[c] = max(score.Losses[c], GuessLoss)
 			}
 		}

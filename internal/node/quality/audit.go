@@ -309,7 +309,7 @@ func (a *audit) read(ctx context.Context, source Source, r *reading) error {
 			entry := scoring.Entry{Guess: scale.Guess}
 			entry.Scale, entry.Offset = u.calibration.Class(class)
 			u.votes[class] = scored
-			if (u.quality[class] == 0 || u.losses == nil) && entry.Scale == wire.IdentityScale && entry.Offset == 0 {
+			if u.quality[class] == 0 && entry.Scale == wire.IdentityScale && entry.Offset == 0 {
 				u.votes[class] = unscored
 			}
 			if scale.Fitted && class < len(u.losses) {
@@ -369,13 +369,13 @@ func (s *auditedSite) unshifted(class int) int64 {
 }
 
 // sharedLoss is what the median hospital loses on a shard in a class, or with too few of those, the median site. It is 0 if that one gains.
-func (a *audit) sharedLoss(e *exchange.Exchange, class int) float64 {
+func (a *audit) sharedLoss(e *exchange.Exchange, class int, balanceOf func(*auditedSite, int) int64) float64 {
 	var hospitals, all []float64
 	for id, site := range a.sites {
 		if site.counted == 0 || site.balances[class] == 0 { // it abstains, or is muted
 			continue
 		}
-		gain := float64(site.unshifted(class)) / float64(site.counted)
+		gain := float64(balanceOf(&site, class)) / float64(site.counted)
 		all = append(all, gain)
 		if e.Sites[id].Kind == wire.Hospital {
 			hospitals = append(hospitals, gain)
@@ -392,9 +392,10 @@ func (a *audit) sharedLoss(e *exchange.Exchange, class int) float64 {
 
 // failing gives the lowest balances first. Those for which the report has no room are in the next.
 func (a *audit) failing(e *exchange.Exchange, misfits []uint16, byClass []testimony) (failing []exchange.SiteClass) {
-	shared := make([]float64, a.shape.Classes)
+	shared, sharedUnshifted := make([]float64, a.shape.Classes), make([]float64, a.shape.Classes)
 	for class := range shared {
-		shared[class] = a.sharedLoss(e, class)
+		shared[class] = a.sharedLoss(e, class, func(s *auditedSite, class int) int64 { return s.balances[class] })
+		sharedUnshifted[class] = a.sharedLoss(e, class, (*auditedSite).unshifted)
 	}
 	for id, site := range a.sites {
 		live, limit := e.Sites[id].Live, int64(scoring.FailingBalance)
@@ -402,10 +403,13 @@ func (a *audit) failing(e *exchange.Exchange, misfits []uint16, byClass []testim
 			limit *= partialFailsAt
 		}
 		for class, balance := range site.balances {
-			if !byClass[class].bearsOut() || !site.sums[class].showsNoSkill() { // or any constant would pass for a shifted guess
+			allowed := sharedUnshifted[class]
+			if t := &byClass[class]; t.excusesShift(site.sums[class].association) {
 				balance = site.unshifted(class)
+			} else if !t.hasScoredWitness && site.sums[class].hasUnscored() {
+				allowed = shared[class]
 			}
-			if balance > limit-int64(sharedLossAllowed*shared[class]*float64(site.counted)) || live == 0 || slices.Contains(misfits, uint16(class)) {
+			if balance > limit-int64(sharedLossAllowed*allowed*float64(site.counted)) || live == 0 || slices.Contains(misfits, uint16(class)) {
 				continue
 			}
 			// The loss of a model that knows next to nothing carries no verdict, but wrong labels can cause it all the same.

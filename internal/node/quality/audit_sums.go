@@ -122,7 +122,14 @@ func (s *classSums) lostToShift() (lost int64) {
 	return lost
 }
 
-// showsNoSkill is true of values that do not go with the labels, although there are enough cases to tell.
-func (s association) showsNoSkill() bool {
-	return min(s.cases, s.items-s.cases) >= casesToShowSkill && s.errors() < 1
+func (s *classSums) hasUnscored() bool { return s.unscored != nil && *s.unscored != (shiftedGains{}) }
+
+// excusesShift is false for values that ought to have shown some skill by now. Otherwise mild noise about any constant would pass for a shifted guess.
+// Beside a scored site, uploads with no score count for almost nothing. Elsewhere they count in full, so they must show more, and sooner.
+func (t *testimony) excusesShift(s association) bool {
+	cases := min(s.cases, s.items-s.cases)
+	if t.hasScoredWitness {
+		return !t.bearsOut() || cases < casesToShowSkill || s.errors() >= 1
+	}
+	return t.best < nat || cases < scoring.FewestCases || s.errors() >= 2
 }

@@ -25,13 +25,16 @@ func (a *audit) wrongLabelsExplain(e *exchange.Exchange, id, class int, byClass 
 	sums := a.sites[id].sums[class]
 	cards := e.AppendScorecards(nil, exchange.Stretch{From: id, To: id + 1})
 	reversedAt := float64(clearErrors)
+	if a.isRare(class) { // where a reversed model seldom gets that far
+		reversedAt /= 2
+	}
 	if len(cards) > 0 { // halfway between its model on wrong labels, and its model reversed
 		reversedAt = max(reversedAt, errorsOf(cards[0].Predictions.AUROCs[class], sums.cases, sums.items)/2)
 	}
 	if a.isCrude(id, class) || sums.errors() <= -reversedAt && !a.fitsAnotherColumn(id, class, byClass) {
 		return false
 	}
-	if len(cards) == 0 || sums.unscored != nil && *sums.unscored != (shiftedGains{}) {
+	if len(cards) == 0 || sums.hasUnscored() {
 		return byClass[class].witnesses == 0 || byClass[class].ofWitnesses <= -supportingBalance
 	}
 	scale, offset := cards[0].Calibration.Class(class)

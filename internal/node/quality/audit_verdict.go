@@ -35,6 +35,7 @@ type testimony struct {
 	leaning float64
 	// These are the most audit items of a site that fails, and of a witness.
 	failedOn, passedOn uint64
+	hasScoredWitness   bool
 	// crude counts the sites that lose more than any labels explain.
 	crude int
 }
@@ -126,6 +127,7 @@ func (a *audit) hear(e *exchange.Exchange) (all testimony, byClass []testimony) 
 			} else if !isBlind {
 				t.passedOn = max(t.passedOn, site.items)
 				t.witnesses++
+				t.hasScoredWitness = t.hasScoredWitness || !site.sums[class].hasUnscored()
 				t.leaning += site.sums[class].errors() - 1
 				t.ofWitnesses += balance - unearned
 			}
@@ -167,11 +169,14 @@ func (a *audit) columnIsWrong(e *exchange.Exchange, class int, stood bool, byCla
 		return true
 	case (stood || e.HasAuditMutes(uint16(class))) && !t.hasLikeWitness() && t.best < nat: // a mute has taken the first failure away
 		return true
-	case t.ofWitnesses >= nat || t.ofWitnesses > 0 && t.hasLikeWitness():
+	case t.ofWitnesses >= nat || t.hasLikeWitness() && (t.ofWitnesses > 0 || a.isRare(class)):
 		return false
 	}
 	return a.scales[class].Cases >= scoring.FewestCases && a.wrongLabelsExplain(e, t.lastFailing, class, byClass)
 }
+
+// isRare is true of a class in which sound sites often gain nothing on right labels.
+func (a *audit) isRare(class int) bool { return a.scales[class].Cases < casesToShowSkill }
 
 func (a *audit) hasSeveralSites() bool {
 	hasUploads := func(s auditedSite) bool { return s.items > 0 }

@@ -3,7 +3,6 @@ package quality
 import (
 	"bytes"
 	"math"
-	"slices"
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
@@ -36,34 +35,36 @@ func DoubtColumns(source Source, by exchange.Principal, set *exchange.Validation
 		if own.errors() >= failedBelowErrors || min(own.cases, own.items-own.cases) < fewestDoubtedCases {
 			continue
 		}
-		var others []exchange.Opinion
-		var inDoubt, anySkill, isHospital bool
+		var others [][]byte
+		var inDoubt, anySkill, hasHospital bool
 		source.View(func(s *exchange.State) {
 			if s.Recognise(by) != nil || s.Exchanges[by.Exchange].Validation != set {
 				return
 			}
 			e := s.Exchanges[by.Exchange]
-			anySkill, isHospital = hasSkill || e.SomeJudgeShowsSkill(), e.Sites[by.ID].Kind == wire.Hospital
+			anySkill = hasSkill || e.SomeJudgeShowsSkill()
 			// From level 2 the rules see to a set that is wrong as a whole.
 			inDoubt = (anySkill || s.Level < wire.Level2) &&
 				!e.HasAUROC(class, func(auroc exchange.AUROC) bool { return errorsOf(auroc, own.cases, own.items) >= bearsOutAtErrors })
 			if inDoubt {
 				others = e.Opinions(class, by.ID, mostCompared)
+				hasHospital = e.HasHospital()
 			}
 		})
 		if !inDoubt {
 			continue
 		}
-		agreeing, asked := agreeWith(values.row(class), others)
-		switch {
-		case len(agreeing) > 0 && !anySkill: // the losses are still to show that the whole set fits nobody
-		case len(agreeing) > 0: // all count alike, so that none has to sit out beside another
-			fit.Losses[class] = doubtedLoss(slices.ContainsFunc(agreeing, func(o exchange.Opinion) bool { return o.Loss <= scoring.WeakestSkill }))
-		case asked == 0 && anySkill && scale <= flatScaleAlone && own.errors() > -clearErrors:
-			// Only skilled clinics are trimmed. A hospital may be blind after all, and must then give way to the first that is not.
-			fit.Losses[class] = doubtedLoss(!isHospital)
-		default:
+		agrees, asked := agreeWith(values.row(class), others)
+		isSureAlone := asked == 0 && anySkill && scale <= flatScaleAlone && own.errors() > -clearErrors
+		if !agrees && !isSureAlone {
 			continue
+		}
+		switch {
+		case !anySkill: // the losses are still to show that the whole set fits nobody
+		case hasHospital: // the models may be blind after all, and must then give way to the first that is not
+			fit.Losses[class] = scoring.GuessLoss
+		default: // there may be no vote, and only skilled clinics are trimmed
+			fit.Losses[class] = scoring.WeakestSkill
 		}
 		fit.Calibration.Scale[class], fit.Calibration.Offset[class] = wire.IdentityScale, scoring.OffsetAlone(labels.row(class), values.row(class))
 		doubted = append(doubted, uint16(class))
@@ -71,26 +72,17 @@ func DoubtColumns(source Source, by exchange.Principal, set *exchange.Validation
 	return doubted
 }
 
-func doubtedLoss(skilled bool) uint32 {
-	if skilled {
-		return scoring.WeakestSkill
-	}
-	return scoring.GuessLoss
-}
-
-// agreeWith gives the opinions that go with a model's predictions. It does not ask those that say far less.
-func agreeWith(predictions []byte, others []exchange.Opinion) (agreeing []exchange.Opinion, asked int) {
+// agreeWith says whether any of the others' predictions go with a model's. It does not ask those that say far less.
+func agreeWith(predictions []byte, others [][]byte) (agrees bool, asked int) {
 	for _, other := range others {
-		own := exchange.Thinned(predictions, 1, len(other.Values))
-		x, y, items := momentsOf(own), momentsOf(other.Values), float64(len(own))
-		if x.spread == 0 || 2*y.spread < x.spread || bytes.Equal(own, other.Values) { // a copy of one model is no second opinion
+		own := exchange.Thinned(predictions, 1, len(other))
+		x, y, items := momentsOf(own), momentsOf(other), float64(len(own))
+		if x.spread == 0 || 2*y.spread < x.spread || bytes.Equal(own, other) { // a copy of one model is no second opinion
 			continue
 		}
 		asked++
-		correlation := (float64(dot(own, other.Values))/items - x.mean*y.mean) / (x.spread * y.spread)
-		if correlation*math.Sqrt(items) >= bearsOutAtErrors {
-			agreeing = append(agreeing, other)
-		}
+		correlation := (float64(dot(own, other))/items - x.mean*y.mean) / (x.spread * y.spread)
+		agrees = agrees || correlation*math.Sqrt(items) >= bearsOutAtErrors
 	}
-	return agreeing, asked
+	return agrees, asked
 }

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // inFirstClass gives the scale and the quality weight of each live receipt of the first shard.
@@ -59,8 +61,47 @@ func TestAModelWithItsClassesSwappedIsStillFlattenedBesideASoundOne(t *testing.T
 }
 
 func TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialist(t *testing.T) {
+	playBlindHospitalsFirst(t, 600)
+}
+
+func TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialistInAClassWithFewCases(t *testing.T) {
+	if knownbug.Expect(t, "L-14", "the blind hospitals have changed the specialist's labels") {
+		return
+	}
+	playBlindHospitalsFirst(t, 200)
+}
+
+func TestBlindModelsThatAgreeGiveWayToASpecialistAndBlameNoLabels(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	elsewhere := auditedTask(1000)
+	n.site("h-specialist")
+	for i, name := range []string{"c0", "h0", "h1", "h2"} {
+		n.publish(name, n.InFirstClass(elsewhere.Honest(uint64(i), 0.5), n.Honest(uint64(i), 0.5)))
+	}
+	if _, weights := n.inFirstClass(); slices.Max(weights) > 0 {
+		t.Errorf("they have the weights %v", weights)
+	}
+	n.publish("h-specialist", n.Honest(9, 0.5))
+	if slices.Contains(n.warnings()[theExchange], wire.WarnLabelsFitNobody) {
+		t.Error("labels that the specialist bears out are said to fit nobody")
+	}
+}
+
+func TestSoundModelsDoNotSitOutOfAHardClassWithFewCases(t *testing.T) {
+	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 1, Items: 10, ValidationItems: 200, Spread: 3})
+	for i := range uint64(8) {
+		n.publish(fmt.Sprint("c", i), n.InFirstClass(n.Honest(i, 4), n.Honest(i, 0.5)))
+	}
+	for id := range uint32(8) {
+		if loss := n.exchange().NewestScore(id).Losses[0]; loss >= scoring.GuessLoss {
+			t.Errorf("site %d has the loss %d", id, loss)
+		}
+	}
+}
+
+func playBlindHospitalsFirst(t *testing.T, validationItems int) {
 	task := auditedTask(0)
-	task.ValidationItems = 400
+	task.ValidationItems = validationItems
 	n := &changingNetwork{network: newNetwork(t, task)}
 	for i := range uint64(7) {
 		n.publish(fmt.Sprint("h", i), n.blindModel(i))

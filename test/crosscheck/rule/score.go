@@ -65,7 +65,7 @@ func Score(positives, values, truth []byte) (Calibration, []int, []bool) {
 		own := 1000 * fit[c] / max(guess[c], 1)
 		blind[c] = own > 980
 		losses[c] = (cases[c]*own + 20*overall) / (cases[c] + 20)
-		if blind[c] && overall <= 980 && cases[c] >= 20 && guess[c]-fit[c] < 131072 {
+		if blind[c] && overall <= 980 && cases[c] >= 80 && guess[c]-fit[c] < 131072 {
 			losses[c] = max(losses[c], 1000)
 		}
 		if positives[c] == 0 {

@@ -40,8 +40,8 @@ type cases struct {
 	all, positive int64
 }
 
-// luckyGain is the gain under which a blind class borrows no skill from the others.
-const luckyGain = 131072
+// With so many cases, a blind class that gains under luckyGain borrows no skill from the others.
+const casesToShowBlindness, luckyGain = 80, 131072
 
 // fitted is a model's score.
 type fitted struct {
@@ -112,7 +112,7 @@ func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
 			loss = guessLoss
 		}
 		least := loss
-		if own[c] > blindAbove && overall <= blindAbove && positiveCases[c] >= overallCases && gains[c] < luckyGain {
+		if own[c] > blindAbove && overall <= blindAbove && positiveCases[c] >= casesToShowBlindness && gains[c] < luckyGain {
 			loss = max(loss, guessLoss)
 		}
 		if _, doubted := offsetsAlone[c]; doubted {
