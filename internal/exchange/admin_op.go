@@ -108,7 +108,7 @@ func (s *State) Found(g Genesis) {
 		s.endInvitations(g.Time)
 		// The audit log has any step that is refused.
 		_ = s.repeatRevocations(g.Time)
-		_ = s.mergeRevocations(g.Revocations, "the override", g.Time)
+		_ = s.mergeRevocations(g.Revocations, "the override", g.Time, g.KeepsCorrections)
 	}
 }
 

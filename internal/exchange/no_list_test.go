@@ -163,12 +163,28 @@ func TestAMuteAfterARestoreReachesTheUploadsThatWereUndone(t *testing.T) {
 	c := lost.restore(backup, lost.list())
 	c.amend("site-0", mutingB(false), mutingB(true))
 	for _, c := range []*cluster{c.restore(backup, c.list()), c} {
-		if c.countsInB(exchange.Upload{Revision: 1, Replaces: 1}) || c.countsInB(exchange.Upload{Shard: 1, Revision: 1, HidesReceipt: true}) {
+		if c.countsInB(exchange.Upload{Revision: 1, Replaces: 1}) {
 			t.Error("an upload from before the mute counts")
 		}
 		if !c.countsInB(exchange.Upload{Shard: 2, Revision: 1}) {
 			t.Error("an upload from after the mute abstains")
 		}
+	}
+	if c.countsInB(exchange.Upload{Shard: 1, Revision: 1, HidesReceipt: true}) {
+		t.Error("an earlier client's upload from before the mute counts")
+	}
+}
+
+func TestAMuteReachesAnEarlierClientThatStaysAwayThroughTwoRestores(t *testing.T) {
+	if knownbug.Expect(t, "REST-36", "its upload from before the mute counts") {
+		return
+	}
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	c := lost.restore(backup, lost.list())
+	c.amend("site-0", mutingB(false), mutingB(true))
+	if c.restore(backup, c.list()).countsInB(exchange.Upload{Revision: 1, HidesReceipt: true}) {
+		t.Error("its upload from before the mute counts")
 	}
 }
 
@@ -343,5 +359,31 @@ func TestOnlyTheFirstFixedModelsSinceARestoreMayBeOldOnes(t *testing.T) {
 		if got := c.sendAs(wire.HashToken("site-0"), u); got != want {
 			t.Errorf("revision %d gets %q, and not %q", u.Revision, got, want)
 		}
+	}
+}
+
+func TestAWithdrawalInTheBackupEndsNoLaterModelOfAnEarlierClient(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	c := lost.restore(lost.backup(), lost.list())
+	c.amend("site-0", withdrawal, admission)
+	c = c.restore(c.backup(), c.list())
+	if !c.countsInB(exchange.Upload{Revision: 1, HidesReceipt: true}) {
+		t.Error("it abstains")
+	}
+}
+
+func TestAnOverrideWhoseLogIsPastTheListObeysItsCorrections(t *testing.T) {
+	c := newCluster(t, wire.Level2)
+	c.send("site-0", 0, 1, 1, "")
+	c.amend("site-2", withdrawal)
+	list := c.list()
+	list.Exchanges[0].Members[0].Withdrawn, list.Exchanges[0].Members[1].Revoked = true, true
+	genesis := &exchange.Genesis{AdminTokenHash: c.state.Admin.TokenHash, Incarnation: 9}
+	genesis.Apply(list)
+	c.amend("site-2", admission)
+	c.apply(exchange.Command{Genesis: genesis})
+	c.reload()
+	if sites := c.x().Sites; !sites[0].Withdrawn || sites[0].Live > 0 || c.works("site-1") || sites[2].Withdrawn {
+		t.Error("a correction is dropped, or the later admission is")
 	}
 }

@@ -29,6 +29,7 @@ func (s *State) PlanRevocations(list *wire.Revocations) {
 // Apply has an override merge a list that has passed CheckRevocations. That takes level 2.
 func (g *Genesis) Apply(list *wire.Revocations) {
 	g.Revocations = encodeRecord(list)
+	g.KeepsCorrections = true
 	g.Level = max(g.Level, wire.Level2)
 }
 
@@ -37,7 +38,7 @@ func (s *State) repeatRevocations(now time.Time) *wire.Refusal {
 	s.repeatAtLevel1(now)
 	pending := s.PendingList
 	s.PendingList = nil
-	return s.mergeRevocations(pending, "the restore", now)
+	return s.mergeRevocations(pending, "the restore", now, false)
 }
 
 // A merge applies one list.
@@ -52,7 +53,7 @@ type merge struct {
 }
 
 // mergeRevocations is for an incarnation that has just begun. It does all that it can, and returns the first refusal.
-func (s *State) mergeRevocations(encoded []byte, by string, now time.Time) *wire.Refusal {
+func (s *State) mergeRevocations(encoded []byte, by string, now time.Time, keepsCorrections bool) *wire.Refusal {
 	if len(encoded) == 0 {
 		return nil
 	}
@@ -74,6 +75,10 @@ func (s *State) mergeRevocations(encoded []byte, by string, now time.Time) *wire
 		s.restoreUsers(m.list.Users, true)
 		for _, x := range entries {
 			m.exchange(x)
+		}
+	} else if keepsCorrections {
+		for i := range m.list.Exchanges {
+			m.corrections(&m.list.Exchanges[i])
 		}
 	}
 	s.endTokensEverywhere(m.list.EndedTokens, now)
@@ -121,6 +126,29 @@ func (m *merge) exchange(x listedExchange) {
 		m.note(x.Name, e.delete(), nil)
 	case e.Awaited != nil:
 		m.note(x.Name, fmt.Sprintf("the validation set %s must be given again, and its scores wait until then", e.Awaited.Name), nil)
+	}
+}
+
+// corrections repeats only what the operator has set by hand, in a state that has all of the list's own acts.
+func (m *merge) corrections(x *wire.ExchangeAccess) {
+	e, unknown := m.Exchange(x.Name)
+	if unknown != nil {
+		return
+	}
+	for _, later := range x.Members {
+		p, enrolled := e.member(later.Role, later.Name)
+		if !enrolled {
+			continue
+		}
+		var record siteRecord
+		a := wire.Amendment{Revoke: later.Revoked && m.account(p).TokenHash == later.TokenHash}
+		if later.Withdrawn && strictjson.Unmarshal(later.Record, &record) == nil && !record.InMarks {
+			a.Withdraw = new(true)
+		}
+		if a.Revoke || a.Withdraw != nil {
+			what, refusal := e.amend(&Amend{Role: later.Role, Name: later.Name, Amendment: a}, m.now)
+			m.note(x.Name, what, refusal)
+		}
 	}
 }
 

@@ -66,7 +66,7 @@ func (s *State) noteFirstNumbered(c *RegisterModels, numbered []wire.Numbered) {
 	for _, m := range site.Mutes {
 		ended = max(ended, m.BelowVersion)
 	}
-	isInUse := ended != 0 && site.FirstNumbered.Floor >= ended
+	isInUse := ended != 0 && site.FirstNumbered.Floor == ended
 	if site.FirstNumbered.Floor < s.versionFloor() && !isInUse {
 		site.FirstNumbered = FirstNumbered{Floor: s.versionFloor(), Revision: numbered[first].Revision}
 		if c.MayBeRepeated {
@@ -82,7 +82,13 @@ func (e *Exchange) hadReceiptBelow(u *Upload, version uint64) bool {
 	if u.Replaces != 0 {
 		return u.Replaces < version
 	}
-	return u.HidesReceipt && version != 0 && u.Generation <= max(e.mostReached(), e.GivenBack.Below) && e.Sites[u.Site].mayPrecede(u.Revision, version)
+	if !u.HidesReceipt || version == 0 || u.Generation > max(e.mostReached(), e.GivenBack.Below) {
+		return false
+	}
+	site := e.Sites[u.Site]
+	// A later restore may have undone the note, and the model may then be from after that version.
+	isKnown := version == e.state.versionFloor() || version == site.FirstNumbered.Floor
+	return isKnown && site.mayPrecede(u.Revision, version)
 }
 
 // mayPrecede says whether a revision may have been given out before the incarnation with this floor of versions.

@@ -1,0 +1,15 @@
+# REST-37. An override dropped the corrections in its list
+
+State: fixed at level 2.
+
+**Found by.** An independent check of the fix of [OPS-33](OPS-33-override-drops-the-list.md).
+
+**How it showed.** A site had been set `withdrawn` and `revoked` by hand. The override said that the list stayed in force, and the site got receipts.
+
+**Cause.** One more act at the end of the survivor's log put the state past the list, which was then skipped.
+
+**Fix.** The corrections are applied all the same. To give up that end would have lost an act that may be real.
+
+**Limit.** A list from below level 2 does not show which withdrawals were set by hand, so only its revocations are applied then.
+
+**Test.** `TestAnOverrideWhoseLogIsPastTheListObeysItsCorrections`.
