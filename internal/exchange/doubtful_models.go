@@ -15,7 +15,7 @@ type Doubtful struct {
 	Rival Numbering
 }
 
-// Numbering says when a revision was given, as a Unix time.
+// Numbering has a revision, and a Unix time by which its model and all of lower revisions had been made.
 type Numbering struct {
 	Revision uint64
 	AtMs     int64
@@ -23,6 +23,13 @@ type Numbering struct {
 
 func (n Numbering) cameBefore(made wire.Made) bool {
 	return made.Knew >= n.Revision || made.AtMs > n.AtMs
+}
+
+func latestMs(asked wire.Models, model int) int64 {
+	if len(asked.Made) == 0 {
+		return asked.AskedAtMs
+	}
+	return cmp.Or(asked.Made[model].LatestMs, asked.AskedAtMs)
 }
 
 // countOf is the same for a model's revision, and for those under which it sends a lost upload again.

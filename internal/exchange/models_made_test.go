@@ -56,9 +56,18 @@ func TestAModelWhoseDiskKnewOfTheNewestNeedsNoClock(t *testing.T) {
 	}
 }
 
+func TestASlowClockDoesNotMakeAModelSeemOld(t *testing.T) {
+	const nowMs = 9_000_000_000
+	for clock, want := range map[string]int64{"1000": nowMs - 300, "9000000000": 0} {
+		if made, _ := wire.ParseMade("0-700", clock, nowMs); made[0].LatestMs != want {
+			t.Errorf("at %s by the site's clock: got %v, want %d", clock, made, want)
+		}
+	}
+}
+
 func TestOnlyAClockThatIsAheadIsCorrected(t *testing.T) {
 	for clock, want := range map[string]int64{"1000": 700, "1500": 200, "800": 700, "9000": 1} {
-		if made, refusal := wire.ParseMade("5-700,0-0", clock, 1000); refusal != nil || made[0] != (wire.Made{Knew: 5, AtMs: want}) || made[1].AtMs != 0 {
+		if made, refusal := wire.ParseMade("5-700,0-0", clock, 1000); refusal != nil || made[0].Knew != 5 || made[0].AtMs != want || made[1].AtMs != 0 {
 			t.Errorf("at %s by the site's clock: got %v (%v), want %d", clock, made, refusal, want)
 		}
 	}

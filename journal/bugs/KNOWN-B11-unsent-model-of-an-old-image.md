@@ -19,11 +19,12 @@ A model whose disk missed later work is new only if either shows that. Otherwise
 | Refuse every such model until the site confirms it | Each wiped box, and each job with a fresh spool, would lose its offline work. |
 | Compare the times of the two models | A board with no clock would date the later work at 1970, and lose it in silence. |
 | Compare the age of the model with that of the last numbering | A clock that stood still in the image makes an old model young. |
-| **The earlier of its time and its age, against the clock of the cluster** | A wrong clock then gives a refusal, and not a silent loss. |
+| The earlier of its time and its age, against when the other was numbered | It refused the later of two waiting models ([LIB-40](LIB-40-later-of-two-spools-refused.md)). |
+| **The same, against the later of the other's time and age** | A wrong clock then gives a refusal, and not a silent loss. |
 
 The first build compared a model only with the last one that was not in doubt. With a slow clock the later work was in doubt too, and was still replaced.
 
 **Cost.** Two parameters of `POST X/models`, and two columns in the spool. A wiped box whose clock is behind must connect before it makes a model.
-A clock that was ahead when the model was made, and has since been set back, can still mislead. Clients of 0.1 and 0.2 give no time, so for them the two cases still look the same, and the rule of level 1 stays.
+A clock that is corrected between the making of a model and its sending can still mislead. Clients of 0.1 and 0.2 give no time, so for them the two cases still look the same, and the rule of level 1 stays.
 
 **Test.** `TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration` and `test_reimaged.py`. `TestAnEarlierClientsImageReplacesNoLaterModelOfItsGeneration` is expected to fail.

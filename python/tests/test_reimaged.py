@@ -60,3 +60,18 @@ def test_a_reimaged_box_with_no_clock_needs_only_to_connect_before_it_makes_a_mo
         submit(site, 2, [0], site.new_model(site.generation()))
         assert outcomes(drain(site)) == [(0, 2)]
         assert_holds(site, 0, seed=2, number=2)
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_the_later_of_two_spools_waiting_models_stands_whichever_is_sent_first(
+    file: Path, link: Link, order: str
+) -> None:
+    link.do("down")
+    for seed, spool in enumerate("ab"):
+        with logitx.Site(file, spool=file.with_name(spool)) as site:
+            submit(site, seed, [0])
+    link.do("up")
+    for spool in order:
+        with logitx.Site(file, spool=file.with_name(spool)) as site:
+            drain(site)
+    Box(file, link).assert_holds(0, seed=1, number=1 + order.index("b"))
