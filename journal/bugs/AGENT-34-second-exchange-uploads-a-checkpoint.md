@@ -8,8 +8,6 @@ State: fixed.
 
 **Cause.** Each exchange looked only at its own record.
 
-**Fix.** New files get no date while any exchange that shares one of them has an unfinished training.
-
-**Cost.** Two models in one source file wait for each other's trainings.
+**Fix.** New files get no date while any exchange that has the same model, or has written one of them, has an unfinished training.
 
 **Test.** `test_no_other_exchange_uploads_a_failed_trainings_checkpoint`.

@@ -8,8 +8,8 @@ State: fixed.
 
 **Cause.** Outputs were saved by the batch, and confirmed only after the shard.
 
-**Fix.** Before a batch is saved, one of the trial's items is predicted again, and all of them if it has moved.
+**Fix.** Before a batch is saved, two of the trial's items are predicted again, and all of them if those have moved.
 
-**Cost.** One more call, of one item, for each batch of a function.
+**Cost.** One more call, of two items, for each batch of a function.
 
 **Test.** `test_weights_that_came_and_went_during_a_stop_leave_no_outputs`.

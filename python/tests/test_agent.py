@@ -142,9 +142,12 @@ def test_the_smallest_file_needs_only_the_core_and_a_changed_model_is_a_new_revi
 
     assert len(clinic.seen()) == SHARDS * ITEMS // 2
     (clinic.folder / "triage.py").touch()
-    assert "a receipt for 3 of 3 shards" in clinic.once()
+    printed = clinic.once()
+    assert "a receipt for 3 of 3 shards" in printed
+    assert "predicting" not in printed
     assert clinic.listed()["receipts"] == SHARDS
     rechecked = len(clinic.seen()) - SHARDS * ITEMS // 2
+    assert rechecked <= SHARDS * ITEMS // 2
     clinic.edit("triage.py", "-1.0", "-2.0")
     clinic.once()
     assert clinic.version(1).receipts[0].revision > first.receipts[0].revision

@@ -248,3 +248,9 @@ def test_a_damaged_item_of_the_trial_neither_hides_new_weights_nor_renews_old_on
     clinic.once()
     weigh(clinic, 2)
     assert "is stale" in clinic.once(ok=False)
+
+
+def test_a_function_need_not_take_a_batch_of_one(cluster: Cluster, tmp_path: Path) -> None:
+    with_function(
+        cluster, tmp_path, "import numpy\ndef predict(paths): return numpy.full((len(paths), 2), 2).squeeze()"
+    ).once()

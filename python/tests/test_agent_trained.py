@@ -5,6 +5,7 @@ import json
 import shutil
 import sys
 from contextlib import nullcontext, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,7 @@ from test_agent_probe import AGEING, AT_IMPORT, TRAINING, with_function
 from test_agent_rollback import full_disk
 from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, without_cases
 
+import logitx
 from lab import agents
 from lab.cluster import Cluster
 from logitx._agent import agent, rollback, settings, status
@@ -120,6 +122,7 @@ def test_a_model_that_is_put_back_is_as_old_as_it_was(cluster: Cluster, tmp_path
     clinic.once()
     agents.command(tmp_path, "rollback")
     if bound < 10:
+        clinic.edit("triage.py", "import pathlib", "import pathlib  # edited")
         shutil.rmtree(next(tmp_path.glob("*.agent")))
         assert "is stale" in clinic.once(ok=False)
     else:
@@ -182,6 +185,55 @@ def test_two_students_with_one_source_file_keep_their_notes_apart(cluster: Clust
     (tmp_path / "site.toml").write_text(text)
     assert "holds back" not in agents.command(tmp_path, "run", "--once")
     assert len(list(tmp_path.glob("*/ran"))) == 2
+
+
+def test_a_rollback_leaves_the_sites_data_alone_and_follows_links(trainer: Trainer) -> None:
+    data, link = trainer.folder / "cases.npz", trainer.folder / "c2"
+    (trainer.folder / "model.py").write_text(f"{MODEL}\nCASES = 'cases.npz'")
+    link.symlink_to("final")
+    for lesson in (1, 2, 3):
+        data.write_text("case" * lesson)
+        trainer.learn(lesson)
+    data.write_text("all the cases")
+    for lesson in (2, 1):
+        trainer.roll_back()
+        assert (trainer.lesson(), data.read_text(), link.is_symlink()) == (lesson, "all the cases", True)
+
+
+def test_a_command_that_gives_the_same_for_held_labels_stays_fresh(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(cluster, "exchange", partial(cluster.exchange, *AGEING))
+    trainer = Trainer(cluster, tmp_path)
+    trainer.learn(1)
+    with logitx.Site(tmp_path / f"others/{HOSPITALS[0]}.json") as site:
+        while (generation := site.generation()) < 20:
+            site.submit(site.new_model(generation, classes=["c0"]), 0, logits=trainer.reference[:, :1])
+            site.flush()
+    assert trainer.learn(2, CLINICS[0]) == 1
+
+
+def test_copies_leave_room_for_the_training(trainer: Trainer, monkeypatch: pytest.MonkeyPatch) -> None:
+    trainer.learn(1)
+    folder, usage = trainer.folder / "own.json.models", shutil.disk_usage
+    free = (folder / "1.zip").stat().st_size
+    monkeypatch.setattr(shutil, "disk_usage", lambda at: usage(at)._replace(free=free) if at == folder else usage(at))
+    assert trainer.learn(2) == 2
+    assert not list(folder.glob("*.zip"))
+
+
+def test_a_failed_training_blocks_no_exchange_that_shares_only_a_helper(cluster: Cluster, tmp_path: Path) -> None:
+    first, second = (with_function(cluster, tmp_path / name, f"import common{AT_IMPORT}") for name in "ab")
+    (first.folder / "common.py").touch()
+    (first.folder / "other.py").write_text("import common\ndef predict(paths): return [[0, 4] for _ in paths]")
+    model = 'model = { python = "triage.py:predict", classes = ["c2", "c0"] }'
+    (first.folder / "site.toml").write_text(
+        f'[[exchange]]\ncredentials = "clinic.json"\nreference = "reference"\n{model}\nlearn.command = ["false"]\n'
+        f'[[exchange]]\ncredentials = "../b/clinic.json"\nreference = "../b/reference"\n'
+        + model.replace("triage", "other")
+    )
+    first.once(ok=False)
+    assert second.logit(0) == 4
 
 
 STEPS = ["teach"] * 3 + ["round"] * 4 + ["back"] * 2 + ["resume"] * 2 + ["fail", "away", "withdraw", "append"]

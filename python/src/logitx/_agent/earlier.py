@@ -33,7 +33,7 @@ _NEWEST_KEPT = 3
 _SPANS_S = (86400, 7 * 86400)
 _KEPT_FOR_EACH_SPAN = 3
 """The last model of each of so many days and weeks stays, since a fault may be noticed only after dozens of rounds."""
-SPARE_BYTES = 100_000_000
+_SPARE_BYTES = 100_000_000
 _SPARE_MODELS = 3
 """Earlier models give way while less is free than this many more, and those bytes."""
 _LOCK_S = 600.0
@@ -72,6 +72,8 @@ class KeptModels(ABC):
         """Release 0.2 had this, and no list."""
         self.lacked_room = False
         """Whether models have had to go for that reason."""
+        self.set_aside: list[Path] = []
+        """Where a rollback has left the replaced files that may be a person's work."""
 
     @contextmanager
     def locked(self) -> Iterator[None]:
@@ -209,7 +211,7 @@ class KeptModels(ABC):
         others += [entry for entry in self.entries()[:_NEWEST_KEPT] if entry not in history + needed]
         self._delete_all_but(needed + others)
         sizes = (self.file_of(entry).stat().st_size for entry in needed)
-        wanted_bytes = SPARE_BYTES + _SPARE_MODELS * max(sizes, default=0)
+        wanted_bytes = _SPARE_BYTES + _SPARE_MODELS * max(sizes, default=0)
         while others and shutil.disk_usage(self.folder).free < wanted_bytes:
             others.pop()
             self._delete_all_but(needed + others)

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import astuple, dataclass, field
-from itertools import tee
+from itertools import islice, tee
 from pathlib import Path
 
 import numpy as np
@@ -157,9 +157,9 @@ class Probe:
         return now is not None and self._is_alike(now, self._noisy_answers(now, network, root), JITTER)
 
     def still_seems_to_hold(self, network: Network, root: Path) -> bool:
-        """Is cheap enough for every batch. It tries one item, and the others only if that one has moved."""
-        item = next(filter(is_intact, self._items(root)), None)
-        last, self._glance = self._glance, _predict(network, [item])
+        """Is cheap enough for every batch. It tries two items, and the others only if those have moved."""
+        items = list(islice(filter(is_intact, self._items(root)), 2))  # some functions cannot take one alone
+        last, self._glance = self._glance, _predict(network, items)
         return _gaps(last, self._glance).max() <= max(JITTER, NOISES * self._shown_noise) or self.still_holds(
             network, root
         )

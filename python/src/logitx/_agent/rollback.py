@@ -41,6 +41,8 @@ def obey(settings: Settings, arguments: argparse.Namespace, say: Callable[[str],
         with Reader(x.credentials) as reader:  # it knows of appended classes, also offline
             models.go_back_to(wanted, reader.exchange)
     say(f"{models.file} is now {_described(wanted)}. Have your triage software load it again.")
+    for file in models.set_aside:
+        say(f"{file.with_suffix('')} was put back too. What it held is in {file}.")
     say("The agent leaves it as it is until you run: logitx-site rollback --resume")
 
 

@@ -21,7 +21,7 @@ from typing import IO, Any
 from .. import _disk as disk
 from .._exchange import Exchange
 from . import export, models
-from .earlier import SPARE_BYTES, Entry, KeptModels
+from .earlier import Entry, KeptModels
 from .probe import Probe
 from .problems import ProblemError
 from .room import NoRoomError
@@ -30,6 +30,9 @@ from .settings import ExchangeSettings, Settings
 _CONTENTS = "contents.json"
 _COMING, _GOING = ".rollback-new", ".rollback-old"
 _ORPHAN_S = 5.0
+_WRITTEN = "written.json"
+_TRAININGS_COPIES = 3
+"""A training is left room for so many times its model."""
 
 
 @dataclass(frozen=True)
@@ -114,9 +117,46 @@ class TrainedModels(KeptModels):
         """That of the present files, if they are the model that last came into use."""
         present, notes = self._files(), self._settings.notes_file
         for contents in filter(None, map(self._contents, self.history()[:1])):
-            if all(present.get(name) == digest for name, digest in contents.files.items() if self._path(name) != notes):
+            names = (name for name in self._own(contents.files) if self._path(name) != notes)
+            if all(present.get(name) == contents.files[name] or name.endswith(".py") for name in names):
                 return contents.generation
         return None
+
+    def present(self) -> Entry | None:
+        own = self._own(self._files())
+        alike = (e for e in self.history()[:1] if (kept := self._contents(e)) and self._own(kept.files) == own)
+        return next(alike, None) or super().present()
+
+    def written(self) -> set[Path]:
+        """The files that any training has written."""
+        try:
+            return set(map(self._path, json.loads((self.folder / _WRITTEN).read_bytes())))
+        except (FileNotFoundError, ValueError, TypeError):
+            return set()
+
+    @contextmanager
+    def noting_what_is_written(self) -> Iterator[None]:
+        model = self._settings.model
+        before = models.stamps(models.files_of(model))
+        try:
+            yield
+        finally:
+            after = models.stamps(models.files_of(model))
+            paths = self.written() | {path for path, stamp in after.items() if stamp != before.get(path)}
+            names = sorted(os.path.relpath(path, model.folder) for path in paths)
+            with suppress(OSError):  # a full disk must not hide how the training ended
+                disk.replace(self.folder / _WRITTEN, json.dumps(names).encode())
+
+    def _listed(self) -> set[Path]:
+        return {
+            self._path(str(path))
+            for path in (self.file, *self._settings.model.further_files, self._settings.notes_file)
+        }
+
+    def _own(self, files: Mapping[str, str]) -> dict[str, str]:
+        """Leaves out those that a function only names, and no training has written. They may be the site's data."""
+        known, is_onnx = self._listed() | self.written(), not self._settings.model.function
+        return {name: of for name, of in files.items() if is_onnx or name.endswith(".py") or self._path(name) in known}
 
     def keep_present(
         self, *, is_tried: bool, generation: int = 1, probe: Mapping[str, Any] | None = None
@@ -124,6 +164,8 @@ class TrainedModels(KeptModels):
         """Files are tried once they have a date. Others may be a checkpoint of a training that has not succeeded."""
         if not self._settings.model.exists():
             return None
+        if not is_tried and (present := self.present()):
+            return present
         stamps = models.stamps(models.files_of(self._settings.model))
         files = self._files()
         digest = models.fingerprint(files)
@@ -133,7 +175,7 @@ class TrainedModels(KeptModels):
             self._make_room(sum(self._path(name).stat().st_size for name in files))
             number = entry.number if entry else self._next_number()
             labels = list((read_notes(self._settings.notes_file) or {}).get("versions", {}))
-            own = {name: of for name, of in files.items() if self._path(name) != self._settings.notes_file}
+            own = {name: of for name, of in self._own(files).items() if self._path(name) != self._settings.notes_file}
             # Where the agent knows of no weights, only the notes show that there has been a training.
             weights = digest if all(name.endswith(".py") for name in own) else models.fingerprint(own)
             written_at = max(self._path(name).stat().st_mtime for name in files)
@@ -153,9 +195,19 @@ class TrainedModels(KeptModels):
             self._note_use(digest, is_held=self.is_held())
         return entry
 
+    def tidy(self) -> None:
+        """The training needs the room more than the copy of the present model does."""
+        super().tidy()
+        if (entries := self.entries()) and not self._has_room(self.file_of(entries[0]).stat().st_size, 0):
+            self._delete_all_but([])
+            self.lacked_room = True
+
+    def _has_room(self, size_bytes: int, copies: int) -> bool:
+        return shutil.disk_usage(self.folder).free >= (copies + _TRAININGS_COPIES) * size_bytes
+
     def _make_room(self, size_bytes: int) -> None:
         disk.make_folder(self.folder)
-        if shutil.disk_usage(self.folder).free < size_bytes + min(size_bytes, SPARE_BYTES):
+        if not self._has_room(size_bytes, 1):
             raise NoRoomError(f"The disk of {self.folder} has no room for a copy of {self.file}. Free some space.")
 
     def finish_rollback(self, exchange: Exchange) -> None:
@@ -172,9 +224,9 @@ class TrainedModels(KeptModels):
             raise self._refusal(entry, "is damaged")
         if not entry.is_tried:
             raise self._refusal(entry, "may be unfinished, since the agent had not accepted it yet")
-        wanted = {self._path(name): digest for name, digest in contents.files.items()}
+        wanted = {self._path(name).resolve(): digest for name, digest in self._own(contents.files).items()}
         paths = [path for path, digest in wanted.items() if not path.exists() or export.digest_of(path) != digest]
-        for shared in {file for other in self._others for file in models.files_of(other)}.intersection(paths):
+        for shared in {file.resolve() for other in self._others for file in models.files_of(other)}.intersection(paths):
             raise self._refusal(entry, f"would replace {shared}, which the model of another exchange uses too")
 
         def replace(note: Callable[[str], None]) -> None:
@@ -183,21 +235,28 @@ class TrainedModels(KeptModels):
                 with self._swapped(entry, paths):
                     self._try(entry, contents)
                     note(entry.digest)
-                if self._settings.notes_file not in wanted:
+                if self._settings.notes_file.resolve() not in wanted:
                     self._settings.notes_file.unlink(missing_ok=True)
             finally:
                 for path in wanted:
                     _beside(path, _COMING).unlink(missing_ok=True)
             for path in wanted:
-                _discard(path)
+                self._discard(path)
 
         self._install(replace, hold=True)
+
+    def _discard(self, path: Path) -> None:
+        """Deletes what a rollback has replaced there, if the settings name it as the model's. Any other stays."""
+        replaced, listed = _beside(path, _GOING), {file.resolve() for file in self._listed() if not file.is_symlink()}
+        if replaced.exists() and (path.suffix == ".py" or path not in listed):
+            self.set_aside.append(replaced.replace(_beside(path, f".before-rollback-{export.digest_of(replaced)[:8]}")))
+        replaced.unlink(missing_ok=True)
 
     def _unpack(self, entry: Entry, contents: Contents, paths: Sequence[Path]) -> None:
         try:
             with zipfile.ZipFile(self.file_of(entry)) as archive:
                 for n, name in enumerate(contents.files):
-                    if (path := self._path(name)) in paths:
+                    if (path := self._path(name).resolve()) in paths:
                         path.parent.mkdir(parents=True, exist_ok=True)
                         member = archive.getinfo(_member(n, name))
                         with archive.open(member) as source, _writing(_beside(path, _COMING)) as out:
@@ -213,7 +272,7 @@ class TrainedModels(KeptModels):
         disk.replace(self._journal, f"{entry.number} {time.time()}".encode())
         try:
             for path in paths:
-                _discard(path)
+                self._discard(path)
                 if path.exists():
                     with path.open("rb") as source, _writing(_beside(path, _GOING)) as out:
                         shutil.copymode(path, _beside(path, _GOING))
@@ -260,14 +319,6 @@ def read_notes(file: Path) -> dict[str, Any] | None:
         return {}
     except (ValueError, TypeError):
         return None
-
-
-def _discard(path: Path) -> None:
-    """Deletes what a rollback has replaced there, unless a person may have written it."""
-    replaced = _beside(path, _GOING)
-    if path.suffix == ".py" and replaced.exists():
-        replaced.replace(_beside(path, f".before-rollback-{export.digest_of(replaced)[:8]}"))
-    replaced.unlink(missing_ok=True)
 
 
 def _member(n: int, name: str) -> str:
