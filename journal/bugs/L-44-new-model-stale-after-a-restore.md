@@ -13,3 +13,4 @@ State: fixed at level 2.
 **Cost and limits.** A field in the description, and one in the agent's record. A model that has learnt from the backup's labels keeps their date. A program that dates its own models gets the backup's generation until the return, as it would offline. Earlier agents [wait](SITE-96-old-agent-dates-its-model-by-the-backup.md).
 
 **Test.** `TestAListBringsBackTheGeneration` and `test_a_model_that_is_made_just_after_a_restore_with_no_list_is_fresh`.
+`TestAModelThatAProgramDatesJustAfterARestoreWithNoListIsFresh` shows what remains, and is expected to fail.

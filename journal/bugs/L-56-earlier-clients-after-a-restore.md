@@ -10,6 +10,7 @@ State: fixed at level 2.
 
 **Fix.** After such a restore or override, uploads and scores for what is appended later get `leap`, unless they say that the client has compared them. That lasts until the client is updated, or the operator confirms that the same was appended.
 
-**Cost and limits.** The right uploads of such clients wait too. [The design](../waiting-after-a-restore.md) has the reasons.
+**Cost and limits.** The right uploads of such clients wait too. A list from level 2 is taken at its word, so an append from after the last list is not covered. [The design](../waiting-after-a-restore.md) has the reasons.
 
 **Test.** `test_an_earlier_clients_uploads_do_not_go_to_another_class` and `TestWhatIsAppendedAfterARestoreWithNoListAwaitsConfirmation`.
+`TestAnUploadForAClassFromAfterTheListDoesNotCountForAnother` shows what remains, and is expected to fail.

@@ -13,3 +13,4 @@ State: fixed at level 2.
 **Limit.** With no list, nothing tells the cluster that there was a set, so give it before the sites connect.
 
 **Test.** `test_an_unscored_site_gets_no_weight_while_the_first_set_is_awaited`.
+`TestAnUnscoredSiteGetsNoWeightAfterARestoreWithNoListHasUndoneTheFirstSet` shows what remains, and is expected to fail.

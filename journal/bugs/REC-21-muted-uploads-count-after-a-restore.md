@@ -13,3 +13,4 @@ State: fixed at level 2.
 **Cost and limits.** With a client of 0.1 or 0.2, so do the unsent shards of the same models. An audit's mute that has lapsed is forgotten at a second restore. [REST-30](REST-30-repeated-unmute-silences-uploads.md) has the case of a mute that the backup has.
 
 **Test.** `TestAMuteAfterARestoreReachesTheUploadsThatWereUndone`.
+`TestAnUploadThatWasMutedAfterTheListStaysSoWhenTheMuteEnds` shows what remains, and is expected to fail.
