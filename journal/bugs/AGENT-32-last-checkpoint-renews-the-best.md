@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** A training that changed any known file gave the function a new date, whatever it predicted.
 
-**Fix.** That exception is gone. It stays only for a function whose noise is so large that it could hide a real training, and whose known weights have changed.
+**Fix.** That now holds only for a file that the settings list under `files`, and for a function whose noise is so large that it could hide a real training, and whose known weights have changed.
 
 **Test.** `test_a_last_checkpoint_does_not_renew_the_best_one`, and `test_noise_hides_no_training_of_weights_that_the_agent_knows`.
