@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** The fix of FILE-40 went by the spread alone.
 
-**Fix.** A case that varies up to 50 times less is kept, since it cannot outweigh the others. So is one of a class in which most cases are unusual, unless it varies 50 times more. Reference items have no labels, so only that last limit applies to them.
+**Fix.** A case that varies up to 50 times less is kept, since it cannot outweigh the others. So is a fainter one of a class in which most cases are unusual.
 
-**Test.** `test_cases_whose_finding_is_a_small_or_a_large_signal_are_kept`.
+**Test.** `test_a_class_may_explain_small_signals_but_not_large_ones`.

@@ -299,14 +299,15 @@ def test_a_reference_item_on_another_scale_teaches_nothing(tmp_path: Path) -> No
     backbone = models.load(ModelSettings(tmp_path, file, None), Preprocess(), 1)
     rows = np.random.default_rng(0).normal(size=(50, 32)).astype(np.float32)
     rows[7] *= 1000
+    rows[9] *= 20
     rows[8] += 30  # its features stand out too, as a rare finding's may
     paths = [tmp_path / f"{n}.npy" for n in range(50)]
     for path, row in zip(paths, rows, strict=True):
         np.save(path, row)
-    assert list(scales.without_odd_items(Table(rows, {}), paths, backbone).unreadable) == [7]
+    assert list(scales.without_odd_items(Table(rows, {}), paths, backbone).unreadable) == [7, 9]
 
 
-def test_cases_whose_finding_is_a_small_or_a_large_signal_are_kept(tmp_path: Path) -> None:
+def test_a_class_may_explain_small_signals_but_not_large_ones(tmp_path: Path) -> None:
     file = files.write_network(tmp_path / "backbone.onnx", (32,), ("Flatten", [], {}))
     backbone = models.load(ModelSettings(tmp_path, file, None), Preprocess(), 1)
     gains = {1: 0.07, 2: 0, 4: 20, 5: 20, 7: 1000, 8: 20, 10: 0.001}
@@ -314,7 +315,7 @@ def test_cases_whose_finding_is_a_small_or_a_large_signal_are_kept(tmp_path: Pat
     own = [cases.Case(tmp_path / f"{n}.npy", (), (n in (1, 2), n in (4, 5, 7)), held_out=False) for n in range(50)]
     for n, case in enumerate(own):
         np.save(case.path, rows[n] * gains.get(n, 1))
-    assert list(scales.without_odd_cases(Table(rows, {}), own, backbone).unreadable) == [7, 8, 10]
+    assert list(scales.without_odd_cases(Table(rows, {}), own, backbone).unreadable) == [4, 5, 7, 8, 10]
 
 
 def test_dark_16_bit_cases_are_read_though_each_patient_has_a_folder(tmp_path: Path) -> None:

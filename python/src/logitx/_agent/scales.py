@@ -13,14 +13,14 @@ from .cases import Case, labels_of
 from .models import Network
 from .outputs import Table
 
-_NO_FINDING = 50
-"""No finding makes a signal so many times larger. Asystole may make it that much smaller."""
+_FAINTEST = 1 / 50
+"""A small signal cannot outweigh the others, and may be a finding, as asystole is."""
 _FAR = 4
 """How many times further than usual features must lie from the rest, for their item to be looked at."""
 
 
 def without_odd_cases(table: Table, cases: Sequence[Case], backbone: Network) -> Table:
-    """Counts those as unreadable that vary far more or less than most, unless that is how some class shows."""
+    """Counts those as unreadable that vary far more than most, or far less if that is not how some class shows."""
     paths = [case.path for case in cases]
     ratios = _ratios(table, paths, backbone, table.readable)
     is_unusual = np.zeros(len(cases), bool)
@@ -30,7 +30,7 @@ def without_odd_cases(table: Table, cases: Sequence[Case], backbone: Network) ->
     odd = {
         row: ratio
         for row, ratio in ratios.items()
-        if ratio > _NO_FINDING or not (is_explained[row] or 1 / _NO_FINDING < ratio < items.GROSS_RATIO)
+        if ratio >= items.GROSS_RATIO or (ratio < _FAINTEST and not is_explained[row])
     }
     return _without(table, paths, odd)
 
@@ -44,7 +44,7 @@ def without_odd_items(table: Table, paths: Sequence[Path], backbone: Network) ->
     distances = np.linalg.norm(features - np.median(table.rows[items.sample(rows)], axis=0), axis=1)
     far = np.compress(distances > _FAR * np.median(distances), rows)
     ratios = _ratios(table, paths, backbone, far.tolist())
-    return _without(table, paths, {row: ratio for row, ratio in ratios.items() if ratio > _NO_FINDING})
+    return _without(table, paths, {row: ratio for row, ratio in ratios.items() if ratio >= items.GROSS_RATIO})
 
 
 def _ratios(table: Table, paths: Sequence[Path], backbone: Network, rows: Iterable[int]) -> dict[int, float]:
