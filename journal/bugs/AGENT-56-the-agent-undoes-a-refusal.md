@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** Any refusal started a new revision.
 
-**Fix.** `superseded` does not. `status` lists it as wrong, and `run --once --new-model` sends the model anyway.
+**Fix.** `superseded` does not. `status` lists it as wrong, and `run --once --new-model` sends the model anyway. The check's script wanted exit status 0, so a copy was run that goes only by the labels.
 
 **Test.** `test_an_images_superseded_model_is_sent_again_only_when_asked`.

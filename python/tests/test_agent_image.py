@@ -1,6 +1,7 @@
 """An agent that is restored from an old image does not replace the site's later work."""
 
 import shutil
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -34,3 +35,16 @@ def test_an_images_superseded_model_is_sent_again_only_when_asked(cluster: Clust
     assert "--new-model" in printed
     agents.command(box, "run", "--once", "--new-model")
     assert clinic.logit(0) == -2
+
+
+def test_a_withdrawal_after_a_restore_is_not_taken_for_another_disk(tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        clinic = make_clinic(cluster, tmp_path / "box")
+        cluster.run("backup", tmp_path / "backup")
+        clinic.once()
+        cluster.restore(tmp_path / "backup")
+        for undo in ([], ["--undo"]):
+            cluster.run("site", "withdraw", "clinic", "--exchange", clinic.exchange, *undo)
+        agent.run_once(settings.load(clinic.folder / "site.toml"))
+        clinic.once()
+        assert clinic.logit(0) == -1

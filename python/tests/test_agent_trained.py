@@ -236,6 +236,27 @@ def test_a_failed_training_blocks_no_exchange_that_shares_only_a_helper(cluster:
     assert second.logit(0) == 4
 
 
+def test_a_rollback_through_a_linked_folder_loses_no_file(cluster: Cluster, tmp_path: Path) -> None:
+    trainer = Trainer(cluster, tmp_path, files=("c2", "latest/twin"))
+    (tmp_path / "latest").symlink_to(".")
+    trainer.learn(1)
+    trainer.learn(2)
+    second = (tmp_path / "twin").read_text()
+    trainer.roll_back()
+    assert [file.read_text() for file in tmp_path.glob("twin.before-rollback-*")] == [second]
+
+
+def test_a_first_training_that_was_killed_can_be_rolled_back(cluster: Cluster, tmp_path: Path) -> None:
+    source = "def predict(paths): return [[0, float(open('weights.npy').read())] for _ in paths]"
+    training = "import os, pathlib; pathlib.Path('weights.npy').write_text('-3'); os.kill(os.getppid(), 9)"
+    with_training(cluster, tmp_path, source, training)
+    (tmp_path / "weights.npy").write_text("2")
+    with agents.running(tmp_path) as process:
+        assert process.wait(120) == -9
+    agents.command(tmp_path, "rollback")
+    assert (tmp_path / "weights.npy").read_text() == "2"
+
+
 STEPS = ["teach"] * 3 + ["round"] * 4 + ["back"] * 2 + ["resume"] * 2 + ["fail", "away", "withdraw", "append"]
 
 

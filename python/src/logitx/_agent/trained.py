@@ -128,24 +128,33 @@ class TrainedModels(KeptModels):
         return next(alike, None) or super().present()
 
     def written(self) -> set[Path]:
-        """The files that any training has written."""
+        """The files that any training has written, also one that was killed."""
         try:
-            return set(map(self._path, json.loads((self.folder / _WRITTEN).read_bytes())))
-        except (FileNotFoundError, ValueError, TypeError):
+            noted = json.loads((self.folder / _WRITTEN).read_bytes())
+            names, before = noted["names"], noted["before"]
+        except (FileNotFoundError, ValueError, TypeError, KeyError):
             return set()
+        changed = [name for name, stamp in self._stamps().items() if before and stamp != before.get(name)]
+        return set(map(self._path, [*names, *changed]))
+
+    def _stamps(self) -> dict[str, str]:
+        model = self._settings.model
+        return {
+            os.path.relpath(path, model.folder): str(of) for path, of in models.stamps(models.files_of(model)).items()
+        }
 
     @contextmanager
     def noting_what_is_written(self) -> Iterator[None]:
-        model = self._settings.model
-        before = models.stamps(models.files_of(model))
+        def note(before: dict[str, str]) -> None:
+            names = sorted(os.path.relpath(path, self._settings.model.folder) for path in self.written())
+            with suppress(OSError):  # a full disk must not hide how the training ended
+                disk.replace(self.folder / _WRITTEN, json.dumps({"names": names, "before": before}).encode())
+
+        note(self._stamps())
         try:
             yield
         finally:
-            after = models.stamps(models.files_of(model))
-            paths = self.written() | {path for path, stamp in after.items() if stamp != before.get(path)}
-            names = sorted(os.path.relpath(path, model.folder) for path in paths)
-            with suppress(OSError):  # a full disk must not hide how the training ended
-                disk.replace(self.folder / _WRITTEN, json.dumps(names).encode())
+            note({})
 
     def _listed(self) -> set[Path]:
         return {
@@ -247,7 +256,7 @@ class TrainedModels(KeptModels):
 
     def _discard(self, path: Path) -> None:
         """Deletes what a rollback has replaced there, if the settings name it as the model's. Any other stays."""
-        replaced, listed = _beside(path, _GOING), {file.resolve() for file in self._listed() if not file.is_symlink()}
+        replaced, listed = _beside(path, _GOING), self._listed()  # none of them is a path that a link has led to
         if replaced.exists() and (path.suffix == ".py" or path not in listed):
             self.set_aside.append(replaced.replace(_beside(path, f".before-rollback-{export.digest_of(replaced)[:8]}")))
         replaced.unlink(missing_ok=True)
