@@ -454,3 +454,38 @@ def test_a_model_that_was_learnt_from_misread_items_is_not_held(
     network.teach(HOSPITALS[:2], away=True)
     turn_with_a_cut(tmp_path)
     assert network.aurocs().min() > 0.9
+
+
+def holds_of(folder: Path, *rounds: tuple[int, Any]) -> list[bool]:
+    """Each round has a number of hospitals, and their calibrated logits for one class."""
+    notes: dict[str, Any] = {}
+    holds = []
+    for hospitals, logits in rounds:
+        with closing(RoundLabels(logitx.Exchange("x", ("a",), 1, len(logits)), [0], folder)) as labels:
+            labels.add(0, 1, (1 / (1 + np.exp(-logits))).astype("f"))
+            teaching = Teaching(labels, np.array([[[hospitals, hospitals, 0]]]), is_calibrated=True, kept=folder)
+            holds.append(bool(teaching.verdict(notes.get("taught", {}), "a").hold))
+            if not holds[-1]:
+                labels.save(file_of_labels(folder, labels.digest))
+                notes = teaching.notes(notes, np.array([True]), np.array([True]))
+    return holds
+
+
+def good_and_poor_logits() -> list[Any]:
+    rng = np.random.default_rng(0)
+    truth = rng.random((2000, 1)) < 0.3
+    return [skill * (skill * (truth - 0.5) + rng.normal(size=truth.shape)) + np.log(3 / 7) for skill in (3, 1.5)]
+
+
+@known_bug("AGENT-62: one round that fails to bear out the kept labels resets the mark", symptom="the hold has leaked")
+def test_a_hold_against_poor_teachers_outlasts_a_fall_of_their_mean(tmp_path: Path) -> None:
+    good, poor = good_and_poor_logits()
+    _, began, lasted = holds_of(tmp_path, (4, good), (4, poor), (4, poor - 1))
+    assert began
+    assert lasted, "the hold has leaked"
+
+
+@known_bug("AGENT-64: labels of far fewer teachers dispute nothing", symptom="the bad round is held")
+def test_a_bad_round_goes_though_its_culprits_joined_with_it(tmp_path: Path) -> None:
+    good, _ = good_and_poor_logits()
+    assert not holds_of(tmp_path, (2, good), (5, -good), (2, good))[-1], "the bad round is held"
