@@ -40,6 +40,7 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler *api.AP
 	if err != nil {
 		return fmt.Errorf("opening the port for clients: %w", err)
 	}
+	port.Overloaded = handler.Overloaded
 	makeRoomForSites := func() { port.SetBytes(unprotectedBytes + int64(enrolledSites())*guard.ConnectionBytes) }
 	makeRoomForSites()
 	go func() {

@@ -6,9 +6,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"time"
 )
 
 var errHungUp = errors.New("the caller has hung up")
+
+// overloadedRest is about six times what a handshake takes. Sites that wait for an overloaded node dial another,
+// and their handshakes would otherwise take the time that their uploads need, so that they went on waiting and dialling.
+const overloadedRest = 3 * time.Millisecond
 
 // PaceHandshakes returns a copy of config under which only so many handshakes are worked out at once. It serves
 // connections that a Port has accepted.
@@ -50,7 +55,11 @@ func (c *Conn) endTurn() {
 	if c.turns.Load() == nil {
 		return
 	}
-	if turns := c.turns.Swap(nil); turns != nil {
+	switch turns := c.turns.Swap(nil); {
+	case turns == nil:
+	case c.port.Overloaded != nil && c.port.Overloaded():
+		time.AfterFunc(overloadedRest, turns.giveBack)
+	default:
 		turns.giveBack()
 	}
 }

@@ -39,6 +39,9 @@ type Limits struct {
 // Closing a connection does not free its memory at once: its goroutines have yet to run and find out, and a flood keeps
 // the processors busy. So while too much lingers, the connections that are not protected pause before they grow.
 type Port struct {
+	// Overloaded, if it is set before the first Accept, says when handshakes must give way to the callers that are connected.
+	Overloaded func() bool
+
 	net.Listener
 	// Evictions counts the connections that were closed to make room.
 	Evictions Hits

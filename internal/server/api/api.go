@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/network/guard"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/admission"
@@ -160,6 +161,14 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.mux.Handle("GET /{$}", http.RedirectHandler(dashboard.Path, http.StatusFound))
 	a.mux.HandleFunc("/", a.noRoute)
 	return a
+}
+
+// Overloaded says whether a crowd of sites is waiting while the processors have a backlog.
+// The handshakes of fewer take under a second in all, and holding those back would only slow a failover.
+func (a *API) Overloaded() bool {
+	const crowd, longBacklog = 1024, 10 * time.Millisecond
+	_, waiting, _ := a.gate.Load()
+	return waiting >= crowd && sched.Backlog() > longBacklog
 }
 
 func (a *API) noRoute(w http.ResponseWriter, r *http.Request) {
