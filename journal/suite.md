@@ -58,7 +58,7 @@ test for a failure, unless the source line that it names is a call of `Log`. Eve
 | OUT-5 | a late refusal | 8.6 s | 9 s |
 | KNOWN-A9 | a late receipt at a satellite site | 6 s | 7 s |
 | KNOWN-A10 | a late receipt | 6 s | 9 s |
-| LOAD-2 | a late receipt | 1.0 s on 32 cores, 1.9 s on seven, 32 s on four | 10 s, or 45 s on under 16 cores |
+| LOAD-2 | a late receipt | 1.0 s on 32 cores, 2.1 s on six, 26 s on four | 10 s, or 30 s on under six cores |
 | LOAD-3 | a late receipt; a node that is sound late | 5.2 s; 23 s | 7 s; 25 s |
 | STORE-6 | fewer than 100 receipts on full disks | 91 | at least 50 |
 

@@ -10,4 +10,6 @@ State: open.
 Two more tries did not show it. On nine cores that ran nothing else, `workloads/overload-failover.toml` had a longest gap of 1.4 s at scale 0.16 on disks of 40 MB/s, and 1.6 s at scale 0.3 on disks of 20 MB/s.
 It does show with 9,000 sites on nodes of one core each, where a leader that was frozen for 2 s cost 8.1 s. [LOAD-2](LOAD-2-crowded-shards.md) has that run, and what its handshakes cost.
 
+Handshakes now give way while a crowd waits, which shortens the second case and does not end it: 9,000 sites beyond their nodes' capacity still waited 12 s. One more run of the first case had a gap of 2.0 s.
+
 **Test.** `TestOpenStallOfAFailureUnderOverload` stages the first, and may fail, but has never been seen to. The second needs many machines, and has no test.

@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** An administrator who has no export gets one beyond the three, and may be slow beside two slow readers. Readers keep all their places.
 
-A node serves 64 requests of one token at a time. Further ones wait for those, and none is refused for it. A request that sends nothing for a second gives up its turn, so dead connections hold nobody up.
+A node serves 64 requests of one token at a time. Further ones wait for those, and after 2 s are told to ask again, as reads are that get no permit. A request that sends nothing for a second gives up its turn, so dead connections hold nobody up.
 The scheduler's permits could not do this, since they cover only the making of lists and labels. A budget of requests or bytes a second was rejected: any figure would slow an honest student on a larger machine, and protect nobody on a smaller one.
 
 One token called a node on 800 connections, beside another on 8. These are single runs, on six shared cores.
@@ -24,4 +24,4 @@ One token called a node on 800 connections, beside another on 8. These are singl
 
 **What remains.** Totals are not limited. An answer that fits in its socket's buffer, 128 KiB, ends its turn at once. So on a full link, the share of such answers is bounded only by the port's limit on connections, until receipts are late and tokens are given equal shares.
 
-**Tests.** `TestReadersLeaveTheOperatorAPlaceForAnExport`, `TestSlowReadersLeaveASlowOperatorItsExport`, `TestMoreConnectionsGainATokenNoMoreOfALink` and `TestDeadConnectionsDoNotKeepTheirTokenWaiting`.
+**Tests.** `TestReadersLeaveTheOperatorAPlaceForAnExport`, `TestSlowReadersLeaveASlowOperatorItsExport`, `TestMoreConnectionsGainATokenNoMoreOfALink`, `TestARequestBehindItsTokensLongAnswersIsRefusedInTime` and `TestDeadConnectionsDoNotKeepTheirTokenWaiting`.

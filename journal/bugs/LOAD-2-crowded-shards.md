@@ -57,12 +57,31 @@ With 9,000 sites the generator's cores are nearly full in a storm too, so a part
 
 **Later,** both clients got [a standby connection and a busy node's pulse](../redialling.md). A gap of 9.3 s through a pause fell to 1.7 s, and a cluster beyond its capacity missed no upload, with gaps of 4 to 9 s.
 
+**A trace of the collapse.** 9,000 sites sent one upload a second each for 15 s to three nodes of one core, which is more than those carry, and the leader was frozen for 2 s. The generator had three other cores.
+Receipts fell to about 500 a second. Handshakes took 40% of a node's time. The queue for the processor passed for a narrow link, which cut the in-flight limit to 1 MiB. And nodes called themselves slow in turn, so that their sites moved.
+
+| changes | counted a second | missed | longest gap, s |
+| --- | --- | --- | --- |
+| none | 2,554 | 25,013 | 26 |
+| A: a backlog of goroutines counts as starvation, and not as congestion | 3,407 | 11,105 | 25 |
+| A, and C: no node is slow while a majority is starved | 2,990 | 0 | 23 |
+| B: a rest of 3 ms after each handshake while uploads and goroutines queue | 3,826 | 0 | 23 |
+| A and B | 3,721 | 0 | 12 |
+| A, B and C, twice | 4,633; 5,449 | 0 | 9; 17 |
+| B and C | 5,412 | 0 | 7 |
+| B, only while 1,024 uploads wait (**kept**) | 3,802 | 0 | 12 |
+
+These are single runs, and the generator lagged by up to 5 s in the worse ones. Every run with B counted more than any without. While it applies, a node makes about 300 handshakes a second for every two cores.
+C is the next to try. It was left out because it would also excuse a leader that is really slow among starved nodes, and it has not been run on those schedules. A would let busy nodes pass for starved ones.
+
+The test's workload had a gap of 2.1 s on six shared cores. On four it had 26 s before B and 23 s with it, while the generator itself lagged by 14 s. Its ceiling is now 10 s from six cores, and 30 s on fewer.
+
 **Cost.** Under such a load, reads of crowded shards wait for tens of seconds: 200 to 2,000 were answered in a second, of the 3,000 asked. They also rest when uploads are late because of a disk or a link.
 Since reads by number got their own turns, reads of crowded shards can take twice the processor time with which the table above was measured.
 
 That made [an old test](TEST-7-crowded-reads-outlast-their-wait.md) fail on a busy machine.
 
-**Test.** `TestAfterAStallOnlyAnUploadThatHasHadItsTimeIsGivenLess`, `TestTheLabelsOfManyCrowdedShardsTakeManyTurns`, `TestAReadThatYieldsLetsOthersInAndIsRefusedOnlyOnceItsRequestHasEnded`,
+**Test.** `TestHandshakesGiveWayOnlyWhileThePortIsOverloaded`, `TestAfterAStallOnlyAnUploadThatHasHadItsTimeIsGivenLess`, `TestTheLabelsOfManyCrowdedShardsTakeManyTurns`, `TestAReadThatYieldsLetsOthersInAndIsRefusedOnlyOnceItsRequestHasEnded`,
 `TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard`, which `make test` runs alone, `TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate` and `test_a_read_that_is_refused_as_overloaded_is_made_again`. `TestOpenStallOfCrowdedShards` runs the nodes and the generator on whatever cores it finds, so it is still allowed to fail.
 
 **An independent attack** found that a rest could be as long as the next read's wait, and that the generator recorded a read as done later than it could. Both are mended.

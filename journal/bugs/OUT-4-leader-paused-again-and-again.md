@@ -12,7 +12,10 @@ State: partly fixed.
 **Fix.** Skipped ticks count towards that half second. Followers ignore a leader that has said that it has stepped down from its term. An answer carries the advice if the node is slow by the time that it is sent.
 With pauses of 0.4 to 0.64 s of the one node, ten runs then had gaps of 1.2 to 2.6 s. With pauses of 0.4 to 0.8 s of whichever node leads, five runs had 1.0 to 1.8 s.
 
-**What stays open.** One pause must not be enough for a verdict, so that takes three, which is up to 2.1 s. The step down takes one more, and a site then has to move. That leaves no slack.
+**Second fix.** A pause counted for 175 ms of the 360 that a verdict needs, so it took three. Two in a row now suffice. In two runs of each schedule on six cores, the stuttering leader's gaps fell from 2.2 and 1.8 s to 1.5 and 1.1 s,
+and the other's from 1.6 and 1.1 s to 1.0 s. `TestTwoPausesInARowMakeANodeSlowAndOneDoesNot` shows the rule.
+
+**What stays open.** One pause must not be enough, and the step down takes one more after the verdict. So three pauses can pass before a site moves. Four runs are too few to show that this always keeps within 3 s.
 
 **Cost.** A slow leader that has just been paused for half a second steps down at once, so there is an election where a handover might have worked.
 

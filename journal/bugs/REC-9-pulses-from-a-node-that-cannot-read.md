@@ -13,5 +13,6 @@ It then takes the payloads from a peer, as later requests do at once until that 
 **Cost.** A batch of payloads that is not in locked memory changes goroutines twice, and the scheduler does not charge its reading to the token.
 
 **What remains.** Only reads of payloads can be left behind. A lookup that hangs in the archive of receipts still waits, and its site leaves once the node is slow.
+A request also waits if every peer fails it before its time is up, and an export or backup does so at any time.
 
 **Tests.** `TestARequestThatIsInAHungReadIsServedFromAPeersCopy` and `TestAReadThatHangsOnOneFileIsTrouble`. What a slow node does has tests of its own; only the independent check ran the two together.

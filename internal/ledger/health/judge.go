@@ -23,8 +23,8 @@ const (
 	enoughForDisk  = time.Second
 	// mostEvidence is how long a verdict outlasts its cause.
 	mostEvidence = time.Second
-	// mostPerRound keeps one pause of the process from being enough, however long it was.
-	mostPerRound = 175 * time.Millisecond
+	// mostPerRound keeps one pause of the process from being enough, however long it was. Two in a row are.
+	mostPerRound = enoughForDelay / 2
 
 	// unknown stands for the measurement of a peer that does not answer.
 	unknown = time.Duration(math.MaxInt64 / (2 * slowFactor))

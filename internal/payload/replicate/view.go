@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/health"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // ErrUnreachable means that a payload is on none of the nodes that answered, and that some did not.
@@ -33,7 +34,7 @@ func (c *Copies) View(ctx context.Context, items []payload.Item, use func(i int,
 			wanted = append(wanted, i)
 		}
 	}
-	return c.ViewFromPeers(ctx, items, wanted, use)
+	return c.viewRest(ctx, items, wanted, use, c.store.ViewEarly) // a backup would lose too much by giving up
 }
 
 // Find says which of the items some node has given by the time that ctx ends. Unlike View, it does not wait for this node's disk.
@@ -52,14 +53,25 @@ func (c *Copies) Find(ctx context.Context, items []payload.Item) (found []bool) 
 }
 
 // ViewFromPeers is View for the items at some indices, which this node has just failed to give.
+// Once ctx has ended, it does not begin to wait for this node's disk.
 func (c *Copies) ViewFromPeers(ctx context.Context, items []payload.Item, wanted []int, use func(i int, data []byte)) error {
+	return c.viewRest(ctx, items, wanted, use, func(d wire.Digest, use func([]byte)) error {
+		if ctx.Err() != nil {
+			return c.store.ViewPromptly(d, use)
+		}
+		return c.store.ViewEarly(d, use)
+	})
+}
+
+// viewRest asks the peers, and then viewHere.
+func (c *Copies) viewRest(ctx context.Context, items []payload.Item, wanted []int, use func(int, []byte), viewHere func(wire.Digest, func([]byte)) error) error {
 	if len(wanted) == 0 {
 		return nil
 	}
 	wanted, err := c.gather(ctx, items, wanted, forReader, unpacking(use))
 	// They may have arrived meanwhile. And with no other copy to be had, a slow disk is worth waiting for.
 	wanted = slices.DeleteFunc(wanted, func(i int) bool {
-		return c.store.ViewEarly(items[i].Digest, func(data []byte) { use(i, data) }) == nil
+		return viewHere(items[i].Digest, func(data []byte) { use(i, data) }) == nil
 	})
 	if len(wanted) > 0 {
 		if errors.Is(err, payload.ErrMissing) && slices.ContainsFunc(wanted, func(i int) bool { return !c.store.Lacks(items[i].Digest) }) {

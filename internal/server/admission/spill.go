@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -87,17 +88,22 @@ func createUnnamed(dir string) (file, error) {
 func (s *Spills) within(timeout time.Duration, call func() error) error {
 	result := make(chan error, 1)
 	go func() { result <- call() }()
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(timeout):
-		s.hung.Add(1)
-		go func() {
-			<-result
-			s.hung.Add(-1)
-		}()
-		return os.ErrDeadlineExceeded
+	// The time goes by in steps, so that a pause of the process or a wait for a processor uses up only one.
+	const steps = 32
+	for range steps {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(timeout / steps):
+			runtime.Gosched() // the call may only be waiting in the queue that timers pass by
+		}
 	}
+	s.hung.Add(1)
+	go func() {
+		<-result
+		s.hung.Add(-1)
+	}()
+	return os.ErrDeadlineExceeded
 }
 
 // Used is how much the open spills may take.

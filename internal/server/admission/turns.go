@@ -11,10 +11,12 @@ const (
 	TokenTurns = 64
 	// A request that has sent nothing for lapseAfter takes little of the node or of its link, and its connection may be dead.
 	lapseAfter = time.Second
+	// longestWait is for a request's first turn. An answer that has begun is never given up.
+	longestWait = 2 * time.Second
 )
 
 // Turns bounds a token's share of a node's requests and of its link, however many connections the token opens.
-// Its further requests wait for its own earlier ones. None is refused, and no rate is set.
+// Its further requests wait for its own earlier ones. No rate is set.
 type Turns struct {
 	// byHolder has a channel for each token, with an element for each turn that is taken. Enrolment bounds it.
 	byHolder sync.Map
@@ -25,6 +27,7 @@ type Turn struct {
 	taken chan struct{}
 	// lapse is running while the turn is held.
 	lapse *time.Timer
+	begun bool
 }
 
 // For returns a turn that is not held yet.
@@ -46,12 +49,19 @@ func (t *Turn) Hold(ctx context.Context, serving func() context.Context) error {
 		t.lapse.Reset(lapseAfter)
 		return nil
 	}
+	defer func() { t.begun = true }()
 	taken := t.taken
 	select {
 	case taken <- struct{}{}:
 	default:
+		var tooLong <-chan time.Time
+		if !t.begun {
+			tooLong = time.After(longestWait)
+		}
 		select {
 		case taken <- struct{}{}:
+		case <-tooLong:
+			return context.DeadlineExceeded
 		case <-serving().Done():
 			return nil
 		case <-ctx.Done():

@@ -61,3 +61,25 @@ func TestDeadConnectionsDoNotKeepTheirTokenWaiting(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestBehindItsTokensLongAnswersIsRefusedInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var turns Turns
+		var answering sync.WaitGroup
+		defer answering.Wait()
+		for range TokenTurns {
+			answering.Go(func() {
+				turn := turns.For(Holder{})
+				for range 100 {
+					_ = turn.Hold(t.Context(), t.Context)
+					time.Sleep(lapseAfter / 2)
+				}
+			})
+		}
+		synctest.Wait()
+		next, began := turns.For(Holder{}), time.Now()
+		if err := next.Hold(t.Context(), t.Context); err == nil || time.Since(began) != longestWait {
+			t.Errorf("after %v, it got %v", time.Since(began), err)
+		}
+	})
+}

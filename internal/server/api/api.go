@@ -229,7 +229,7 @@ func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Ca
 		defer answer.turn.End()
 	}
 	if answer.holdTurn() != nil {
-		return wire.Refuse(wire.Unavailable, "the request was closed while it waited for others of its token")
+		return wire.Refuse(wire.Overloaded, "this token has its share already, with %d requests under way here", admission.TokenTurns)
 	}
 	return rt.handle(answer, r, c)
 }

@@ -146,12 +146,12 @@ func TestOpenStallOfASatelliteSiteThroughTwoFreezes(t *testing.T) {
 	runOpenStall(t, "KNOWN-A9", "two-frozen.toml", 1, func(*workload.Workload) {}, gapFromSite(firstSatellite, 7*time.Second))
 }
 
-// On a machine that cannot carry 9,000 sites beside their nodes, the bug is that receipts stop for the rest of the load
-// and its drain, which are 35 s. The cluster must then still resume, with every payload.
+// On a machine that cannot carry 9,000 sites beside their nodes, the generator itself lags by half of the longer ceiling.
+// Every site must still get a receipt before the load and its drain are over, which are 35 s.
 func TestOpenStallOfCrowdedShards(t *testing.T) {
 	ceiling := 10 * time.Second
-	if runtime.NumCPU() < 16 {
-		ceiling = 45 * time.Second
+	if runtime.NumCPU() < 6 {
+		ceiling = 30 * time.Second
 	}
 	runOpenStall(t, "LOAD-2", "crowd.toml", 1, func(w *workload.Workload) { w.Duration = 15 * time.Second }, gapUpTo(ceiling))
 }
