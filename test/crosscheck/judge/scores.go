@@ -35,6 +35,7 @@ type score struct {
 	losses      []int
 	blind       []bool
 	doubted     rule.Calibration
+	borneOut    []int
 }
 
 func (v *Verdict) gatherCalibrations(exchange int, ops []*record.Op) *calibrations {
@@ -60,6 +61,7 @@ func (h *history) scoreOf(model record.Upload) score {
 		f := h.x.Predictions(model)
 		s.calibration, s.losses, s.blind = rule.Score(f.Positives, f.Values, h.x.ValidationLabels())
 		s.doubted = rule.Doubted(s.calibration, f.Values, h.x.ValidationLabels())
+		s.borneOut = rule.BorneOut(f.Positives, f.Values, h.x.ValidationLabels())
 		h.calibrations.fitted[key] = s
 	}
 	return s
@@ -190,7 +192,7 @@ func (h *history) explains(scores []*record.Op, r *receipt, given rule.Calibrati
 		if h.hasLapsed(op, r) {
 			break
 		}
-		s := h.scoreOf(op.Upload).doubtedAsIn(given)
+		s := h.scoreOf(op.Upload).doubtedAsIn(given, func(class int) bool { return h.mayDoubt(op, class, r) })
 		rightMap := bytes.Equal(s.calibration, given) || line.Calibration == 0 && !s.showsSkill() && h.labelsMayBeUnproven(r)
 		if rightMap && possibleWeights(line.Quality, s.losses) && blindWhereLowered(s, r, line) {
 			return true
@@ -200,19 +202,6 @@ func (h *history) explains(scores []*record.Op, r *receipt, given rule.Calibrati
 		certain = wasScored(op) && op.End < r.sent
 	}
 	return (mayHaveNone || !certain) && line.Calibration == 0 && slices.Max(line.Quality) == 0 && bytes.Equal(line.Positives, r.entry.Positives)
-}
-
-// doubtedAsIn gives the score with an offset alone, and the lowest loss that goes with that, wherever a calibration has rightly got one.
-func (s score) doubtedAsIn(given rule.Calibration) score {
-	classes := len(s.losses)
-	for c := range min(len(given), len(s.doubted)) / 2 {
-		if given[c] != s.calibration[c] && given[c] == s.doubted[c] && given[classes+c] == s.doubted[classes+c] {
-			s.calibration, s.losses = slices.Clone(s.calibration), slices.Clone(s.losses)
-			s.calibration[c], s.calibration[classes+c] = given[c], given[classes+c]
-			s.losses[c] = min(s.losses[c], 990)
-		}
-	}
-	return s
 }
 
 func (s score) showsSkill() bool {

@@ -30,8 +30,8 @@ func TestALapsedScoreDoesNotBringBackALowerRevisions(t *testing.T) {
 		}
 		h.shards[0].clocks[1] = c.receiptIn
 		h.calibrations = &calibrations{fitted: map[design]score{
-			{0, lower}:  {given["lower"], []int{500}, []bool{false}, nil},
-			{0, higher}: {given["higher"], []int{500}, []bool{false}, nil},
+			{0, lower}:  {given["lower"], []int{500}, []bool{false}, nil, nil},
+			{0, higher}: {given["higher"], []int{500}, []bool{false}, nil, nil},
 		}}
 		scores := []*record.Op{
 			{Upload: record.Upload{Revision: lower}, Given: lower, Start: 3.1, End: 3.5},
@@ -74,7 +74,7 @@ func TestOnlyABlindHospitalMayYield(t *testing.T) {
 		h.calibrations = &calibrations{fitted: map[design]score{}}
 		scores := map[int][]*record.Op{}
 		addScore := func(site, loss int, blind bool) {
-			h.calibrations.fitted[design{site, 1}] = score{rule.Identity(1), []int{loss}, []bool{blind}, nil}
+			h.calibrations.fitted[design{site, 1}] = score{rule.Identity(1), []int{loss}, []bool{blind}, nil, nil}
 			scores[site] = []*record.Op{{Upload: record.Upload{Site: site, Revision: 1}, Given: 1, Start: 1, End: 2}}
 		}
 		for site, loss := range c.clinics {

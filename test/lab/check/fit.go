@@ -56,10 +56,12 @@ type fitted struct {
 	// lowered has, by class, how much less the loss is below level 2, or can be in a doubted class.
 	lowered map[int]int64
 	blind   []bool
+	// clearSkill is set for the classes that the model answers, and in which hasClearSkill holds.
+	clearSkill map[int]bool
 }
 
 func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
-	f := fitted{calibration: identityMap(shape.Classes)}
+	f := fitted{calibration: identityMap(shape.Classes), clearSkill: map[int]bool{}}
 	codes := predictions.Positives(shape.Classes)
 	own, positiveCases := make([]int64, shape.Classes), make([]int64, shape.Classes)
 	var allFits, allGuesses int64
@@ -82,6 +84,7 @@ func fit(predictions wire.Content, truth []byte, shape wire.Shape) fitted {
 		scale, offset := fitClass(counts)
 		f.calibration[c] = byte(scale)
 		f.calibration[shape.Classes+c] = byte(offset)
+		f.clearSkill[c] = hasClearSkill(counts)
 		if mayBeDoubted(counts, scale) {
 			offsetsAlone[c] = fitOffset(counts)
 		}
@@ -133,10 +136,12 @@ func (f fitted) mostLoss(c int) int64 {
 	return f.losses[c]
 }
 
-// gives says whether a score has a calibration, at a level that the run has had.
-func (c *run) gives(f fitted, calibration []byte) bool {
-	return c.hadLevel[0] && fitsOrIsDoubted(calibration, f.atLevel0, f.doubted) ||
-		(c.hadLevel[1] || !c.hadLevel[0]) && fitsOrIsDoubted(calibration, f.calibration, f.doubted)
+// gives says whether a model can have given an upload a calibration, at a level that the run has had.
+func (c *run) gives(m *scoredModel, u *upload, calibration []byte) bool {
+	f := m.fit()
+	mayDoubt := func(class int) bool { return c.columnMayLookWrong(m, u, class) }
+	return c.hadLevel[0] && fitsOrIsDoubted(calibration, f.atLevel0, f.doubted, mayDoubt) ||
+		(c.hadLevel[1] || !c.hadLevel[0]) && fitsOrIsDoubted(calibration, f.calibration, f.doubted, mayDoubt)
 }
 
 // costOf is the log loss of some values, once they are calibrated.

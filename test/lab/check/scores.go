@@ -243,7 +243,7 @@ func (s *shard) checkCalibration(u *upload, line *history.Listed, quality []byte
 				return false
 			}
 		}
-		return s.gives(m.fit(), given) || uncalibrated && slices.Min(m.fit().losses) > luckAbove && s.labelsMayBeUnproven(u)
+		return s.gives(m, u, given) || uncalibrated && slices.Min(m.fit().losses) > luckAbove && s.labelsMayBeUnproven(u)
 	}
 	if !slices.ContainsFunc(models, explains) {
 		s.violate(ruleCalibration, "%v has calibration %d (%x) and the quality weights %v, which none of the %d scores that it can have explains",

@@ -37,7 +37,7 @@ func (s *shard) mayHaveYielded(u *upload, line *history.Listed, capped, positive
 				return false
 			}
 		}
-		return given == nil || s.gives(score, given)
+		return given == nil || s.gives(m, u, given)
 	})
 }
 
