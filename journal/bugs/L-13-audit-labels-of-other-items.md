@@ -1,6 +1,6 @@
 # L-13. Audit labels of other items muted sound sites and ended the trimming
 
-State: fixed.
+State: open.
 
 **Found by** an independent check of the known issues.
 
@@ -17,5 +17,16 @@ The only teacher of a class is not muted if it uploads sound values of other ite
 
 **Test.** `TestAuditLabelsOfOtherItemsMuteNobodyAndProtectNothing`, `TestSwappedAuditColumnsDoNotMuteALoneSite`, and those of `wrong_column_test.go`.
 
-**What no fix can reach.** A lone site beside a column whose 0 and 1 are swapped gives the same bytes as a lone site that reverses its values, which must be muted. The test of prevalence refuses such a column unless a quarter to three quarters are cases.
-Wrong labels that release 0.2 has already taken are called a protection until the upgrade is finalized, since level 1 has no place for a verdict.
+**What remains.** Two cases have an expected failure:
+
+- Before the first upload, `protected` in quality's JSON goes by the number of labels alone. Only `audit_awaits_uploads` says that they are untested. `TestNoClassIsCalledProtectedBeforeAnyUpload`.
+- A column whose 0 and 1 are swapped mutes a lone site. That gives the same bytes as a lone site that reverses its values, which must be muted.
+  The test of prevalence refuses such a column unless a quarter to three quarters are cases. `TestAnAuditColumnWithZeroAndOneSwappedDoesNotMuteALoneSite`.
+
+These have none:
+
+- Wrong labels that release 0.2 has already taken are called a protection, and end the trimming, until the upgrade is finalized, since level 1 has no place for a verdict. `TestAuditLabelsOfOtherItemsMuteNobodyAtLevel1Either` pins that.
+- A wrong column on which no site is good enough to fail is called protected.
+- A wrong column against which only one of several sites speaks does not bring back the trimming.
+- With under 20 audit cases, a wrong column can mute the first of two sound sites to fail.
+- The judgement is statistical. Beside very weak clinics a sound site was muted in 6 runs of 80, against 4 with right labels.

@@ -1,6 +1,6 @@
 # L-47. Validation labels of other items flattened the first two sites
 
-State: fixed.
+State: open.
 
 **Found by** a reading of the journal.
 
@@ -19,4 +19,8 @@ The identity was tried first. But weak models can all fail a right column by bad
 
 **Test.** `TestValidationLabelsOfOtherItemsFlattenNobodyAndEndNoTrimming`, `TestSwappedValidationColumnsFlattenNobody`, and those of `columns_test.go`.
 
-**What no fix can reach.** Below level 2 the very first site is flattened by a set that is wrong as a whole, until it uploads beside three judges. It looks just like a broken model, and those rules cannot put the decision off.
+**What remains.** Only the first case has an expected failure.
+
+- A wrong column with under 10 cases still flattens its class, since sound models often fail so few right labels by bad luck. `TestAWrongValidationColumnWithFewCasesFlattensNobody`.
+- Below level 2 the very first site is flattened by a set that is wrong as a whole, until it uploads beside three judges. It looks just like a broken model, and those rules cannot put the decision off.
+- In an exchange with hospitals, clinics are not trimmed in a class whose column is wrong.

@@ -46,6 +46,25 @@ func TestAWrongValidationColumnFlattensNobodyAndEndsNoTrimming(t *testing.T) {
 	}
 }
 
+func TestAWrongValidationColumnWithFewCasesFlattensNobody(t *testing.T) {
+	if knownbug.Expect(t, "L-47", "with 9 cases, sound models are flattened") {
+		return
+	}
+	for _, cases := range []int{10, 9} {
+		n := newNetwork(t, auditedTask(0))
+		labels := n.Labels()
+		clear(labels[:n.ValidationItems])
+		for i := range cases {
+			labels[i] = 1
+		}
+		n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "other-items", Labels: labels}})
+		n.publishHonest(0, 3)
+		if scales, _ := n.inFirstClass(); slices.Min(scales) <= flatScale {
+			t.Errorf("with %d cases, sound models are flattened to the scales %v", cases, scales)
+		}
+	}
+}
+
 func TestAModelWithItsClassesSwappedIsStillFlattenedBesideASoundOne(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	n.publishHonest(1, 0)

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func firstColumnARowOff(labels *wire.AuditChange) *wire.AuditChange {
@@ -168,5 +169,49 @@ func TestAtLevel1AuditLabelsAreTriedBeforeTheyAreTaken(t *testing.T) {
 	want("clearing", &wire.AuditChange{Clear: true}, "")
 	if slices.ContainsFunc(n.exchange().AuditScales(), func(s exchange.AuditScale) bool { return s.Labelled > 0 }) {
 		t.Error("a trial has changed the audit")
+	}
+}
+
+func TestNoClassIsCalledProtectedBeforeAnyUpload(t *testing.T) {
+	if knownbug.Expect(t, "L-13", "is called protected by labels that no upload has borne out") {
+		return
+	}
+	n := newNetwork(t, auditedTask(0))
+	n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(80))})
+	n.wait(promised)
+	for class, q := range n.exchange().DescribeQuality().Classes {
+		if q.Protected {
+			t.Errorf("class %d is called protected by labels that no upload has borne out", class)
+		}
+	}
+}
+
+func TestAnAuditColumnWithZeroAndOneSwappedDoesNotMuteALoneSite(t *testing.T) {
+	if knownbug.Expect(t, "L-13", "with 0 and 1 swapped, the sound site is muted") {
+		return
+	}
+	for flip, column := range []string{"a right column", "0 and 1 swapped"} {
+		n := newNetwork(t, auditedTask(0))
+		// Every other item is a case, so that the swap leaves the prevalence as it is.
+		labels, validation := n.Audit(80), n.Labels()
+		for i := range labels.Items {
+			labels.Labels[i] = byte((i + flip) % 2)
+		}
+		for i := range n.ValidationItems {
+			validation[i] = byte(i % 2)
+		}
+		n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "balanced", Labels: validation}})
+		n.publish("h0", func(shard int) []byte {
+			values := matrix{n.Honest(0, 0.5)(shard), n.Classes}
+			for i := range values.items() {
+				values.row(0)[i] = byte(32*(i%2) - 16)
+			}
+			return values.values
+		})
+		n.administer(exchange.AdminOp{Audit: labels})
+		n.wait(promised)
+		if mutes := n.exchange().SiteStatus(n.site("h0").ID).Mutes; len(mutes) > 0 {
+			t.Errorf("with %s, the sound site is muted: %+v", column, mutes)
+		}
 	}
 }
