@@ -101,6 +101,8 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Strangers](strangers.md): Only unknown tokens are slowed, so a stranger cannot lock out an address.
 - [Caller limits](caller-limits.md): Each port bounds the memory of strangers, and a token gets a third of the buffers.
 - [Many addresses](many-addresses.md): Addresses whose connections show no token in 5 s are the first to give way.
+- [Waiting for links](waiting-for-links.md): What waits for a slow link goes to the disk, so nobody is cut off.
+- [Waiting after a restore](waiting-after-a-restore.md): What a restore with no list leaves in doubt waits.
 - [Commands that insist](commands-that-insist.md): A token's holder cannot overtake its revocation for ever.
 - [Erasure follows from the state](erasure-follows-from-the-state.md): One time says which files must be rewritten.
 
