@@ -1,10 +1,10 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -55,9 +55,8 @@ func TestANodeStopsForARebootThatIsAnnouncedBeforeItsOwnCodeRuns(t *testing.T) {
 	ensure(node.Process.Signal(syscall.SIGUSR2))
 	await(t, "the signal to be delivered or held back", func() bool { return !isIn("ShdPnd:") || isIn("SigBlk:") })
 	time.Sleep(time.Second) // the end of its handler leaves no trace to wait for
-	for lines := bufio.NewScanner(log); lines.Scan(); {
-		if strings.Contains(lines.Text(), `"msg":"answering"`) {
-			t.Fatal("the node has gone on to serve")
-		}
+	ensure(log.SetReadDeadline(time.Now().Add(time.Minute)))
+	if _, err := io.Copy(io.Discard, log); err != nil {
+		t.Fatal("the node has gone on to serve")
 	}
 }

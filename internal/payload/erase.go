@@ -37,7 +37,7 @@ func (s *Store) mayBeErased(r *record, e *entry) bool {
 }
 
 func (s *Store) erasureIsDue(cutoff uint64) bool {
-	return cutoff > max(s.erasedBefore.Load(), s.keptUntil.Load())
+	return cutoff > max(s.erasedBefore.Load(), s.keptUntil.Load(), s.loweredTo.Load())
 }
 
 // mayHoldErased is for whoever the segment belongs to.

@@ -110,3 +110,22 @@ func TestAnErasedFileThatCouldNotBeRemovedIsTriedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErasedPayloadIsNotCopiedWithItsLoweredStamp(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openStill(t, fs)
+	items := newItems(20, 1000)
+	s.newestAtOpen = 1000
+	must(t, s.Put(items, s.newestAtOpen))
+	s.LowerStamps(20)
+	recount(s, 10, items[1:]...)
+	s.Erase(5)
+	for _, cutoff := range []uint64{15, 25} {
+		s.Collect(cutoff)
+		s.finishErasure()
+	}
+	requireHas(t, s, true, items[1:]...)
+	if isInAFile(t, fs, items[0]) {
+		t.Error("the erased payload is still in a file")
+	}
+}

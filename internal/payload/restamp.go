@@ -9,8 +9,10 @@ func (s *Store) LowerStamps(nowMs uint64) (lowered bool) {
 	if s.newestAtOpen <= nowMs {
 		return false
 	}
+	s.reclaiming.Lock() // a compaction that is under way would bring the later stamps back
+	defer s.reclaiming.Unlock()
 	s.counted.Store(false)
-	s.keptUntil.Store(nowMs) // for a reclaim that is under way
+	s.loweredTo.Store(nowMs)
 	s.table.each(func(p *part) {
 		for _, e := range p.entries.all() {
 			if e.segment != 0 && e.stamp > nowMs {

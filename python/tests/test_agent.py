@@ -519,7 +519,7 @@ def test_a_first_validation_set_that_is_called_initial_does_not_stop_the_uploads
 ) -> None:
     clinic = make_clinic(cluster, tmp_path)
     clinic.once()
-    reference, rng = tmp_path / "reference", np.random.default_rng(0)
+    reference, rng = tmp_path / "reference", np.random.default_rng(1)
     for number in range(200, 240):
         files.write_png(reference / f"validation/{number}.png", rng.random((4, 4)))
     np.save(tmp_path / "labels.npy", rng.integers(2, size=(40, 3)).astype(np.uint8))
@@ -533,7 +533,7 @@ def test_a_first_validation_set_that_is_called_initial_does_not_stop_the_uploads
 
 
 def test_a_model_is_scored_once_its_damaged_validation_items_are_mended(cluster: Cluster, tmp_path: Path) -> None:
-    clinic, rng = make_clinic(cluster, tmp_path), np.random.default_rng(0)
+    clinic, rng = make_clinic(cluster, tmp_path), np.random.default_rng(1)
     paths = [files.write_png(tmp_path / f"reference/validation/{n}.png", rng.random((4, 4))) for n in range(200, 240)]
     np.save(tmp_path / "labels.npy", rng.integers(2, size=(40, 3)).astype(np.uint8))
     cluster.run("manifest", "add-validation", tmp_path / "reference", "validation", "--set", "a")

@@ -51,7 +51,7 @@ class Choice:
         current = self._addresses.current
 
         def rank(node: str) -> tuple[bool, bool, int]:
-            return node not in current, self.is_slow(node), hash((self._salt, node))
+            return node not in current, self.is_slow(node), hash(f"{self._salt} {node}")
 
         others = sorted(self._addresses.beginning_with(first)[1:], key=rank)
         elsewhere = [node for node in _in_other_zones(first, current) if not self.is_slow(node)]
