@@ -777,3 +777,29 @@ These are the changes to existing tests from commit 487461de to 381bd86c, judged
 | tests of the doctor, disk watch, warnings, dashboard, addresses, restored generations and examples | more cases or assertions | stricter |
 
 The three weaker ones were then made as strict in the ways named, in bb1c79ea and e43d434f. An independent reading accepted both. It noted that the checkers still allow the identity at level 1, where the rule does not.
+
+## The fixes of known issues
+
+These are the changes to existing tests from commit e324dc18 to 34895c40, judged from the diff. No test file or planted bug was deleted, and no fault test lost a seed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test/lab/check`, `test/crosscheck`: calibrations | a class that fails its labels may have an offset alone | **A little weaker.** Since 83240372 both deny it where another site certainly bore the labels out. The rule's last two conditions are left to the tests of `internal/node/quality` |
+| `TestANodeStopsForARebootThatIsAnnouncedBeforeItsOwnCodeRuns` | must pass; the node may answer at first, but must end within a minute | **A little weaker** in its assertion, though it still finds a lost signal. Like its neighbour, it should want a clean exit, and also no more than a moment of serving |
+| `test_the_smallest_file_needs_only_the_core_and_a_changed_model_is_a_new_revision` | allows one recheck of a touched model's outputs, and no new pass | as strict, for the new rule |
+| `WaitHealthy`, the torture's `healthy`, the bench | accept a node that lacks only the archive | as strict: such a node was called healthy before |
+| `TestAStaleUploadWithNoProofIsRefusedAfterARestoreWithNoList` | must pass, once the sites have called | as strict, with the expected failure `TestAStaleUploadIsRefusedThoughOnlyALateSiteKnowsTheGeneration` |
+| `TestAStoreThatWasKilledOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache` | must pass, with a directory in memory | stricter; with none, it stays an expected failure |
+| the other expected failures that became plain tests | must pass; some follow a new wait after a restore | stricter |
+| the harness and tests of restores in `internal/exchange`, `test_growth.py`, `test_made_for.py`, `test_restored_generation.py`, `test_withdrawal_after_restore.py` | uploads wait for the sites' calls or the operator's word; `ReturnedTo` is not compared with the lost cluster's | as strict, for the new rules |
+| `test_addresses.py` | the old cluster stops before a rehearsal | as strict, with a new test of the refusal |
+| `test_flatter_labels_from_as_many_hospitals_are_reported_and_can_be_undone` | two hospitals | as strict; what more have taught is now held, and tested |
+| `test_a_viewer_is_in_until_it_is_revoked` | the lookup is hidden, and not refused | as strict, with `TestEveryRouteAgainstEveryRole` |
+| `TestSearchesOfTheArchiveWaitForAPermit` | searches until one waits | as strict: a search that takes no permit never does |
+| two tests of validation sets in `test_agent.py` | another seed than that of the shards' images, since copies of those are now refused | as strict |
+| the crosscheck's `protect`, the harness of `internal/node/quality` | a site must bear the labels out; columns are doubted as by a node | as strict |
+| `TestOnlyAClockThatIsAheadIsCorrected`, `test_agent_misread.py` | a new field; more signals are left out | as strict, for the new rules |
+| `TestOpenStallOfCrowdedShards` | 30 s for 45 s, and 10 s from 6 cores | stricter |
+| tests of half-sent uploads, manifests, payloads, unscored sites, rollbacks and interruptions | more cases or assertions | stricter |
+
+The test of the early signal now wants a clean exit too. It does not bound the serving more tightly than by 30 s.

@@ -55,8 +55,11 @@ func TestANodeStopsForARebootThatIsAnnouncedBeforeItsOwnCodeRuns(t *testing.T) {
 	ensure(node.Process.Signal(syscall.SIGUSR2))
 	await(t, "the signal to be delivered or held back", func() bool { return !isIn("ShdPnd:") || isIn("SigBlk:") })
 	time.Sleep(time.Second) // the end of its handler leaves no trace to wait for
-	ensure(log.SetReadDeadline(time.Now().Add(time.Minute)))
+	ensure(log.SetReadDeadline(time.Now().Add(30 * time.Second)))
 	if _, err := io.Copy(io.Discard, log); err != nil {
 		t.Fatal("the node has gone on to serve")
+	}
+	if err := node.Wait(); err != nil {
+		t.Error(err)
 	}
 }

@@ -72,6 +72,9 @@ func (t *Turn) Hold(ctx context.Context, serving func() context.Context) error {
 	return nil
 }
 
+// MustWait says whether the token's other requests have all of its turns.
+func (t *Turn) MustWait() bool { return len(t.taken) == TokenTurns }
+
 // End gives the turn back, if it is held.
 func (t *Turn) End() {
 	if t.lapse != nil && t.lapse.Stop() {

@@ -228,6 +228,9 @@ func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Ca
 		answer.turn = a.turns.For(c.Account())
 		defer answer.turn.End()
 	}
+	if answer.turn.MustWait() {
+		a.MemoryHits.Add(string(c.Role) + " " + c.Name) // it has too many requests open, and the remedy is the same
+	}
 	if answer.holdTurn() != nil {
 		return wire.Refuse(wire.Overloaded, "this token has its share already, with %d requests under way here", admission.TokenTurns)
 	}
