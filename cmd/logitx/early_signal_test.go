@@ -23,6 +23,8 @@ func TestANodeStopsForARebootThatIsAnnouncedWhileItReadsItsFile(t *testing.T) {
 	ensure(syscall.Mkfifo(d.file("pipe"), 0o600))
 	node := d.start("serve --config pipe", "node1.log")
 	pipe := must(os.OpenFile(d.file("pipe"), os.O_WRONLY, 0)) // which returns once the node has opened it
+	d.write("copy", d.read("node1.json"))
+	ensure(os.Rename(d.file("copy"), d.file("pipe"))) // the node reads its file again, and would wait at a pipe for good
 	node.Signal(syscall.SIGUSR2)
 	must(pipe.WriteString(d.read("node1.json")))
 	ensure(pipe.Close())

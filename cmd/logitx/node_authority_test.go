@@ -91,11 +91,12 @@ func TestAChangeOfNodesLeavesAloneWhatAnotherHasDoneSinceItLooked(t *testing.T) 
 			way := httputil.NewSingleHostReverseProxy(must(url.Parse(node1.Self().Public)))
 			way.Transport = &http.Transport{TLSClientConfig: must(client.TLSConfig(credentials))}
 			var once sync.Once
+			d.copySetUp("other", "node1.json", "node2.json", "node3.json") // commands in one directory take turns
 			node3 := d.setAside()
 			d.answerAt(node3, must(node1.PublicCertificate()), func(w http.ResponseWriter, r *http.Request) {
 				if r.Method != http.MethodGet {
 					once.Do(func() {
-						if _, stderr, err := d.try("node " + c.meanwhile + " --dir . --timeout 2m --credentials direct.json"); err != nil {
+						if _, stderr, err := d.try("node " + c.meanwhile + " --dir other --timeout 2m --credentials direct.json"); err != nil {
 							t.Error(stderr)
 						}
 					})
