@@ -803,3 +803,5 @@ These are the changes to existing tests from commit e324dc18 to 34895c40, judged
 | tests of half-sent uploads, manifests, payloads, unscored sites, rollbacks and interruptions | more cases or assertions | stricter |
 
 The test of the early signal now wants a clean exit too. It does not bound the serving more tightly than by 30 s.
+
+An independent reading of the diff from 34895c40 to 98af3917 finds that test stricter, and two others as strict. `TestANodeStopsForARebootThatIsAnnouncedWhileItReadsItsFile` still signals while the node waits for its file, and `TestAChangeOfNodesLeavesAloneWhatAnotherHasDoneSinceItLooked` forces the same race, now from a second directory, and wants the same refusals.

@@ -1,6 +1,6 @@
 # AGENT-6. A rare class follows a consensus that is worse than the site's cases, and the site uploads the echo
 
-State: fixed.
+State: partly fixed.
 
 **Found by** an independent check of the site agent.
 

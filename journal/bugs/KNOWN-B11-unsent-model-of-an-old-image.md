@@ -1,6 +1,6 @@
 # KNOWN-B11. An unsent model in a restored image replaced the site's later work
 
-State: fixed at level 2.
+State: partly fixed at level 2.
 
 **Found by** an independent check of sites.
 

@@ -1,6 +1,6 @@
 # KNOWN-B12. The Python client misses a restore whose history has a lower number
 
-State: fixed as far as is possible.
+State: partly fixed. No fix is possible for the rest.
 
 **How it showed.** A cluster was restored on a machine whose clock was an hour ahead, and then from the same backup with a right clock. A site never looked up the receipt that the second restore had lost, and no longer took in the generation.
 

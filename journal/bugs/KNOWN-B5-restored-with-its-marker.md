@@ -1,6 +1,6 @@
 # KNOWN-B5. One node that is restored with its marker can lose a receipt
 
-State: fixed for copied files, and wherever a peer that is present recalls more. For the rest no fix is possible.
+State: partly fixed: for copied files, and wherever a peer that is present recalls more. For the rest no fix is possible.
 
 **How it showed.** A and B gave a receipt while C was away. B's disk and its marker were both put back to before then, and A was stopped. B and C then served: the retry of that upload got another receipt, and a revoked token worked. docs/design/fence.md had always asked that this never be done, but only one disk of three had gone back, so it breaks the first promise.
 

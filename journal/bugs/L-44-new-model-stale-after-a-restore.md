@@ -1,6 +1,6 @@
 # L-44. A model that was made just after a restore was stale for good
 
-State: fixed at level 2.
+State: partly fixed at level 2.
 
 **Found by.** A reading of the known issues.
 

@@ -14,3 +14,6 @@ State: open.
 Only a count of skilled clinics could tell that case from no change, and `TestSupportIsTheSameWhateverAFurtherClinicKnowsAndWhereverItIs` forbids [such a count](../withheld-lists.md).
 
 **Test.** `test_a_class_is_held_while_its_teachers_have_lost_their_skill`. `test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill` is expected to fail.
+
+**An independent reading** agrees that no sound fix can pass the second test. It ran nothing. The four clinics upload the same values, and the three that go blind then sit out, so the rule gives the same labels. The support is one voice and four clinics both times.
+An agent that held there would also hold when sound clinics retrain. So the test is wrong: it reports "poor labels taken" of good labels, and shows no harm. It should give way to one whose last clinic is a little worse, and which measures the model's AUROC.

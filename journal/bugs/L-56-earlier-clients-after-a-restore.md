@@ -1,6 +1,6 @@
 # L-56. An earlier client's uploads can count for another class or other items after a restore
 
-State: fixed at level 2.
+State: partly fixed at level 2.
 
 **Found by** a reading of the code. It is what remains of [REST-3](REST-3-undone-class-keeps-its-name.md) and [SITE-108](SITE-108-other-items-get-old-predictions.md).
 

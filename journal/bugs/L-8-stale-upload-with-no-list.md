@@ -1,6 +1,6 @@
 # L-8. After a restore with no list, a stale upload can count until the generation is back
 
-State: fixed at level 2.
+State: partly fixed at level 2.
 
 **Found by.** A reading of the known issues.
 

@@ -1,6 +1,6 @@
 # LEAD-13. After a restore, a model that had inherited its score counted uncalibrated
 
-State: fixed at level 2.
+State: partly fixed at level 2.
 
 **Found by.** An independent check that followed up earlier leads.
 

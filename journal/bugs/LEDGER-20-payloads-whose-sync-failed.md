@@ -1,6 +1,6 @@
 # LEDGER-20. After a failed sync of payloads, a node could not start until its disk was mounted again
 
-State: fixed, unless the rollback marker is on a device and the process is killed before it sees the error.
+State: partly fixed. It stays open if the rollback marker is on a device and the process is killed before it sees the error.
 
 **How it showed.** Found by an independent tester of the ledger, on ext4 over thin images whose pool was full for 2 s. Two nodes of three stopped, as they should, and then failed to start every 30 s, although their disks were well again. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # OPS-35. After a restore, an unscored site got the full weight while the validation set was awaited
 
-State: fixed at level 2.
+State: partly fixed at level 2.
 
 **Found by** an independent check of restores.
 

@@ -1,6 +1,6 @@
 # REC-21. Undone uploads escaped a mute that ended before they were sent again
 
-State: fixed at level 2.
+State: partly fixed at level 2.
 
 **Found by.** An independent check of clients' records.
 

@@ -1,6 +1,6 @@
 # REST-13. Scores on an earlier validation set were lost if the operator was quicker than the sites
 
-State: fixed at level 2.
+State: partly fixed at level 2.
 
 **Found by.** An independent check of the fixes to restores.
 

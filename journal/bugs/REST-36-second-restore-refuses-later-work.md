@@ -1,6 +1,6 @@
 # REST-36. A second restore refused an earlier client's work from after its admission
 
-State: fixed at level 2.
+State: partly fixed at level 2.
 
 **Found by.** An independent check of the fix of [REST-14](REST-14-erased-uploads-return-at-a-later-undo.md), which caused it.
 

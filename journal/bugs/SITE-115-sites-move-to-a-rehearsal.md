@@ -1,6 +1,6 @@
 # SITE-115. A restore that was rehearsed on a retired host captured sites
 
-State: fixed.
+State: partly fixed.
 
 **Found by** an independent check of the sites.
 
