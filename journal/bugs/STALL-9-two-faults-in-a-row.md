@@ -26,6 +26,16 @@ The Python client needs neither change, by reading: it asks again whenever its n
 **What stays open.** The 3.6 s had neither cause. That site's uploads had waited 0.6 s when the fault began, the leader gave up after 0.8 s, the election needed a second term and 1 s, and the first receipts then took 1.2 s on a starved node.
 So a failed first election among such nodes can still break the limit. The whole seed passed [its last 16 runs](../stall-runs.md).
 
+`TestOpenStallOfAnElectionAmongStarvedNodes` can pass its ceiling of 6 s, and then fails the suite. One whole run had 6.5 s. Four copies at once on ten cores, as in its lane, show that no fix for release 0.3 caused that. The cause has not been traced, and the ceiling is unchanged.
+
+| commit | runs | longest gaps in s | failed |
+| --- | --- | --- | --- |
+| 16fe8aef | 12 | 3.4 to 7.1 | 1 |
+| just before and with the log's second sync (ead36602) | 12 and 12 | 3.2 to 5.6, and 3.1 to 5.0 | 0 |
+| e324dc18 | 20 | 2.5 to 6.3 | 2 |
+| 98af3917 | 20 | 2.7 to 5.6 | 0 |
+| the same, without the second fix of OUT-4 | 20 | 2.7 to 6.7 | 1 |
+
 **Cost.** A site that waits at a busy node asks it three more small questions. A site that can reach only a slow node connects to it a second later.
 
 **Test.** `TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne`, `TestTheGraceOfABusyNodeEndsOnceItSaysThatItIsSlow` and `TestASiteWaitsOutAnElectionBeforeItMovesToASlowNode`. `TestOpenStallOfStarvedNodesWhoseLeaderLosesLargePackets` and `TestOpenStallOfAnElectionAmongStarvedNodes` are expected to fail at times.
