@@ -35,6 +35,8 @@ type Contact struct {
 type LastRefusal struct {
 	Reason Reason  `json:"reason"`
 	AgoS   float64 `json:"ago_s"`
+	// AfterLastReceipt is nil if no node remembers giving the site a receipt.
+	AfterLastReceipt *bool `json:"-"`
 }
 
 // Event is a change in a node that can explain a change in the rates.

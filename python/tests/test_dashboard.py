@@ -447,12 +447,29 @@ def test_a_site_whose_fixed_model_is_forbidden_is_listed_as_being_refused(
         model = submit(site, 1, [0], site.new_model(1, fixed=True))
         assert outcomes(drain(site)) == [(0, 1)]
         cluster.run("exchange", "set", exchange, "--forbid-fixed-models")
-        time.sleep(3)  # the page counts in whole seconds whether a refusal came after the last receipt
+        time.sleep(3)  # two nodes may answer, and each knows the other's clock only roughly
         submit(site, 1, [1], model)
         with pytest.raises(logitx.SetAsideError, match="fixed"):
             site.flush(timeout_s=60)
     open_exchange(page, cluster, exchange)
     expect(page.locator("#attention-answer")).to_contain_text("Being refused", timeout=15_000)
+
+
+def test_a_refused_site_stays_listed_though_the_ledgers_clock_has_lost_time(page: Page, tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        exchange = cluster.exchange()
+        with logitx.Site(cluster.enrol(exchange, tmp_path / "clinic.json")) as site:
+            model = submit(site, 1, [0], site.new_model(1, fixed=True))
+            assert outcomes(drain(site)) == [(0, 1)]
+            cluster.run("exchange", "set", exchange, "--forbid-fixed-models")
+            submit(site, 1, [1], model)
+            with pytest.raises(logitx.SetAsideError, match="fixed"):
+                site.flush(timeout_s=60)
+        with paused(cluster, "node1"):
+            time.sleep(8)  # the ledger's clock makes up for only a part of a pause
+        cluster.healthy_leader()
+        open_exchange(page, cluster, exchange)
+        expect(page.locator("#attention-answer")).to_contain_text("Being refused")
 
 
 def test_sites_that_keep_their_weights_are_not_said_to_count_for_nothing(

@@ -84,6 +84,7 @@ type contact struct {
 	Refusals  map[wire.Reason]uint64 `json:",omitempty"`
 	Refusal   wire.Reason            `json:",omitempty"` // the latest
 	RefusedAt moment                 `json:",omitempty"`
+	ReceiptAt moment                 `json:",omitempty"` // nodes of release 0.2 and earlier leave it out
 }
 
 type event struct {
@@ -132,8 +133,9 @@ func (l *Log) Upload(exchange, name string, arrived time.Time, refusal *wire.Ref
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.now()
-	l.contact(now, siteKey{exchange, name}, refusal)
+	c := l.contact(now, siteKey{exchange, name}, refusal)
 	if refusal == nil {
+		c.ReceiptAt = now
 		l.each(now, func(t *Tally) {
 			t.Receipts++
 			t.Waits[bucket]++
@@ -155,7 +157,7 @@ func (l *Log) Contact(exchange, name string, refusal *wire.Refusal) {
 	l.contact(l.now(), siteKey{exchange, name}, refusal)
 }
 
-func (l *Log) contact(now moment, key siteKey, refusal *wire.Refusal) {
+func (l *Log) contact(now moment, key siteKey, refusal *wire.Refusal) *contact {
 	c := l.sites[key]
 	if c == nil {
 		c = &contact{Site: key, Refusals: map[wire.Reason]uint64{}}
@@ -168,6 +170,7 @@ func (l *Log) contact(now moment, key siteKey, refusal *wire.Refusal) {
 		c.RefusedAt = now
 		l.each(now, func(t *Tally) { t.Refusals++ })
 	}
+	return c
 }
 
 // Tick notes whether the node is serving. It must be called about once a second: a longer gap is taken to mean

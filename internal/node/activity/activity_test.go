@@ -96,6 +96,22 @@ func TestNodesAddUpAndOldStepsFallOut(t *testing.T) {
 	})
 }
 
+func TestAnswersOfSeveralNodesWithinASecondKeepTheirOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := NewLog("a"), NewLog("b")
+		answer := func(l *Log, refusal *wire.Refusal) *wire.LastRefusal {
+			time.Sleep(10 * time.Millisecond)
+			l.Upload("x", "ann", time.Now(), refusal)
+			hear(t, a, b)
+			return a.Sum(0, "x", 0).Sites["ann"].LastRefusal
+		}
+		answer(a, nil)
+		answer(a, wire.Refuse(wire.Stale, ""))
+		expect(t, "a refusal", answer(b, wire.Refuse(wire.FixedModel, "")), &wire.LastRefusal{Reason: wire.FixedModel, AfterLastReceipt: new(true)})
+		expect(t, "a receipt", answer(a, nil), &wire.LastRefusal{Reason: wire.FixedModel, AfterLastReceipt: new(false)})
+	})
+}
+
 func TestThePastOutlivesANodeAndReturnsToItAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b, c := NewLog("a"), NewLog("b"), NewLog("c")

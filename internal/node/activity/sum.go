@@ -17,7 +17,7 @@ func (l *Log) Sum(resolution int, exchange string, ago time.Duration) wire.Activ
 	own.learn(l.ownNews(0), now)
 
 	length := Steps[resolution]
-	s := sum{now: now, asked: now - ago, length: length, first: int64((now-ago)/length) - Points, sites: map[string]wire.Contact{}, events: []wire.Event{}}
+	s := sum{now: now, asked: now - ago, length: length, first: int64((now-ago)/length) - Points, sites: map[string]*contact{}, events: []wire.Event{}}
 	s.add(own, resolution, exchange)
 	l.copiesMu.Lock()
 	defer l.copiesMu.Unlock()
@@ -33,7 +33,7 @@ type sum struct {
 	length     time.Duration
 	first      int64 // the step of tallies[0]
 	tallies    [Points]Tally
-	sites      map[string]wire.Contact
+	sites      map[string]*contact
 	events     []wire.Event
 }
 
@@ -59,19 +59,37 @@ func (s *sum) add(c *runCopy, resolution int, exchange string) {
 }
 
 func (s *sum) addContact(c contact, behind time.Duration) {
-	secondsSince := func(then moment) float64 { return math.Round(max(0, s.now-then-behind).Seconds()) }
-	total, seen := s.sites[c.Site.Name]
-	if !seen {
-		total = wire.Contact{AgoS: math.Inf(1), Refusals: map[wire.Reason]uint64{}}
+	total := s.sites[c.Site.Name]
+	if total == nil {
+		total = &contact{Refusals: map[wire.Reason]uint64{}}
+		s.sites[c.Site.Name] = total
 	}
-	total.AgoS = min(total.AgoS, secondsSince(c.HeardAt))
+	total.HeardAt = max(total.HeardAt, c.HeardAt+behind)
 	for reason, n := range c.Refusals {
 		total.Refusals[reason] += n
 	}
-	if c.Refusal != "" && (total.LastRefusal == nil || secondsSince(c.RefusedAt) < total.LastRefusal.AgoS) {
-		total.LastRefusal = &wire.LastRefusal{Reason: c.Refusal, AgoS: secondsSince(c.RefusedAt)}
+	if c.Refusal != "" && c.RefusedAt+behind > total.RefusedAt {
+		total.Refusal, total.RefusedAt = c.Refusal, c.RefusedAt+behind
 	}
-	s.sites[c.Site.Name] = total
+	if c.ReceiptAt != 0 {
+		total.ReceiptAt = max(total.ReceiptAt, c.ReceiptAt+behind)
+	}
+}
+
+func (s *sum) contacts() map[string]wire.Contact {
+	secondsSince := func(then moment) float64 { return math.Round(max(0, s.now-then).Seconds()) }
+	contacts := make(map[string]wire.Contact, len(s.sites))
+	for name, c := range s.sites {
+		shown := wire.Contact{AgoS: secondsSince(c.HeardAt), Refusals: c.Refusals}
+		if c.Refusal != "" {
+			shown.LastRefusal = &wire.LastRefusal{Reason: c.Refusal, AgoS: secondsSince(c.RefusedAt)}
+			if c.ReceiptAt != 0 {
+				shown.LastRefusal.AfterLastReceipt = new(c.RefusedAt > c.ReceiptAt)
+			}
+		}
+		contacts[name] = shown
+	}
+	return contacts
 }
 
 func (s *sum) addEvent(node string, kind wire.EventKind, at moment) {
@@ -90,7 +108,7 @@ func (s *sum) result() wire.Activity {
 		End:    timeOf(moment(s.first+Points) * s.length),
 		Points: make([]wire.Point, Points),
 		Events: s.events,
-		Sites:  s.sites,
+		Sites:  s.contacts(),
 	}
 	for i := range s.tallies {
 		t := &s.tallies[i]

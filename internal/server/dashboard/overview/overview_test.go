@@ -183,6 +183,22 @@ func TestEveryRefusalOfAnUploadThatLastsIsAProblem(t *testing.T) {
 	}
 }
 
+func TestTheLedgersClockDoesNotDecideWhetherARefusalWasMended(t *testing.T) {
+	for _, c := range []struct {
+		refusal wire.LastRefusal
+		want    wire.SiteState
+	}{
+		{wire.LastRefusal{Reason: wire.FixedModel, AgoS: 35, AfterLastReceipt: new(true)}, "being_refused"},
+		{wire.LastRefusal{Reason: wire.FixedModel, AgoS: 29, AfterLastReceipt: new(false)}, "working"},
+	} {
+		from := newSources(2) // idle for 30 s
+		from.Contacts[from.Sites[0].Name] = wire.Contact{LastRefusal: &c.refusal}
+		if got := ask(t, from, "sort=name").Sites[0].State; got != c.want {
+			t.Errorf("the state is %s, not %s", got, c.want)
+		}
+	}
+}
+
 func TestARegionIsNotDarkForItsSitesThatHaveNotStarted(t *testing.T) {
 	from := newSources(12)
 	for i := 1; i < 12; i++ {

@@ -77,6 +77,15 @@ func (s *site) mutedBy(who string) bool {
 	return slices.ContainsFunc(s.Mutes, func(m wire.Mute) bool { return m.By == who })
 }
 
+// mendedSince says whether the site has had a receipt since a refusal.
+func (s *site) mendedSince(r *wire.LastRefusal) bool {
+	if r.AfterLastReceipt != nil {
+		return !*r.AfterLastReceipt
+	}
+	// This is only a guess: IdleS is by the ledger's clock, which loses time at each step and in each outage.
+	return s.IdleS != nil && *s.IdleS <= r.AgoS
+}
+
 // diagnose gives a site its problems, and the state of the worst.
 func (s *site) diagnose() {
 	s.State, s.urgency = s.ordinaryState()
@@ -132,8 +141,7 @@ func (from *Sources) describe(enrolled wire.Site, quality *wire.SiteQuality) *si
 	silentAfterS := from.silentAfterS()
 	if contact, ok := from.Contacts[s.Name]; ok {
 		s.AgoS, s.Refusals = least(s.AgoS, &contact.AgoS), contact.Refusals
-		// A receipt since the refusal shows that the fault has been mended.
-		if r := contact.LastRefusal; r != nil && slices.Contains(lastingRefusals, r.Reason) && r.AgoS < *least(s.IdleS, &silentAfterS) {
+		if r := contact.LastRefusal; r != nil && slices.Contains(lastingRefusals, r.Reason) && r.AgoS < silentAfterS && !s.mendedSince(r) {
 			s.RefusedFor = r.Reason
 		}
 	}
