@@ -550,3 +550,27 @@ func TestUsersOutlastASecondRestoreUnlessTheyAreRevoked(t *testing.T) {
 		}
 	}
 }
+
+func TestAuditLabelsThatWereRemovedStayRemoved(t *testing.T) {
+	loading := exchange.AdminOp{Audit: &wire.AuditChange{Items: []uint64{0, 1}, Labels: []byte{0, 1, 1, 0}}}
+	for _, level := range []wire.Level{wire.Level1, wire.Level2} {
+		lost := newCluster(t, level)
+		lost.must("x", loading)
+		wrong := lost.backup()
+		lost.must("x", exchange.AdminOp{Audit: &wire.AuditChange{Clear: true}}, loading)
+		mended := lost.backup()
+		lost.raise(wire.Level2)
+		first := lost.restore(wrong, lost.list())
+		for _, c := range []*cluster{first, first.restore(wrong, first.list()), lost.override(wrong, lost.list())} {
+			if items := c.x().TestedAudit().Items; len(items) > 0 {
+				t.Errorf("the labels of %d items are back", len(items))
+			}
+		}
+		first.must("x", loading)
+		for _, c := range []*cluster{lost.restore(mended, lost.list()), first.restore(first.backup(), first.list())} {
+			if len(c.x().TestedAudit().Items) != 2 {
+				t.Error("the labels from after the removal are gone")
+			}
+		}
+	}
+}

@@ -102,13 +102,16 @@ func (e *Exchange) AuditAfter(c *wire.AuditChange) (*AuditSet, *wire.Refusal) {
 	return set, nil
 }
 
+// clearedAudit is the entry of the audit log by which a list of revocations knows of a removal.
+const clearedAudit = "removed the audit labels"
+
 // changeAudit carries out an administrator's change. It returns words for the audit log, which name no item.
 func (e *Exchange) changeAudit(c *wire.AuditChange, awaitsUploads bool) (string, *wire.Refusal) {
 	set, refusal := e.AuditAfter(c)
 	if set == nil {
 		return "", refusal
 	}
-	what := "removed the audit labels"
+	what := clearedAudit
 	if !c.Clear {
 		what = fmt.Sprintf("gave the audit labels for %d items, of which it now has %d", len(c.Items), len(set.Items))
 	}

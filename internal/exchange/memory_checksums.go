@@ -211,7 +211,7 @@ func (s *Site) uploadChecksum() checksum.Sum {
 	sum := checksum.Sum(0).With(uint64(s.Serial), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, uint64(s.ReleasedBeforeS),
 		s.Freed.Activity.HighestRevision, s.Freed.Version,
 		uint64(s.pool)|uint64(s.group)<<8|checksum.Flag(s.Withdrawn)<<16|checksum.Flag(s.Models.NewestIsFixed)<<17,
-		uint64(len(s.Mutes)), uint64(len(s.Models.Branched)), uint64(len(s.Scores)), uint64(len(s.DroppedClasses)), uint64(len(s.WithdrawnUploads)))
+		uint64(len(s.Mutes)), uint64(len(s.Models.Branched)), uint64(len(s.Scores)), uint64(len(s.DroppedClasses)), uint64(len(s.WithdrawnUploads)+len(s.PerhapsErased)))
 	if n := len(s.Scores); n > 0 {
 		sum = s.Scores[n-1].headChecksum(sum)
 	}

@@ -285,16 +285,36 @@ func TestALostUploadStaysWithdrawnOrMutedWhenItIsSentAgain(t *testing.T) {
 }
 
 func TestAnUploadThatWasErasedAndReplacedBeforeTheUpgradeStaysOut(t *testing.T) {
-	if knownbug.Expect(t, "REC-25", `gets "" and not "superseded"`) {
-		return
-	}
 	lost := newCluster(t, wire.Level1)
 	backup := lost.backup()
 	lost.send("site-0", 0, 1, 1, "")
 	lost.amend("site-0", erasure, admission)
 	lost.send("site-0", 0, 2, 1, "")
 	lost.raise(wire.Level2)
-	lost.restore(backup, lost.list()).send("site-0", 0, 1, 1, wire.Superseded)
+	first := lost.restore(backup, lost.list())
+	for _, c := range []*cluster{first, first.restore(backup, first.list()), lost.override(backup, lost.list())} {
+		if highest := c.x().SiteStatus(0).HighestRevision; highest < 1 {
+			t.Errorf("a new model would be numbered just above %d", highest)
+		}
+		c.send("site-0", 0, 1, 1, wire.Superseded)
+		c.send("site-0", 1, 1, 1, "")
+		c.send("site-0", 0, 2, 1, "")
+	}
+}
+
+func TestAnUploadFromAfterAnErasureStaysLiveThoughItWasReplacedBeforeTheUpgrade(t *testing.T) {
+	lost := newCluster(t, wire.Level1)
+	lost.send("site-0", 0, 1, 1, "")
+	lost.amend("site-0", erasure, admission)
+	lost.send("site-0", 0, 2, 1, "")
+	backup := lost.backup()
+	lost.send("site-0", 0, 3, 1, "")
+	lost.raise(wire.Level2)
+	c := lost.restore(backup, lost.list())
+	c.send("site-0", 0, 2, 1, "")
+	if live := c.x().Sites[0].Live; live != 1 {
+		t.Errorf("%d uploads are live", live)
+	}
 }
 
 func TestAnExchangeThatIsBroughtBackKeepsItsUploadsMuted(t *testing.T) {
@@ -385,5 +405,23 @@ func TestAnOverrideWhoseLogIsPastTheListObeysItsCorrections(t *testing.T) {
 	c.reload()
 	if sites := c.x().Sites; !sites[0].Withdrawn || sites[0].Live > 0 || c.works("site-1") || sites[2].Withdrawn {
 		t.Error("a correction is dropped, or the later admission is")
+	}
+}
+
+func TestAnAuditsMuteThatLapsesBetweenTwoRestoresStillCoversItsUploads(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	lost.must("x", exchange.AdminOp{Audit: &wire.AuditChange{Items: []uint64{0, 1}, Labels: []byte{0, 1, 1, 0}}})
+	lost.must("x", changing(wire.ExchangeChange{StalenessBound: new(uint32(9))}))
+	backup := lost.backup()
+	first := lost.restore(backup, lost.list())
+	first.pass(1)
+	first.apply(exchange.Command{RecordQuality: &exchange.RecordQuality{After: first.x().QualityRecords, Failing: []exchange.SiteClass{{Class: 1}}}})
+	first.pass(2)
+	second := first.restore(backup, first.list())
+	if second.countsInB(exchange.Upload{Revision: 1, Replaces: 1}) {
+		t.Error("an upload from before the mute counts")
+	}
+	if !second.countsInB(exchange.Upload{Shard: 1, Revision: 1}) {
+		t.Error("an upload from after the mute abstains")
 	}
 }

@@ -30,6 +30,7 @@ type siteRecord struct {
 	Mutes            []Mute    `json:",omitempty"`
 	DroppedClasses   []uint16  `json:",omitempty"`
 	WithdrawnUploads UploadSet `json:",omitempty"`
+	PerhapsErased    UploadSet `json:",omitempty"`
 	// FrozenScores are on validation sets that have been replaced, so the site cannot have them made again.
 	FrozenScores          []listedScore `json:",omitempty"`
 	WithdrawnBelowVersion uint64        `json:",omitempty"`
@@ -100,7 +101,7 @@ func (s *Site) record() siteRecord {
 	return siteRecord{
 		Place: Place{s.pool, s.group}, PositivesCap: s.PositivesCap, OwnQuotaBytes: s.OwnQuotaBytes,
 		Mutes: s.Mutes, DroppedClasses: s.DroppedClasses, WithdrawnUploads: s.WithdrawnUploads, InMarks: s.Withdrawn,
-		WithdrawnBelowVersion: s.WithdrawnBelowVersion, FirstNumbered: s.FirstNumbered, WasHospital: s.WasHospital,
+		WithdrawnBelowVersion: s.WithdrawnBelowVersion, FirstNumbered: s.FirstNumbered, WasHospital: s.WasHospital, PerhapsErased: s.PerhapsErased,
 	}
 }
 
@@ -109,6 +110,7 @@ func (r siteRecord) keptIn(p Profile) Profile {
 	p.Place, p.WithdrawnBelowVersion = &r.Place, r.WithdrawnBelowVersion
 	p.FirstNumbered = r.FirstNumbered
 	p.WasHospital = r.WasHospital
+	p.PerhapsErased = r.PerhapsErased
 	p.PositivesCap, p.OwnQuotaBytes = r.PositivesCap, r.OwnQuotaBytes
 	p.Mutes, p.DroppedClasses, p.WithdrawnUploads = r.Mutes, r.DroppedClasses, r.WithdrawnUploads
 	return p
@@ -148,6 +150,7 @@ func (e *Exchange) listedRecordOf(id uint32) siteRecord {
 	r.Mutes = slices.Clone(r.Mutes)
 	for i := range r.Mutes {
 		r.Mutes[i].Uploads = r.Mutes[i].Uploads.with(maps.All(abstaining[i]))
+		r.Mutes[i].BelowVersion = e.mutedBelowVersion(&r.Mutes[i])
 	}
 	return r
 }

@@ -151,7 +151,7 @@ func (c *cluster) list() (list *wire.Revocations) {
 	saved.Time = c.now
 	if saved.Level >= wire.Level2 {
 		c.saveAll()
-		exchange.AddWithdrawalsIn(c.saved.AuditEntries, &saved)
+		exchange.AddActsIn(c.saved.AuditEntries, &saved)
 	}
 	file, _ := json.MarshalIndent(saved, "", " ")
 	if err := json.Unmarshal(file, &list); err != nil {

@@ -164,15 +164,18 @@ func AncestorsIn(log []wire.AuditEntry) (ancestors []wire.AuditPoint) {
 	return ancestors
 }
 
-// AddWithdrawalsIn fills in the members' WithdrawnAtAct from the audit log.
-func AddWithdrawalsIn(log []wire.AuditEntry, list *wire.Revocations) {
+// AddActsIn fills in each WithdrawnAtAct and AuditClearedAtAct from the audit log.
+func AddActsIn(log []wire.AuditEntry, list *wire.Revocations) {
 	last := map[[2]string]uint64{}
 	for _, entry := range log {
 		if subject, actions, _ := strings.Cut(entry.What, ": "); slices.Contains(strings.Split(actions, "; "), "withdrawn") {
 			last[[2]string{entry.Exchange, subject}] = entry.Number
+		} else if entry.What == clearedAudit {
+			last[[2]string{entry.Exchange, clearedAudit}] = entry.Number
 		}
 	}
-	for _, x := range list.Exchanges {
+	for at, x := range list.Exchanges {
+		list.Exchanges[at].AuditClearedAtAct = last[[2]string{x.Name, clearedAudit}]
 		for i, m := range x.Members {
 			x.Members[i].WithdrawnAtAct = last[[2]string{x.Name, fmt.Sprint(m.Role, " ", m.Name)}]
 		}

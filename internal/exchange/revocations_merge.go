@@ -119,6 +119,10 @@ func (m *merge) exchange(x listedExchange) {
 		e.Unconfirmed = e.presentCounts()
 		e.saveProgress()
 	}
+	if !e.Deleted && m.isUndone(x.AuditClearedAtAct) {
+		what, refusal := e.changeAudit(&wire.AuditChange{Clear: true}, false)
+		m.note(x.Name, what, refusal)
+	}
 	m.members(e, x)
 	switch {
 	case e.Deleted:
@@ -315,6 +319,7 @@ func (e *Exchange) mergeWithdrawals(id uint32, later wire.Access, r siteRecord, 
 	if withdraws {
 		e.withdraw(id)
 	}
+	site.PerhapsErased = site.PerhapsErased.with(r.PerhapsErased.all())
 	site.WithdrawnBelowVersion = max(site.WithdrawnBelowVersion, r.WithdrawnBelowVersion)
 	if r.FirstNumbered.Floor > site.FirstNumbered.Floor {
 		site.FirstNumbered = r.FirstNumbered

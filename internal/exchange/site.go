@@ -77,6 +77,8 @@ type Profile struct {
 	DroppedClasses []uint16 `json:",omitempty"`
 	// WithdrawnUploads, from level 2, are those that it had at any withdrawal.
 	WithdrawnUploads UploadSet `json:",omitempty"`
+	// PerhapsErased are those that had been replaced when the cluster reached level 2, if the site had been erased by then.
+	PerhapsErased UploadSet `json:",omitempty"`
 	// WithdrawnBelowVersion is as in wire.Site.
 	WithdrawnBelowVersion uint64        `json:",omitempty"`
 	FirstNumbered         FirstNumbered `json:",omitzero"`
@@ -151,7 +153,7 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 	if n := len(s.Scores); n > 0 && s.Scores[n-1].Revision > d.HighestRevision {
 		d.HighestRevision, d.ModelGeneration = s.Scores[n-1].Revision, s.Scores[n-1].Generation
 	}
-	d.HighestRevision = max(d.HighestRevision, s.WithdrawnUploads.highestRevision()) // a restore may have undone their receipts
+	d.HighestRevision = max(d.HighestRevision, s.WithdrawnUploads.highestRevision(), s.PerhapsErased.highestRevision()) // a restore may have undone their receipts
 	if s.Receipts > 0 {
 		d.IdleS = new(float64(e.state.secondsSince(s.UploadedAtS)))
 	}

@@ -29,24 +29,32 @@ func (e *Exchange) endUndoneUploads(site *Site) {
 	}
 }
 
-// findWithdrawnUploads notes those of the withdrawals from before level 2, as far as the slots still show them.
+// findWithdrawnUploads notes those of the withdrawals from before level 2. A slot shows only its latest upload, so of a
+// site that has been erased it notes the earlier ones apart: each of those has ended, but perhaps only by its replacement.
 func (e *Exchange) findWithdrawnUploads() {
-	bySite := make([]map[uint32]uint64, len(e.Sites))
+	withdrawn, replaced := make([]map[uint32]uint64, len(e.Sites)), make([]map[uint32]uint64, len(e.Sites))
 	for shard := range e.Shards {
 		sh := &e.shards[shard]
 		for i, seat := range e.seats(sh) {
-			if seat.liveGeneration != 0 || sh.receipt(i).Status != Withdrawn {
-				continue
+			note := func(bySite []map[uint32]uint64, revision uint64) {
+				if bySite[seat.site] == nil {
+					bySite[seat.site] = map[uint32]uint64{}
+				}
+				bySite[seat.site][shard] = revision
 			}
-			if bySite[seat.site] == nil {
-				bySite[seat.site] = map[uint32]uint64{}
+			if seat.liveGeneration == 0 && sh.receipt(i).Status == Withdrawn {
+				note(withdrawn, e.slotAt(sh, i).Revision)
+			} else if e.Sites[seat.site].ReleasedBeforeS != 0 && sh.receipt(i).Ordinal > 1 {
+				note(replaced, e.slotAt(sh, i).Revision-1)
 			}
-			bySite[seat.site][shard] = e.slotAt(sh, i).Revision
 		}
 	}
-	for id, highest := range bySite {
-		if highest != nil {
-			e.changeSite(uint32(id), func(s *Site) { s.WithdrawnUploads = newUploadSet(highest) })
+	for id := range e.Sites {
+		if withdrawn[id] != nil || replaced[id] != nil {
+			e.changeSite(uint32(id), func(s *Site) {
+				s.WithdrawnUploads = newUploadSet(withdrawn[id])
+				s.PerhapsErased = newUploadSet(replaced[id])
+			})
 		}
 	}
 }
@@ -111,10 +119,16 @@ func (e *Exchange) checkNotWithdrawn(u *Upload, latest *Receipt) *wire.Refusal {
 	if u.repeatsLost(latest) {
 		revision, why = latest.Revision, "it was sent again"
 	}
-	if !e.Sites[u.Site].WithdrawnUploads.has(u.Shard, revision) && !e.hadEndedReceipt(u) {
+	var by string
+	switch site := e.Sites[u.Site]; {
+	case site.WithdrawnUploads.has(u.Shard, revision) || e.hadEndedReceipt(u):
+		by = "a withdrawal of the site"
+	case site.PerhapsErased.has(u.Shard, revision):
+		by = "an erasure or a later upload"
+	default:
 		return nil
 	}
-	refusal := wire.Refuse(wire.Superseded, "a withdrawal of the site had ended revision %d of shard %d before %s", revision, u.Shard, why)
+	refusal := wire.Refuse(wire.Superseded, "%s had ended revision %d of shard %d before %s", by, revision, u.Shard, why)
 	refusal.Next = "drop this upload, and submit the shard with a new model"
 	return refusal.With("revision", u.Revision)
 }

@@ -43,7 +43,7 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 		list.Ancestors = exchange.AncestorsIn(log)
 	}
 	if hasWithdrawals {
-		exchange.AddWithdrawalsIn(log, &list)
+		exchange.AddActsIn(log, &list)
 	}
 	return list, n.refusal(err)
 }

@@ -68,6 +68,8 @@ type ExchangeAccess struct {
 	StaleBelow  uint32   `json:"stale_below,omitempty"`
 	// Record, from level 2, takes the place of those three. Only the rules read it.
 	Record json.RawMessage `json:"record,omitempty"`
+	// AuditClearedAtAct, from level 2, is the line of the audit log that last removed the audit labels.
+	AuditClearedAtAct uint64 `json:"audit_cleared_at_act,omitempty"`
 }
 
 // Member is a site or reader in a list of revocations.

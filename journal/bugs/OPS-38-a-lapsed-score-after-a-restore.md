@@ -13,6 +13,5 @@ That also works for a frozen score, which no site can have made again. Newer mod
 
 **Cost.** To save a list, a node looks through the uploads of each site that has inherited a score which has since lapsed.
 
-**Limit.** With no list, a score that was already frozen in the backup stays lapsed.
-
 **Test.** `test_a_lapsed_score_still_weighs_the_upload_that_inherited_it`.
+With no list, [REST-31](REST-31-score-lapses-while-its-upload-waits.md)'s rule renews a score that the backup has: `TestAFrozenScoreThatHasLapsedReturnsWithNoList`.

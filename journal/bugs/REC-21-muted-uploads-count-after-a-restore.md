@@ -8,9 +8,9 @@ State: partly fixed at level 2.
 
 **Cause.** A mute reached only the receipts that the cluster had.
 
-**Fix.** As for [a withdrawal](REST-14-erased-uploads-return-at-a-later-undo.md): an upload whose old receipt is of an earlier incarnation abstains, if the site has been muted since, or an audit's mute cannot have lapsed before. An operator's mute leaves a number that says so, even if it only repeats one. Its `--undo` notes the uploads that it has covered, so the list also names those that are replaced later.
+**Fix.** As for [a withdrawal](REST-14-erased-uploads-return-at-a-later-undo.md): an upload whose old receipt is of an earlier incarnation abstains, if the site has been muted since, or an audit's mute cannot have lapsed before. An operator's mute leaves a number that says so, even if it only repeats one. Its `--undo` notes the uploads that it has covered, so the list also names those that are replaced later. The list has the same number for an audit's mute, so that reaches a second restore.
 
-**Cost and limits.** With a client of 0.1 or 0.2, so do the unsent shards of the same models. An audit's mute that has lapsed is forgotten at a second restore. [REST-30](REST-30-repeated-unmute-silences-uploads.md) has the case of a mute that the backup has.
+**Cost and limits.** With a client of 0.1 or 0.2, so do the unsent shards of the same models. An audit's mute that begins in the very generation of the restore cannot be told from one that the list had. [REST-30](REST-30-repeated-unmute-silences-uploads.md) has the case of a mute that the backup has.
 
-**Test.** `TestAMuteAfterARestoreReachesTheUploadsThatWereUndone`.
+**Test.** `TestAMuteAfterARestoreReachesTheUploadsThatWereUndone` and `TestAnAuditsMuteThatLapsesBetweenTwoRestoresStillCoversItsUploads`.
 `TestAnUploadThatWasMutedAfterTheListStaysSoWhenTheMuteEnds` shows what remains, and is expected to fail.

@@ -1,6 +1,6 @@
 # REC-25. An upload that was erased and replaced before the upgrade can count after a restore
 
-State: open.
+State: fixed at level 2.
 
 **Found by.** An independent check of clients' records.
 
@@ -8,6 +8,8 @@ State: open.
 
 **Cause.** Level 1 notes no withdrawn revisions, and at the upgrade the slot shows only the successor.
 
-**Fix.** None was built. Only the archive still has the fact, for its horizon, and no rule may read the disk. A search of it for each list could carry the fact.
+**Fix.** The upgrade notes, for each site that has ever been erased, the revisions below each slot's. The list carries them, and a restored cluster refuses them: each had ended, by the erasure or by its successor. They are kept apart from the withdrawn uploads, since a restore would otherwise end a good upload that the backup has.
 
-**Test.** `TestAnUploadThatWasErasedAndReplacedBeforeTheUpgradeStaysOut` is expected to fail.
+**Limit.** Level 1 leaves no trace in a site's profile of a withdrawal with no erasure. Such an upload returns as any replaced one can, until its successor does.
+
+**Test.** `TestAnUploadThatWasErasedAndReplacedBeforeTheUpgradeStaysOut` and `TestAnUploadFromAfterAnErasureStaysLiveThoughItWasReplacedBeforeTheUpgrade`.

@@ -14,3 +14,4 @@ State: fixed at level 2.
 
 **Test.** `test_a_withdrawal_after_a_restore_ends_the_uploads_that_were_undone`.
 `test_an_earlier_clients_erased_upload_stays_out_once_it_is_admitted` runs the client of release 0.2.
+`TestAWithdrawalAfterARestoreSparesTheUnsentShardsOfAnEarlierClient` and `TestAnErasedUploadStaysOutThoughItsClientNamesNoReceipt` show the limits, and are expected to fail.

@@ -13,3 +13,4 @@ State: fixed at level 2.
 **Cost.** An upload that had first been sent only after the lapse now returns with the score, which then ages from the restore.
 
 **Test.** `TestAnUndoneUploadKeepsAScoreThatLapsesAsTheGenerationReturns`.
+`TestAnUploadThatCameAfterItsScoreHadLapsedReturnsWithoutIt` shows the cost, and is expected to fail.

@@ -13,3 +13,4 @@ State: fixed at level 2.
 **Limit.** A list from below level 2 does not show which withdrawals were set by hand, so only its revocations are applied then.
 
 **Test.** `TestAnOverrideWhoseLogIsPastTheListObeysItsCorrections`.
+`TestAnOverrideWhoseLogIsPastAListOfLevel1ObeysAWithdrawalInIt` shows the limit, and is expected to fail.
