@@ -120,6 +120,19 @@ func TestFilesThatOthersChangeAreFound(t *testing.T) {
 	}
 }
 
+func TestFilesThatWereSetAsideMayBeDeletedOnceTheyHaveBeenSalvaged(t *testing.T) {
+	dir := t.TempDir()
+	w := New(vfs.Default, dir)
+	path := filepath.Join(dir, "damaged", "state", "table")
+	must(t, w.MkdirAll(filepath.Dir(path), 0o700))
+	create(t, vfs.Default, path)
+	f, err := w.Open(path)
+	must(t, err)
+	must(t, f.Close())
+	must(t, os.RemoveAll(filepath.Join(dir, "damaged")))
+	must(t, w.files.checkSome())
+}
+
 func TestWhatTheNodeItselfDoesRaisesNoAlarm(t *testing.T) {
 	dir := t.TempDir()
 	w := New(vfs.Default, dir)

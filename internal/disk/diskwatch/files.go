@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/disk/integrity"
 )
 
 // filesPerCheck bounds the work of one second. A terabyte of payloads is some 60,000 files, so one deleted file is
@@ -19,7 +21,7 @@ import (
 const filesPerCheck = 2000
 
 // files is the set of files below a directory that the node has opened or created, and has not removed or renamed since.
-// Files that it has only set aside are not among them, so an operator may delete those.
+// Files that it has set aside are not among them, even if it has read them since, so an operator may delete those.
 type files struct {
 	fs  vfs.FS
 	dir string
@@ -64,7 +66,7 @@ func (f *files) init(fs vfs.FS, dir string) {
 // remember adds the file that is at path now, unless one is known there already: opening a file must not make
 // the node accept its replacement. The lock is held across Stat so that a concurrent removal is not overtaken.
 func (f *files) remember(path string) {
-	if !within(f.dir, path) {
+	if !within(f.dir, path) || within(filepath.Join(f.dir, integrity.DamagedDir), path) {
 		return
 	}
 	path = filepath.Clean(path)
@@ -136,7 +138,7 @@ func (f *files) check(path string) error {
 		return fmt.Errorf("%s has been deleted while the node was using it", path)
 	}
 	if err != nil {
-		return nil // a disk that cannot be read is not positives that a file has gone
+		return nil // a disk that cannot be read is no evidence that a file has gone
 	}
 	is := identityOf(info)
 	if is.inode != was.inode || is.size < was.size {
