@@ -284,6 +284,23 @@ func TestStaleStaysStaleIfTheBoundChangesBeforeTheRecall(t *testing.T) {
 	}
 }
 
+func TestAListsRaisedBoundHoldsForTheUndoneGenerations(t *testing.T) {
+	for _, level := range []wire.Level{wire.Level1, wire.Level2} {
+		lost := newCluster(t, level)
+		backup := lost.backup()
+		lost.pass(3)
+		lost.must("x", changing(wire.ExchangeChange{StalenessBound: new(uint32(56))}))
+		lost.pass(6)
+		c := lost.restore(backup, lost.list())
+		for _, site := range c.x().Sites {
+			c.call(site.Name, lost.proof())
+		}
+		c.reload()
+		c.send("site-0", 0, 1, 1, wire.Stale)
+		c.send("site-0", 0, 2, 2, "")
+	}
+}
+
 func TestALongerPeriodDoesNotShrinkWhatMayBeClaimed(t *testing.T) {
 	lost := newCluster(t, wire.Level1)
 	backup := lost.backup()

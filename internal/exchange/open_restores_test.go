@@ -156,3 +156,20 @@ func TestAnUploadThatCameAfterItsScoreHadLapsedReturnsWithoutIt(t *testing.T) {
 		t.Errorf("calibrated before the restore: %t; after it: %t", before, after)
 	}
 }
+
+func TestARaisedBoundThatIsRepeatedHoldsForTheUndoneGenerations(t *testing.T) {
+	if knownbug.Expect(t, "OPS-50", `gets "stale" and not ""`) {
+		return
+	}
+	raising := changing(wire.ExchangeChange{StalenessBound: new(uint32(56))})
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	lost.must("x", raising)
+	lost.pass(6)
+	c := lost.restore(backup, nil)
+	c.must("x", raising)
+	for _, site := range c.x().Sites {
+		c.call(site.Name, lost.proof())
+	}
+	c.send("site-0", 0, 1, 1, "")
+}

@@ -115,8 +115,11 @@ func (m *merge) exchange(x listedExchange) {
 	e = m.Exchanges[e.ID]
 	if x.record != nil {
 		m.progress(e, x.record)
-	} else if x.Settings != nil && e.IsUnconfirmed() {
-		e.Unconfirmed = e.presentCounts()
+	} else if x.Settings != nil {
+		e.Resumed.Bound = e.StalenessBound
+		if e.IsUnconfirmed() {
+			e.Unconfirmed = e.presentCounts()
+		}
 		e.saveProgress()
 	}
 	if !e.Deleted && m.isUndone(x.AuditClearedAtAct) {

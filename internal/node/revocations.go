@@ -38,12 +38,10 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 	log = log[:min(uint64(len(log)), list.AuditEntries)]
 	if list.Level >= wire.Level2 && len(log) > 0 {
 		list.LastActAt = log[len(log)-1].Time
+		exchange.AddActsIn(log, &list)
 	}
 	if lacksAncestors {
 		list.Ancestors = exchange.AncestorsIn(log)
-	}
-	if hasWithdrawals {
-		exchange.AddActsIn(log, &list)
 	}
 	return list, n.refusal(err)
 }

@@ -12,4 +12,4 @@ State: fixed at level 2.
 
 **Limit.** Labels that were loaded since must be loaded again. A node that cannot read its audit log may write a list without the line.
 
-**Test.** `TestAuditLabelsThatWereRemovedStayRemoved`.
+**Test.** `TestAuditLabelsThatWereRemovedStayRemoved` and `TestAListNamesTheRemovalOfAuditLabels`.
