@@ -92,6 +92,11 @@ type Restore struct {
 	Revocations wire.Digest `json:"revocations,omitzero"`
 }
 
+// DefaultMarkerDir is the node's directory in the machine's memory.
+func (n *Node) DefaultMarkerDir() string {
+	return filepath.Join("/dev/shm", "logitx-"+n.Cluster+"-"+n.Name)
+}
+
 // Load reads a node's file and fills in its defaults.
 func Load(path string) (*Node, error) {
 	path, err := filepath.Abs(path)
@@ -103,7 +108,7 @@ func Load(path string) (*Node, error) {
 		return nil, err
 	}
 	if n.MarkerDir == "" {
-		n.MarkerDir = filepath.Join("/dev/shm", "logitx-"+n.Cluster+"-"+n.Name)
+		n.MarkerDir = n.DefaultMarkerDir()
 	}
 	for _, p := range []*string{&n.DataDir, &n.MarkerDir, &n.PublicCertFile, &n.PublicKeyFile} {
 		if *p != "" && !filepath.IsAbs(*p) {

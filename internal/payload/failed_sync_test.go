@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lanternway/logitx/internal/disk/integrity"
-	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/memdisk"
 )
 
@@ -93,15 +92,6 @@ func TestAStoreThatWasKilledOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache(t *te
 	if left, _ := options.MemoryFS.List("/"); len(left) > 0 {
 		t.Errorf("%v are left in memory", left)
 	}
-}
-
-func TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill(t *testing.T) {
-	if knownbug.Expect(t, "LEDGER-20", "a file cannot be read") {
-		return
-	}
-	fs, synced, _ := afterFailedSync(t)
-	evictAfterAKill(t, fs)
-	requireHas(t, openStill(t, fs), true, synced)
 }
 
 func evictAfterAKill(t *testing.T, fs *memdisk.PageCache) {

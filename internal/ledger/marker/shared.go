@@ -71,6 +71,15 @@ func Place(dir, dataDir string) (string, error) {
 	return dir, nil
 }
 
+// Claim makes the directory that Place gives, for other files than the marker. It fails unless that is this user's alone.
+func Claim(dir, dataDir string) (string, error) {
+	dir, err := Place(dir, dataDir)
+	if err != nil {
+		return "", err
+	}
+	return dir, claim(dir)
+}
+
 // substituteMark is in no node's name.
 const substituteMark = "+"
 
