@@ -43,6 +43,7 @@ type readPath struct {
 	cache    shardCache
 	pastRows pastRows
 	cold     coldness
+	hung     hungReads
 }
 
 func newReadPath(n *Node) *readPath {
@@ -50,6 +51,7 @@ func newReadPath(n *Node) *readPath {
 		self: n.Self.Name, lists: n.Lists, log: n.Log, panics: n.Panics, machine: n.Machine, payloads: n.Payloads, copies: n.Copies,
 		ready: n.Ledger.Ready, whileInContact: n.whileInContact, patientPermit: n.patientPermit, linkIsLimited: n.Health.Limited,
 	}
+	p.hung.shouldLeave = n.shouldLeaveReads
 	p.cache.maxFollowedBytes = n.Lists.FollowedBytes
 	p.cache.byKey = map[cacheKey]*cachedShard{}
 	p.cold.blends = make(chan struct{}, coldBlendsAtOnce)

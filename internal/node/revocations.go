@@ -31,7 +31,7 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 	if err != nil || !lacksAncestors && list.Level < wire.Level2 {
 		return list, err
 	}
-	log, err := n.Machine.AuditEntries()
+	log, err := unlessReadHangs(&n.reads.hung, n.Machine.AuditEntries)
 	if err != nil && !lacksAncestors && !hasWithdrawals {
 		return list, nil // which can do without LastActAt
 	}

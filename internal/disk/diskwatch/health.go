@@ -10,8 +10,8 @@ import (
 type Health struct {
 	// Waiting is for how long the oldest unfinished write or sync has been outstanding.
 	Waiting time.Duration
-	// Unfinished is the same, with reads included.
-	Unfinished time.Duration
+	// Reading is the same for reads, and Unfinished for both.
+	Reading, Unfinished time.Duration
 	// SlowRead is how long a read takes, if several in a row have taken longer than their queue explains.
 	SlowRead time.Duration
 	// Hung is true if Waiting is HungAfter or more, or if the node may not create the files that it needs.
@@ -32,14 +32,15 @@ func (h Health) Delay() time.Duration {
 // Health never waits for the disk.
 func (w *Watcher) Health() Health {
 	oldest, slow := w.timer.worst()
-	health := Health{Waiting: oldest.took, SlowRead: w.slowReads.delay(), Hung: oldest.took >= HungAfter}
+	read, _ := w.reads.worst()
+	health := Health{Waiting: oldest.took, Reading: read.took, SlowRead: w.slowReads.delay(), Hung: oldest.took >= HungAfter}
 	if forbidden := w.forbidden.Load(); forbidden != nil {
 		health.Hung = true
 		health.Trouble = fmt.Sprintf("%v; check the owner and the mode of that directory", *forbidden)
 		return health
 	}
 	// The node cannot be counted on for what it cannot read.
-	if read, _ := w.reads.worst(); read.took > oldest.took {
+	if read.took > oldest.took {
 		oldest = read
 	}
 	health.Unfinished = oldest.took

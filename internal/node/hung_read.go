@@ -1,0 +1,94 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/panics"
+	"github.com/lanternway/logitx/internal/disk/diskwatch"
+	"github.com/lanternway/logitx/internal/exchange"
+)
+
+// A read that hangs cannot be interrupted. So a request has another goroutine read the state's files, and leaves that one behind
+// once the disk is known to hang. The work itself has no time limit, since a long search of a healthy disk may take seconds.
+
+// hungReadPoll is how often a request that is waiting asks about the disk.
+const hungReadPoll = diskwatch.SlowAfter / 4
+
+var errReadHangs = errors.New("a read of its disk hangs")
+
+type hungReads struct {
+	// shouldLeave is true while a read hangs, and another node could answer.
+	shouldLeave func() bool
+	leftBehind  atomic.Int64
+}
+
+func (n *Node) shouldLeaveReads() bool {
+	if n.DiskHealth == nil || n.DiskHealth().Reading < diskwatch.SlowAfter {
+		return false
+	}
+	return len(n.Ledger.Membership().Members) > 1
+}
+
+// unlessReadHangs may return while work is still running. So work must change nothing of its caller's, and take its own permits.
+func unlessReadHangs[T any](h *hungReads, work func() (T, error)) (none T, _ error) {
+	if h.leftBehind.Load() > 0 && h.shouldLeave() { // each would take another thread
+		return none, errReadHangs
+	}
+	var result T
+	var err error
+	done := make(chan *panics.Error, 1)
+	go func() { done <- panics.Catch(func() { result, err = work() }) }()
+	for {
+		select {
+		case panicked := <-done:
+			if panicked != nil {
+				panic(panicked)
+			}
+			return result, err
+		case <-time.After(hungReadPoll):
+		}
+		if h.shouldLeave() {
+			h.leftBehind.Add(1)
+			go func() {
+				<-done
+				h.leftBehind.Add(-1)
+			}()
+			return none, errReadHangs
+		}
+	}
+}
+
+// A promptArchive fails where the machine's would wait for a disk that hangs.
+type promptArchive struct {
+	exchange.Archive
+	// by lends each search its permit, since a permit is charged only for the work of its own goroutine.
+	by *reader
+}
+
+// archive is Machine.Archive for a request that holds no permit.
+func (n *Node) archive() exchange.Archive { return (&reader{readPath: n.reads}).archive() }
+
+func (n *reader) archive() exchange.Archive { return promptArchive{n.machine.Archive(), n} }
+
+func (a promptArchive) Search(ex, shard uint32, searches []exchange.Search) error {
+	if !slices.ContainsFunc(searches, func(s exchange.Search) bool { return !s.IsProved() }) {
+		return a.Archive.Search(ex, shard, searches) // it reads no file
+	}
+	aside, own := &reader{permit: a.by.permit, admitted: a.by.admitted}, slices.Clone(searches)
+	a.by.releasePermit()
+	found, err := unlessReadHangs(&a.by.hung, func() ([]exchange.Search, error) {
+		if err := aside.takePermit(); err != nil {
+			return nil, err
+		}
+		defer aside.releasePermit()
+		return own, a.Archive.Search(ex, shard, own)
+	})
+	if err != nil {
+		return err
+	}
+	copy(searches, found)
+	return a.by.takePermit()
+}
