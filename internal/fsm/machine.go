@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/ledger"
@@ -447,4 +448,14 @@ func (m *Machine) HasAllWithinReach(index uint64) bool {
 // HasAll is Whole with no exception, and may be called at any time.
 func (m *Machine) HasAll(index uint64) bool {
 	return m.uses.counted.Load() >= index && m.uses.payloads.Whole(index)
+}
+
+// AwaitCounted returns true once the payload store has been told of every entry that was applied before the call.
+func (m *Machine) AwaitCounted(ctx context.Context) bool {
+	for applied := m.Mark().Index; m.uses.counted.Load() < applied; {
+		if !pace.Sleep(ctx, time.Millisecond) {
+			return false
+		}
+	}
+	return true
 }

@@ -123,7 +123,10 @@ func (q *uses) countAt(at usesAt) {
 		q.erase(at.erasedBeforeMs)
 	}
 	// Only now, with every use up to this entry counted, is an unused payload known to be unused.
-	if at.last >= q.collectFrom && time.Now().After(q.collectAfter) {
+	switch {
+	case at.last < q.collectFrom:
+		q.payloads.HoldBack(at.cutoffMs)
+	case time.Now().After(q.collectAfter):
 		q.payloads.Collect(at.cutoffMs)
 	}
 	q.counted.Store(at.last)

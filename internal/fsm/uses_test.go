@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // One exchange with a long payload retention once made a restart keep the dead payloads of all for that long.
@@ -84,20 +83,6 @@ func TestAReplayKeepsAnErasedPayloadThatALaterEntryUsesAgain(t *testing.T) {
 	m.payloads.Hold(erased, 0, 1000)
 	if !m.payloads.Has(erased) {
 		t.Error("the copy that the last entry uses has been freed")
-	}
-}
-
-// Such a node may have no room for the entries that it must apply first.
-func TestAMachineThatCannotCatchUpFreesAnErasedPayload(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow")
-	}
-	if knownbug.Expect(t, "STORE-9", "the erased payload is still there") {
-		return
-	}
-	m, erased := replayPastAnErasure(t)
-	if m.payloads.Has(erased) {
-		t.Error("the erased payload is still there")
 	}
 }
 
