@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // playExpiries gives all that the state tells of some generations of random uploads, and of the ends of their windows.
@@ -47,6 +48,31 @@ func TestAnExpiryOnManyProcessorsLeavesTheStateOfOne(t *testing.T) {
 		if !reflect.DeepEqual(playExpiries(t), want) {
 			t.Errorf("%d processors give other hashes, rows or uses than one", processors)
 		}
+	}
+}
+
+// Every node pauses for half a microsecond of one core for each slot that is rewritten.
+func TestTheSlotsThatReceiptsWaitForAfterAnExpiryDoNotGrowWithTheSites(t *testing.T) {
+	if knownbug.Expect(t, "L-55", "slots were rewritten before every shard had given a receipt") {
+		return
+	}
+	const shards = 20
+	rewritten := func(sites uint32) int {
+		s := hashedState(sites, shards)
+		s.Apply(Command{SetLevel: &SetLevel{Level: wire.NewestLevel}})
+		e := s.Exchanges[0]
+		for e.oldestAccepted() == 1 {
+			s.Apply(Command{Tick: &Tick{FromMs: s.ClockMs, StepMs: 1000}})
+		}
+		record := &Record{StampMs: s.ClockMs}
+		for shard := range uint32(shards) {
+			record.Uploads = append(record.Uploads, flipUpload(0, shard, 3, e.Generation))
+		}
+		s.Apply(Command{Record: record})
+		return s.TakeChanges().ExpiredSlots()
+	}
+	if few, many := rewritten(50), rewritten(500); many > 2*few {
+		t.Errorf("%d slots were rewritten before every shard had given a receipt, and %d with a tenth of the sites", many, few)
 	}
 }
 

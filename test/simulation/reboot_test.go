@@ -618,3 +618,21 @@ func TestARunningMajorityGoesOnAfterAPowerCutBesideADeadNode(t *testing.T) {
 		w.awaitAnswers(15*time.Second, others...)
 	})
 }
+
+// Nor can it tell this from the return of a disk from before the others rejoined it.
+func TestTheSurvivorOfAnOverrideGoesOnAfterAPowerCutBesideItsDeadMembers(t *testing.T) {
+	if knownbug.Expect(t, "L-28", "after a reboot this node cannot tell whether its disk is current") {
+		return
+	}
+	eachSeed(t, 3, ms, func(w *world, survivor *node, others []*node) {
+		w.divergent = true
+		for _, n := range others {
+			n.kill()
+		}
+		survivor.overrideIn(10)
+		w.awaitAnswers(3*time.Second, survivor)
+		survivor.powerCut()
+		survivor.start()
+		w.awaitAnswers(15*time.Second, survivor)
+	})
+}

@@ -7,9 +7,21 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
-func TestMoreConnectionsGainATokenNoMoreOfALink(t *testing.T) {
+func TestMoreConnectionsGainATokenNoMoreOfALink(t *testing.T) { shareALink(t, false) }
+
+func TestMoreConnectionsGainATokenNoMoreOfALinkForSmallAnswers(t *testing.T) {
+	if knownbug.Expect(t, "L-27", "and 900 of another token got") {
+		return
+	}
+	shareALink(t, true)
+}
+
+// An answer that fits in its socket's buffer has ended its turn before the link carries it.
+func shareALink(t *testing.T, answersFitInBuffers bool) {
 	synctest.Test(t, func(t *testing.T) {
 		var turns Turns
 		var pieces [2]atomic.Int64
@@ -23,6 +35,10 @@ func TestMoreConnectionsGainATokenNoMoreOfALink(t *testing.T) {
 					for ctx.Err() == nil {
 						turn := turns.For(Holder{ID: uint32(token)})
 						for i := 0; i < 40 && ctx.Err() == nil && turn.Hold(ctx, t.Context) == nil; i++ {
+							if answersFitInBuffers {
+								turn.End()
+								turn = Turn{}
+							}
 							link <- struct{}{}
 							time.Sleep(time.Millisecond)
 							<-link
