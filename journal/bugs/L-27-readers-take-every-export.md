@@ -25,3 +25,4 @@ One token called a node on 800 connections, beside another on 8. These are singl
 **What remains.** Totals are not limited. An answer that fits in its socket's buffer, 128 KiB, ends its turn at once. So on a full link, the share of such answers is bounded only by the port's limit on connections, until receipts are late and tokens are given equal shares.
 
 **Tests.** `TestReadersLeaveTheOperatorAPlaceForAnExport`, `TestSlowReadersLeaveASlowOperatorItsExport`, `TestMoreConnectionsGainATokenNoMoreOfALink`, `TestARequestBehindItsTokensLongAnswersIsRefusedInTime` and `TestDeadConnectionsDoNotKeepTheirTokenWaiting`.
+`TestMoreConnectionsGainATokenNoMoreOfALinkForSmallAnswers` is expected to fail: on its model of a link, one connection gets 24 pieces where 900 get about 20,900. No fix of that was tried.

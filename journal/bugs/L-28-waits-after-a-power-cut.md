@@ -12,4 +12,7 @@ State: open. No fix is possible that keeps the first promise.
 The waiting nodes hold the same bytes as after a plain power cut, and to serve would lose those receipts. The survivor's image may likewise be from before the others rejoined it.
 Only evidence from outside the disk helps: a marker on a second device, `--trust-disk`, or a vouch.
 
-**Test.** `TestARunningMajorityGoesOnAfterAPowerCutBesideADeadNode` is expected to fail. The survivor's wait has no such test.
+A second reading tried two ways round that. The survivor could note on its disk that nobody has rejoined it, but its old image has the same note. The override could remove the dead nodes at once, but that is a vouch by another name:
+a node that returned would need a new name, and the old image would then serve alone, as in [KNOWN-B4](KNOWN-B4-sole-voter-answers-from-an-old-disk.md).
+
+**Test.** `TestARunningMajorityGoesOnAfterAPowerCutBesideADeadNode` and `TestTheSurvivorOfAnOverrideGoesOnAfterAPowerCutBesideItsDeadMembers` are expected to fail.

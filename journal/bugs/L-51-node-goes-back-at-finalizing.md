@@ -1,6 +1,6 @@
 # L-51. A node that goes back just as the upgrade is finalized stops
 
-State: open.
+State: open. No fix is possible.
 
 **Found by** a reading of [the design of upgrades](../upgrades.md).
 
@@ -9,4 +9,4 @@ State: open.
 **Why there is no fix.** However many rounds come first, the node can be taken back just after its last answer. To the others that looks like a node which is slow, or has crashed and will return as it was, and then the finalizing must go on.
 A promise on its disk would only make the earlier release stop sooner, and a release that has been shipped cannot learn the new rules. The outcome is that of going back just after the finalizing. Start the new release.
 
-**Test.** `TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload` takes nodes back. No test forces that very moment.
+**Test.** `TestANodeThatGoesBackJustBeforeTheFinalizingStopsAndLosesNothing` starts releases 0.1 and 0.2 on a disk from before the command. It passes when it sees the stop, the advice, and the recovery under the new release.

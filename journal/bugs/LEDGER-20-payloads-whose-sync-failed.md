@@ -1,6 +1,6 @@
 # LEDGER-20. After a failed sync of payloads, a node could not start until its disk was mounted again
 
-State: partly fixed. It stays open if the rollback marker is on a device and the process is killed before it sees the error.
+State: fixed.
 
 **How it showed.** Found by an independent tester of the ledger, on ext4 over thin images whose pool was full for 2 s. Two nodes of three stopped, as they should, and then failed to start every 30 s, although their disks were well again. Nothing was lost.
 
@@ -16,10 +16,11 @@ A first fix dropped the cache before it wrote anything. An independent tester re
 - The rollback marker has the stamp of the last record of the log that was confirmed. If that record reads, a start does without whatever follows it, writes the whole log anew, and sets the file aside.
 
 A killed process leaves no such note. Keeping the lengths up to date on the disk was left out, because after a power cut an old length would pass confirmed bytes as lost.
-So each open file has a running note in memory, beside the rollback marker, which is written before a sync is acknowledged. A reboot takes it away, and also cures the blocks. It costs one write to memory for each commit.
+So each open file has a running note in memory, which is written before a sync is acknowledged. A reboot takes it away, and also cures the blocks. It costs one write to memory for each commit.
 `TestAStoreThatWasKilledOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache` shows it on a model of the cache. It was not tried on ext4.
 
-**What stays open.** A node whose marker is on a device has no directory in memory. After such a kill it waits, or is spared by a majority. Mounting the file system again cures it with no loss.
+At first only a node whose rollback marker is in memory had a directory for those notes. One whose marker is on a device now makes the same directory in `/dev/shm`, and warns if it cannot (`TestPayloadsOpenAfterAKillAmongFailingWritesWhereverTheMarkerIs`).
+Notes on the marker's device were rejected, since a power cut could leave an old one there.
 
 **The other files.** By reading, the rollback marker is written again and synced at each start, before the log moves on. An index of payloads only repeats its segment, and Pebble never names a table whose sync has failed.
 Pebble's manifest is safe because each start writes a new one. That was tried on a model of the cache and not on ext4, and `TestTheStateThatIsFoundAfterAFailedSyncSurvivesAReboot` now holds later versions of Pebble to it.

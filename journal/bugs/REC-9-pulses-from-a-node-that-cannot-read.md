@@ -10,9 +10,12 @@ State: fixed.
 That verdict takes a little over 3 s, and did not help a request that was already in such a read. So files of payloads are now read on another goroutine, which the request leaves behind after half a second without progress.
 It then takes the payloads from a peer, as later requests do at once until that read has ended. If no peer has them, it waits for its own disk after all.
 
-**Cost.** A batch of payloads that is not in locked memory changes goroutines twice, and the scheduler does not charge its reading to the token.
+Searches of the archive, and reads of the audit log, run on another goroutine too. A long search of a healthy disk can take seconds, so no timeout ends one. The request leaves it behind once some read of the disk has been outstanding for 2 s, and is refused as `unavailable`.
+That covers retries, lookups, receipts' statuses, and earlier lists and their exports. The other goroutine takes the permit, so the token is still charged, and a permit that hangs lapses after 0.2 s. A cluster of one node waits instead.
 
-**What remains.** Only reads of payloads can be left behind. A lookup that hangs in the archive of receipts still waits, and its site leaves once the node is slow.
-A request also waits if every peer fails it before its time is up, and an export or backup does so at any time.
+**Cost.** A batch of payloads that is not in locked memory changes goroutines twice, and the scheduler does not charge its reading to the token. A search changes goroutines twice too, and one for an earlier list takes two permits more.
+Once a search has been left behind, the node refuses all others for as long as the read hangs, even those that its memory could answer.
 
-**Tests.** `TestARequestThatIsInAHungReadIsServedFromAPeersCopy` and `TestAReadThatHangsOnOneFileIsTrouble`. What a slow node does has tests of its own; only the independent check ran the two together.
+**What still waits.** A request for a payload waits for the node's own disk if no peer can give it, since no other node could answer either. A backup waits in its own reads, and so does an export in those of payloads.
+
+**Tests.** `TestRequestsThatAreInAHungReadOfTheStateAreToldToAskAgain`, `TestARequestThatIsInAHungReadIsServedFromAPeersCopy` and `TestAReadThatHangsOnOneFileIsTrouble`. What a slow node does has tests of its own; only the independent check ran the two together.
