@@ -805,3 +805,12 @@ These are the changes to existing tests from commit e324dc18 to 34895c40, judged
 The test of the early signal now wants a clean exit too. It does not bound the serving more tightly than by 30 s.
 
 An independent reading of the diff from 34895c40 to 98af3917 finds that test stricter, and two others as strict. `TestANodeStopsForARebootThatIsAnnouncedWhileItReadsItsFile` still signals while the node waits for its file, and `TestAChangeOfNodesLeavesAloneWhatAnotherHasDoneSinceItLooked` forces the same race, now from a second directory, and wants the same refusals.
+
+## With the fixes of STORE-9, LEDGER-20 and REC-9
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `TestAMachineThatCannotCatchUpFreesAnErasedPayload`, an expected failure | replaced by `TestANodeThatCannotCatchUpFreesAnErasedPayloadAndKeepsOneThatIsUsedAgain` | The old one had no peer, so it could pass only if its neighbour failed. The new one wants both results at once, of a node with peers. |
+| `TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill`, an expected failure | replaced by `TestPayloadsOpenAfterAKillAmongFailingWritesWhereverTheMarkerIs` | The same scene must pass, with the options that the server gives the store. |
+| `TestMoreConnectionsGainATokenNoMoreOfALink` | its body is shared with a new expected failure | It runs as before. |
+| the harness of `internal/node` | can hold up the state's reads, and set the payloads' options | Neither happens unless a test asks. |
