@@ -61,6 +61,32 @@ func TestALogCrossesANarrowLinkOnce(t *testing.T) {
 	})
 }
 
+// The new leader's first append to the old one is lost, and its repeats wait for a connection.
+func TestALogIsNotSentAgainAndAgainOverAHealedLink(t *testing.T) {
+	const fault = 8 * time.Second
+	eachSeed(t, 3, ms, func(w *world, former *node, others []*node) {
+		for _, other := range others {
+			w.way(former, other).losesEntries = true
+			w.way(other, former).losesEntries = true
+			w.way(other, former).bulkHeldUntil = w.now + fault
+		}
+		w.run(fault / 2)
+		leader := w.leader()
+		way := w.way(leader, former)
+		way.losesEntries = false
+		w.way(former, leader).losesEntries = false
+		way.entryBytes = 0
+		w.run(fault/2 + time.Second)
+		logBytes := 0
+		for _, e := range leader.disk.log.Entries {
+			logBytes += len(e.GetData())
+		}
+		if !former.process.replica.Follows() || way.entryBytes > 3*logBytes {
+			w.fail("repeats", "%d bytes were sent of a log of %d", way.entryBytes, logBytes)
+		}
+	})
+}
+
 func TestALeaderWhoseSnapshotCrawlsLetsAnotherTryInTime(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
 		w.repairsInTurn = true

@@ -108,10 +108,15 @@ func (p *process) carryOut(out replica.Output) {
 		}
 		way := w.way(p.node, w.at(e.To))
 		way.queue(w.now, e.Raft.GetEntries())
-		w.send(p.node, w.at(e.To), !e.Bulk() || way.bytesPerS > 0, func(to *process) {
+		take := func(to *process) {
 			w.logIncarnations.noteMessage(to, e.Message)
 			to.replica.Receive(p.Address(), e.Message)
-		})
+		}
+		if e.Bulk() && w.now < way.bulkHeldUntil {
+			w.after(way.bulkHeldUntil-w.now, func() { w.send(p.node, w.at(e.To), true, take) })
+		} else {
+			w.send(p.node, w.at(e.To), !e.Bulk() || way.bytesPerS > 0, take)
+		}
 	}
 	p.writes = append(p.writes, out.Writes...)
 	p.sync()

@@ -73,6 +73,8 @@ type way struct {
 	cuts int
 	// losesEntries drops the messages that carry entries, as a path does that loses large packets.
 	losesEntries bool
+	// bulkHeldUntil is when a connection for appends and proposals opens. Their queue then goes out in order.
+	bulkHeldUntil time.Duration
 	// losesReports drops those, and lets Raft's messages pass.
 	losesReports bool
 	// losesSnapshots makes every snapshot fail, unless snapshots are long.

@@ -10,7 +10,12 @@ import (
 const maxAppendBytes = 64 << 10
 
 // sentEntries are those after one index and up to another, which a peer has been sent in a term and has not rejected.
-type sentEntries struct{ term, after, through uint64 }
+type sentEntries struct {
+	term, after, through uint64
+	// repeatedAfter is the index that the last repeat of an append asked about, at the tick repeatedAt.
+	repeatedAfter uint64
+	repeatedAt    int64
+}
 
 // sendAppend leaves out the entries that are on their way already. Until a follower has answered its first append, Raft
 // sends that again for every answer to a heartbeat, and each read brings one. The copies would fill a narrow link.
@@ -23,10 +28,14 @@ func (r *Replica) sendAppend(m *pb.Message) {
 	switch {
 	case through == after:
 	case sent.term != m.GetTerm() || after < sent.after || after > sent.through:
-		*sent = sentEntries{m.GetTerm(), after, through}
+		*sent = sentEntries{term: m.GetTerm(), after: after, through: through}
 	case after == sent.through:
 		sent.through = through
+	case through <= sent.through && after == sent.repeatedAfter && r.now == sent.repeatedAt:
+		return
 	default:
+		sent.repeatedAfter = after
+		sent.repeatedAt = r.now
 		// Raft heeds only an answer about the entry that it has asked about.
 		r.send(&pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit})
 		m = skipThrough(m, min(through, sent.through))
@@ -35,22 +44,30 @@ func (r *Replica) sendAppend(m *pb.Message) {
 	r.send(m)
 }
 
-// takeRejection forgets what was sent, if Raft goes back or the peer lacks the last of it. Every append
-// that was behind a lost one is rejected too, and those rejections are out of date.
+// takeRejection forgets what was sent, if Raft goes back or the peer lacks the last of it.
+//
+// Every append that was behind a lost one is rejected too, and those rejections are out of date. Once the peer has accepted
+// anything, Raft would send the whole backlog again for each of them. If the new copy is lost too, its last append is rejected.
 func (r *Replica) takeRejection(from string, m *pb.Message) {
-	next := func() (index uint64) {
-		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if id == m.GetFrom() {
-				index = progress.Next
-			}
-		})
-		return index
+	p := r.peer(from)
+	before := r.progressOf(m.GetFrom())
+	if before.State == tracker.StateReplicate && m.GetIndex() <= p.resentThrough && m.GetIndex() < before.Next-1 && m.GetTerm() == r.term() {
+		return
 	}
-	before := next()
 	r.step(m)
-	if p := r.peer(from); next() != before || m.GetIndex() == p.sent.through {
+	if r.progressOf(m.GetFrom()).Next != before.Next || m.GetIndex() == p.sent.through {
+		p.resentThrough = max(p.resentThrough, p.sent.through)
 		p.sent = sentEntries{}
 	}
+}
+
+func (r *Replica) progressOf(replica uint64) (found tracker.Progress) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == replica {
+			found = progress
+		}
+	})
+	return found
 }
 
 // skipThrough drops the entries of an append up to an index, if it has that one.
