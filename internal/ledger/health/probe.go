@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/ledger/timing"
 )
 
 // On probeService the caller asks, and reads the whole answer before it asks again. Integers are little-endian.
@@ -106,7 +107,8 @@ func (pr prober) run(ctx context.Context) {
 		pr.peer.mu.Lock()
 		pr.series.answers = false
 		pr.peer.mu.Unlock()
-		pace.Sleep(ctx, Heartbeat)
+		// As soon as the ledger dials again. A node that led before its probes had connected could not judge its links.
+		pace.Sleep(ctx, timing.Heartbeat)
 	}
 }
 
