@@ -23,10 +23,7 @@ The Python client needs neither change, by reading: it asks again whenever its n
 | with the first | 1.5, 2.1, 2.1, 2.1, 2.3, 2.8, 3.3, 3.6 |
 | with both | 1.9, 2.0, 2.0, 2.2, 2.3, 2.3, 2.4, 2.6 |
 
-**What stays open.** The 3.6 s had neither cause. That site's uploads had waited 0.6 s when the fault began, the leader gave up after 0.8 s, the election needed a second term and 1 s, and the first receipts then took 1.2 s on a starved node.
-So a failed first election among such nodes can still break the limit. The whole seed passed [its last 16 runs](../stall-runs.md).
-
-`TestOpenStallOfAnElectionAmongStarvedNodes` can pass its ceiling of 6 s, and then fails the suite. One whole run had 6.5 s. Four copies at once on ten cores, as in its lane, show that no fix for release 0.3 caused that. The cause has not been traced, and the ceiling is unchanged.
+**Why that was not enough.** The 3.6 s had neither cause. With four copies at once on ten cores, `TestOpenStallOfAnElectionAmongStarvedNodes` even passed its ceiling of 6 s, at every commit.
 
 | commit | runs | longest gaps in s | failed |
 | --- | --- | --- | --- |
@@ -36,9 +33,48 @@ So a failed first election among such nodes can still break the limit. The whole
 | 98af3917 | 20 | 2.7 to 5.6 | 0 |
 | the same, without the second fix of OUT-4 | 20 | 2.7 to 6.7 | 1 |
 
-**Cost.** A site that waits at a busy node asks it three more small questions. A site that can reach only a slow node connects to it a second later.
+**The causes, by a trace.** We put each site's calls beside the nodes' logs, the lab's stops and a profile. The election itself mostly took 0.1 to 0.4 s. The time went to these:
 
-**Test.** `TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne`, `TestTheGraceOfABusyNodeEndsOnceItSaysThatItIsSlow` and `TestASiteWaitsOutAnElectionBeforeItMovesToASlowNode`. `TestOpenStallOfStarvedNodesWhoseLeaderLosesLargePackets` and `TestOpenStallOfAnElectionAmongStarvedNodes` are expected to fail at times.
+1. Six threads spent a node's 15 ms of each 100 at once. Every step of a receipt that waits for a sync, a timer or a peer then lost a whole period. A receipt took 0.7 s before the fault and up to 1.4 s after it, and a gap has one of each.
+2. The old leader had sent a pulse just before it turned slow, which held its sites for 1.3 s. Its next pulse would have had the advice, but waited for a majority.
+3. The cores looked idle, so the scheduler ran all the reads that had piled up during the election, ahead of the sites' handshakes and lookups. Reads could also save up 420 ms, which is almost 3 s of such a node.
+4. The fault left the followers idle, so they ceased to count as starved, and called their links congested. The in-flight limit fell to 64 KiB, and a site's five uploads then took a round each, 2.9 s in all.
+5. A follower blamed itself for its link to the leader before the leader had judged itself. Its sites moved to the leader, and it stood last in the election.
+6. An answer kept the advice to leave if the node had been slow when the request came. And after an election a Go site waited 0.3 s more for a node that had turned slow meanwhile.
+
+**Second fix.** In that order:
+
+1. A node that keeps waiting for a processor, gets under half a core, and has idle cores beside it runs on one thread (`pace.Threads`). No existing control could do this: the scheduler has no say over uploads and the ledger.
+2. A stream that has waited 0.6 s gets the advice at the pulse's next look, with no barrier.
+3. On one thread, and while receipts are late, reads and background work keep to their shares of what the process has lately used.
+4. A starvation counts for as long again as it has lasted, up to 3 s.
+5. A follower blames itself only for a delay that is longer than the leader's own receipts take.
+6. The advice is that of the moment when the answer leaves, and the site skips that wait.
+
+Three clusters shared six cores of a very busy machine. The load was cut to 12 s, which is the end of the last fault.
+
+| change | runs | longest gaps in s | median |
+| --- | --- | --- | --- |
+| none | 9 | 1.8 to 4.8 | 3.6 |
+| none, with `GOMAXPROCS` 2 | 3 | 2.7 to 5.6 | 3.9 |
+| none, with `GOMAXPROCS` 1 | 3 | 2.5 to 3.3 | 2.9 |
+| 2, 4 and the site's part of 6 | 15 | 1.7 to 5.5 | 3.4 |
+| those, 5, and 3 on any starved node | 9 | 2.4 to 4.6 | 3.1 |
+| all but 3 | 9 | 1.8 to 3.3 | 2.4 |
+| all, with 3 on any starved node | 12 | 1.5 to 2.4 | 2.1 |
+| the same, with sites that have no standby connection | 12 | 1.4 to 2.3 | 2.0 |
+
+Our first guess, that the late advice and the false congestion were all, was wrong. The third change was then confined to nodes on one thread, so that it cannot touch one that is only busy.
+
+**What stays open.** A node that busy neighbours starve keeps all its threads, since each wins it a share. And 2.4 s leaves little slack on a busier machine, so the two tests stay marked, with their ceilings.
+
+**Cost.** A site that waits at a busy node asks it three more small questions. A site that can reach only a slow node connects to it a second later.
+A node whose quota is lifted stays on one thread until that is three quarters busy, or for 3 s. A narrow link is called congested up to 3 s later after a starvation. Reads wait longer on a node under a small quota.
+
+**Test.** `TestASiteDoesNotGiveASlowNodeTheGraceOfABusyOne`, `TestTheGraceOfABusyNodeEndsOnceItSaysThatItIsSlow` and `TestASiteWaitsOutAnElectionBeforeItMovesToASlowNode`.
+For the second fix: `TestOnlyAProcessUnderASmallQuotaRunsOnOneThread`, `TestAWaitingStreamIsToldAtOnceThatItsNodeHasTurnedSlow`, `TestReadsKeepToTheirShareOfAStarvedNode`, `TestStarvedNodesThatAFaultLeavesIdleDoNotTakeItForANarrowLink`,
+`TestAFollowerDoesNotBlameItselfWhileTheLeadersOwnReceiptsHaveStopped`, `TestAnAnswerDoesNotCallANodeSlowThatHasRecoveredSinceTheRequestCame` and `TestAfterAnElectionASiteWaitsNoLongerForANodeThatHasTurnedSlow`. Each fails with its change taken out.
+`TestOpenStallOfStarvedNodesWhoseLeaderLosesLargePackets` and `TestOpenStallOfAnElectionAmongStarvedNodes` may fail at times.
 
 **Independent check.** It found that the first fix left a site for ever without receipts if it could reach only the slow node, and its connection there had died. The slow node is now the last resort again: `TestASiteConnectsAgainToASlowNodeIfItCanReachNoOther`.
 Another found nothing in the two later changes.

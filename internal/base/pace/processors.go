@@ -18,6 +18,19 @@ type processorTimes struct {
 	at         time.Time
 	used, idle time.Duration
 	idleKnown  bool
+	// pagesRead counts the faults that had to wait for a disk.
+	pagesRead int64
+}
+
+func readProcessorTimes() processorTimes {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // it fails only for a clock that does not exist
+	now := processorTimes{at: time.Now(), used: time.Duration(used.Nano())}
+	now.idle, now.idleKnown = idleTime()
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	now.pagesRead = int64(usage.Majflt)
+	return now
 }
 
 // usedShare is from 0 to 1.
@@ -25,10 +38,7 @@ func (m *processorMeter) usedShare() float64 {
 	if time.Since(m.last.at) < loadMemory/2 {
 		return m.share
 	}
-	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // it fails only for a clock that does not exist
-	now := processorTimes{at: time.Now(), used: time.Duration(used.Nano())}
-	now.idle, now.idleKnown = idleTime()
+	now := readProcessorTimes()
 	m.share = now.shareSince(m.last, runtime.GOMAXPROCS(0))
 	m.last = now
 	return m.share

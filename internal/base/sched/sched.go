@@ -12,6 +12,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -52,6 +53,10 @@ var ErrOverloaded = errors.New("more work is waiting than can be done soon")
 
 // Scheduler is safe for concurrent use.
 type Scheduler struct {
+	// Starved, if it is set before the first permit, says that receipts are late while a quota holds the process to a fraction of a core.
+	// Its cores look idle, and yet whatever runs on them is taken from the receipts.
+	Starved func() bool
+
 	processors   processors
 	cores        int
 	receiptsLate func() bool
@@ -63,6 +68,8 @@ type Scheduler struct {
 	// used is the process's time at reckonedAt, up to which the classes have been given their shares.
 	used       time.Duration
 	reckonedAt time.Time
+	// usedLately is about what the process has used in the last window.
+	usedLately time.Duration
 	// ticking is true while a goroutine is in tickWhileWorkWaits.
 	ticking bool
 }
@@ -299,8 +306,16 @@ func (s *Scheduler) limit(c *class) int {
 	if c.credit > 0 {
 		return s.ceiling(c)
 	}
+	if s.keepsToShare(c) {
+		return 0
+	}
 	// Go takes 10 ms to interrupt a goroutine, so a larger node keeps some cores free for receipts.
 	return min(s.cores-s.cores/4, s.ceiling(c))
+}
+
+// keepsToShare is true while a class may not have the cores that look idle.
+func (s *Scheduler) keepsToShare(c *class) bool {
+	return c != &s.classes[Receipts] && s.Starved != nil && s.Starved()
 }
 
 // ceiling is how many permits a class may have even if they cost no processor time.
@@ -324,10 +339,15 @@ func (s *Scheduler) reckon() {
 	}
 	s.lapse()
 	used := s.processors.used()
+	fading := math.Exp(-time.Since(s.reckonedAt).Seconds() / window.Seconds())
+	s.usedLately = time.Duration(float64(s.usedLately+used-s.used) * fading)
 	for i, percent := range sharePercent {
 		c := &s.classes[i]
 		most := window * time.Duration(s.cores) * percent / 100
 		c.credit = min(max(c.credit+(used-s.used)*percent/100, -most), most)
+		if s.keepsToShare(c) { // a window of all its cores would be seconds of what it gets
+			c.credit = min(max(c.credit, -window/2*percent/100), max(s.usedLately, tick)*percent/100)
+		}
 		s.dispatch(c)
 	}
 	s.used = used
@@ -346,7 +366,7 @@ func (s *Scheduler) tickWhileWorkWaits() {
 		waiting = false
 		for i := range s.classes {
 			c := &s.classes[i]
-			if idle && c.queue.Len() > 0 {
+			if idle && c.queue.Len() > 0 && !s.keepsToShare(c) {
 				c.credit = max(c.credit, tick)
 				s.dispatch(c)
 			}

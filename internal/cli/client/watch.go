@@ -242,7 +242,7 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 	next, err := s.search(ctx, route, doubtful)
 	if err == nil && hasHadItsSay && !slow && !s.Path.isLong() && time.Since(began) > route.hedgeAfter {
 		// The whole cluster was held up, so the stream's own answers may be about to come. No failover takes longer than Resume.
-		pace.Sleep(ctx, max(nodeTime, min(time.Since(heard)-timing.Resume, timing.Resume/3)))
+		s.awaitAnswers(ctx, max(nodeTime, min(time.Since(heard)-timing.Resume, timing.Resume/3)))
 	}
 	// If a node answers a question, yet its stream has brought not even a pulse, then that connection has died.
 	streamIsDead := hasHadItsSay && !busy && !slow && !doubted
@@ -270,6 +270,16 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 		s.impatience = min(s.impatience+1, maxImpatience)
 	}
 	return next
+}
+
+// awaitAnswers gives the stream's node a little longer, unless it has said by now that it is slow.
+func (s *stream) awaitAnswers(ctx context.Context, wait time.Duration) {
+	s.mu.Lock()
+	slow := s.c.saidSlow(s.conn.node) && s.anotherIsWell()
+	s.mu.Unlock()
+	if !slow {
+		pace.Sleep(ctx, wait)
+	}
 }
 
 // giveGrace waits for a node that has answered a question on n, for as long as it seems to be only busy.

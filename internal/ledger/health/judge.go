@@ -103,6 +103,8 @@ type Judge struct {
 	// These are moving means over the rounds with nothing against this node: of the peers' backlog to it, and of its receipts' time.
 	usualBacklog, usualReceipts time.Duration
 	why                         Cause
+	// neededStarvation is that of any node which every receipt needs.
+	ownStarvation, neededStarvation starvation
 }
 
 // Averages are those of the samples so far.
@@ -187,9 +189,11 @@ func (s Sample) delay() (time.Duration, Cause) {
 
 // lostToLeader is how late large messages are between this follower and a leader that has no such trouble with a majority.
 // Every receipt here needs that link. It is no part of the average, by which a leader judges its own links.
+//
+// A leader whose own receipts have waited as long may be losing its large messages to everyone, and have yet to find out.
 func (s Sample) lostToLeader() time.Duration {
 	for _, l := range s.Links {
-		if l.leads && l.Answers && !l.theirs.Slow && l.large > max(lateAfter, slowFactor*max(l.small, l.Theirs.Delay)) {
+		if l.leads && l.Answers && !l.theirs.Slow && l.large > max(lateAfter, slowFactor*max(l.small, l.Theirs.Delay), l.theirs.Receipts) {
 			return l.large
 		}
 	}
@@ -234,6 +238,20 @@ func (j *Judge) linkIsSlow(l Link) bool {
 func (s Sample) needsStarved(own row) bool {
 	needed := s.ofMajority(own.Processor, func(l Link) time.Duration { return l.Theirs.Processor })
 	return needed != unknown && needed > starvedAfter
+}
+
+// A starvation outlasts its signs by as long as they have lasted, up to the length of a failover. Starved nodes fall idle
+// whenever a fault stops the receipts. They then wait for no processor, and would take the fault for a narrow link.
+type starvation struct{ evidence time.Duration }
+
+// lasts takes a round.
+func (s *starvation) lasts(shows bool, elapsed time.Duration) bool {
+	step := min(elapsed, mostPerRound)
+	if !shows {
+		step = -step
+	}
+	s.evidence = min(max(s.evidence+step, 0), timing.Resume)
+	return s.evidence > 0
 }
 
 // idleBytesPerS is what this node's link can carry, if it is a starved node that keeps the payloads few.

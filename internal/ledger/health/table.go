@@ -87,6 +87,7 @@ type verdict struct {
 	slowSince    time.Time
 	congested    bool
 	receiptsLate bool
+	starved      bool
 	slowLinks    []string
 	roundTrip    time.Duration
 	delay        time.Duration
@@ -119,6 +120,9 @@ func (t *Table) Slow() bool { return t.verdict.Load().why != "" }
 
 // ReceiptsLate says whether receipts are late at this node, or at a peer that is not slow. Work that can wait should then do so.
 func (t *Table) ReceiptsLate() bool { return t.verdict.Load().receiptsLate }
+
+// Starved says whether this node keeps waiting for a processor, or has lately.
+func (t *Table) Starved() bool { return t.verdict.Load().starved }
 
 // Congested says whether receipts are late because of a link to or from this node.
 func (t *Table) Congested() bool { return t.verdict.Load().congested }
@@ -215,7 +219,9 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	congested, atThisEnd := sample.congestion(v.own)
 	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.
 	// Otherwise the room stays small for as long as reads are held back, or uploads would take all that those may grow into.
-	v.congested = (congested || t.Limited() && sample.probesQueue()) && !sample.needsStarved(v.own) && t.budget.payloadBytesPerS < wideBytesPerS
+	needsStarved := judge.neededStarvation.lasts(sample.needsStarved(v.own), elapsed)
+	v.starved = judge.ownStarvation.lasts(v.own.Processor > starvedAfter, elapsed)
+	v.congested = (congested || t.Limited() && sample.probesQueue()) && !needsStarved && t.budget.payloadBytesPerS < wideBytesPerS
 	for i, to := range others {
 		if t.Peer(to.Name).noteLink(now, judge.linkIsSlow(sample.Links[i])) {
 			v.slowLinks = append(v.slowLinks, to.Name)

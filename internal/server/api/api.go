@@ -148,6 +148,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 		_, err := n.Barrier()
 		return err
 	}
+	a.pulse.slow = n.Health.Slow
 	a.Metrics.Panics = n.Panics
 	a.Metrics.Watch(a.reportPanics)
 	a.Metrics.Watch(a.report)
@@ -211,10 +212,12 @@ func (a *API) handler(rt route) http.HandlerFunc {
 	}
 }
 
-// advise tells a client that it had better use another node, if that is so.
+// advise tells a client that it had better use another node, if that is so now.
 func advise(w http.ResponseWriter, advisesAll func() bool) {
 	if advisesAll() {
 		w.Header().Set(wire.SlowHeader, "true")
+	} else {
+		w.Header().Del(wire.SlowHeader)
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 type pulse struct {
 	// confirm returns nil once a majority has shown that this node is up to date.
 	confirm func() error
+	// slow says whether this node advises its clients to leave.
+	slow func() bool
 	// receipts counts those that the node has given on any stream.
 	receipts atomic.Uint64
 
@@ -36,6 +38,8 @@ type pulsed struct {
 	quiet atomic.Int32
 	// pulses counts those since the last answer.
 	pulses atomic.Int32
+	// advised is true if it has had a pulse since the node last turned slow. It is guarded by pulse.mu.
+	advised bool
 	// receiptsSeen is the node's count at the last pulse.
 	receiptsSeen uint64
 	// due is set, before wake is called, when the stream should send a pulse.
@@ -47,6 +51,11 @@ func (s *pulsed) noteAnswer() {
 	s.owed.Add(-1)
 	s.quiet.Store(0)
 	s.pulses.Store(0)
+}
+
+func (s *pulsed) send() {
+	s.due.Store(true)
+	s.wake()
 }
 
 // add gives a stream pulses until remove is called.
@@ -95,9 +104,15 @@ func (p *pulse) run() {
 func (p *pulse) look() (anyQuiet, running bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	slow := p.slow()
 	for s := range p.streams {
-		if s.owed.Load() > 0 && s.quiet.Add(1) >= quietLooks {
-			anyQuiet = true
+		isQuiet := s.owed.Load() > 0 && s.quiet.Add(1) >= quietLooks
+		anyQuiet = anyQuiet || isQuiet
+		s.advised = s.advised && slow
+		// The advice waits for no majority. A slow node may get none, and its last pulse would hold the site meanwhile.
+		if slow && !s.advised && (isQuiet || s.pulses.Load() > 0) {
+			s.advised = true
+			s.send()
 		}
 	}
 	p.running = len(p.streams) > 0
@@ -113,8 +128,7 @@ func (p *pulse) beat() {
 			s.receiptsSeen = receipts
 			s.pulses.Add(1)
 			s.quiet.Store(0)
-			s.due.Store(true)
-			s.wake()
+			s.send()
 		}
 	}
 }

@@ -2,17 +2,21 @@ package api
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func TestOnlyAStreamThatWaitsAtANodeWithAMajorityGetsPulses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var cutOff atomic.Bool
 		var confirmations, pulses atomic.Int32
-		p := &pulse{confirm: func() error {
+		p := &pulse{slow: func() bool { return false }, confirm: func() error {
 			confirmations.Add(1)
 			if cutOff.Load() {
 				return errors.New("no majority")
@@ -55,4 +59,42 @@ func TestOnlyAStreamThatWaitsAtANodeWithAMajorityGetsPulses(t *testing.T) {
 		p.remove(s)
 		time.Sleep(time.Second)
 	})
+}
+
+func TestAWaitingStreamIsToldAtOnceThatItsNodeHasTurnedSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var slow atomic.Bool
+		var pulses atomic.Int32
+		p := &pulse{slow: slow.Load, confirm: func() error {
+			if slow.Load() {
+				return errors.New("no majority")
+			}
+			return nil
+		}}
+		waiting := &pulsed{wake: func() { pulses.Add(1) }}
+		idle := &pulsed{wake: func() { t.Error("an idle stream got a pulse") }}
+		waiting.owed.Add(1)
+		p.add(waiting)
+		p.add(idle)
+		for i, wait := range []time.Duration{quietLooks * lookEvery, lookEvery, time.Minute} {
+			time.Sleep(wait)
+			synctest.Wait()
+			if got, want := pulses.Load(), int32(min(i+1, 2)); got != want {
+				t.Errorf("after %v more the stream has had %d pulses, not %d", wait, got, want)
+			}
+			slow.Store(true)
+		}
+		p.remove(waiting)
+		p.remove(idle)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAnAnswerDoesNotCallANodeSlowThatHasRecoveredSinceTheRequestCame(t *testing.T) {
+	recorder := httptest.NewRecorder()
+	advise(recorder, func() bool { return true })
+	write(&response{ResponseWriter: recorder, advisesAll: func() bool { return false }}, http.StatusOK, "application/json", []byte("{}"))
+	if recorder.Header().Get(wire.SlowHeader) != "" {
+		t.Error("the answer has the old advice")
+	}
 }

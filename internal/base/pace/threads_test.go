@@ -1,0 +1,38 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyAProcessUnderASmallQuotaRunsOnOneThread(t *testing.T) {
+	var threads Threads
+	totals := processorTimes{at: time.Unix(1, 0), idleKnown: true}
+	for _, step := range []struct {
+		what       string
+		starved    bool
+		used, idle float64 // in cores
+		pagesRead  int64
+		one        bool
+	}{
+		{"an idle process", false, 0.01, 7, 0, false},
+		{"one pause", true, 0.01, 7, 0, false},
+		{"a quota", true, 0.15, 7, 0, true},
+		{"a somewhat larger quota", true, 0.6, 7, 0, true},
+		{"a quota that one thread fills", true, 0.9, 7, 0, false},
+		{"a large quota", true, 0.6, 7, 0, false},
+		{"busy neighbours", true, 0.15, 0.1, 0, false},
+		{"threads that wait for pages", true, 0.15, 7, 1, false},
+		{"the quota again", true, 0.15, 7, 0, true},
+		{"its end", false, 0.15, 7, 0, false},
+	} {
+		totals.at = totals.at.Add(time.Second)
+		totals.used += time.Duration(step.used * float64(time.Second))
+		totals.idle += time.Duration(step.idle * float64(time.Second))
+		totals.pagesRead += step.pagesRead
+		threads.look(step.starved, func() processorTimes { return totals })
+		if threads.One() != step.one {
+			t.Errorf("%s: one thread is %v", step.what, threads.One())
+		}
+	}
+}
