@@ -258,20 +258,6 @@ func (u *Uploader) standbyFor(node int) int {
 	return u.route(node, 0).nodes[1]
 }
 
-// openStandby opens one for a site that is AtWork, and then calls done. It does not wait, since the stream must show its token at once.
-func (u *Uploader) openStandby(beside int, done func()) {
-	node := u.standbyFor(beside)
-	if node == NoNode || !u.AtWork {
-		done()
-		return
-	}
-	p := u.idle.place(node)
-	go func() {
-		u.refresh(p, node)
-		done()
-	}()
-}
-
 // nextUpkeep is soon enough to keep a standby alive, and is random so that sites which began together do not dial together.
 func nextUpkeep() time.Time { return time.Now().Add(idleLasts/2 + rand.N(idleLasts*2/5)) }
 

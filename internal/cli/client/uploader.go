@@ -23,8 +23,6 @@ type UploaderOptions struct {
 	Linger time.Duration
 	// NoStandby keeps no connection beside that of the stream, for a program that is short of sockets. A failover then takes a handshake.
 	NoStandby bool
-	// AtWork is for a load that joins a site in the midst of its day, when it has long had its standby.
-	AtWork bool
 	// Log is told when uploads wait for the site's quota, or are set aside. The default is slog's.
 	Log *slog.Logger
 }
@@ -162,7 +160,7 @@ func (u *Uploader) Run(ctx context.Context, connected func()) error {
 			}
 		}
 		if connected != nil {
-			u.openStandby(next.node, connected)
+			connected()
 			connected = nil
 		}
 		u.node = next.node

@@ -50,9 +50,6 @@ type site struct {
 // frugalLinger is how long an idle stream stays open when sockets are short.
 const frugalLinger = 50 * time.Millisecond
 
-// leastRateAtWork is the rate from which a site never rests for so long that it hangs up.
-const leastRateAtWork = 0.04
-
 func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal, standby bool) (*site, error) {
 	s := &site{index: uint32(index), group: g, frugal: frugal, random: l.random("uploads", index)}
 	s.scoring.arrived = make(chan struct{}, 1)
@@ -68,7 +65,6 @@ func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal
 	s.limited = g.limited()
 	s.home = index / l.Parts % c.Nodes()
 	o := client.UploaderOptions{Exchange: l.Exchange, FrameBytes: l.frameBytes(), Path: g.path, Home: s.home, NoStandby: !standby}
-	o.AtWork = g.Online.Down == 0 && g.Rate >= leastRateAtWork
 	if frugal {
 		o.Linger = frugalLinger
 	}
