@@ -32,7 +32,11 @@ func PaceHandshakes(config *tls.Config, atOnce int) *tls.Config {
 			return nil, err
 		}
 		if hungUp(c.Conn) {
-			c.endTurn()
+			// No work was done, so no rest is due. Callers could give up faster than rests pass, and then
+			// the line would grow until every caller had left before its turn.
+			if turns := c.turns.Swap(nil); turns != nil {
+				turns.giveBack()
+			}
 			return nil, errHungUp
 		}
 		c.pacing.Store(turns)
