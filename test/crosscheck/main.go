@@ -141,6 +141,7 @@ func judgeFile(flags *flag.FlagSet) error {
 type run struct {
 	*load.Load
 	keepsake *probe.Keepsake
+	recall   *probe.Recall
 }
 
 // observe records the load for as long as meanwhile takes, settles it, and runs the probes.
@@ -153,7 +154,7 @@ func observe(admin *api.Client, options load.Options, meanwhile func() ([]record
 	if err != nil {
 		return nil, err
 	}
-	r := &run{l, probe.NewKeepsake(ctx, admin)}
+	r := &run{l, probe.NewKeepsake(ctx, admin), probe.NewRecall(ctx, admin)}
 	log.Printf("loading, with seed %d", options.Seed)
 	loading, stop := context.WithCancel(ctx)
 	go func() { l.Record.Faults, err = meanwhile(); stop() }()
@@ -168,6 +169,7 @@ func observe(admin *api.Client, options load.Options, meanwhile func() ([]record
 	log.Print("probing")
 	probe.Run(ctx, admin, l.Record)
 	r.keepsake.Check(ctx, admin, l.Record)
+	r.recall.MoveOn()
 	return r, err
 }
 

@@ -43,6 +43,7 @@ func playSequels(c *cluster.Cluster, l *run, restores int) error {
 		}
 		err := l.Resume(ctx, c.Admin, s, func() error { return c.Relay(ctx) })
 		l.keepsake.Check(ctx, c.Admin, l.Record)
+		l.recall.Check(ctx, c.Admin, l.Record)
 		return err
 	}
 	var err error

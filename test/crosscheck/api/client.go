@@ -41,6 +41,8 @@ type Client struct {
 	http      *http.Client
 	// For is sent as Logitx-For, unless it is empty.
 	For string
+	// Seen is sent as Logitx-Seen, unless it is empty.
+	Seen string
 
 	adminToken string
 }
@@ -99,6 +101,9 @@ func (c *Client) Do(node int, method, path string, body io.Reader, headers ...st
 	}
 	if c.For != "" {
 		request.Header.Set("Logitx-For", c.For)
+	}
+	if c.Seen != "" {
+		request.Header.Set("Logitx-Seen", c.Seen)
 	}
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
