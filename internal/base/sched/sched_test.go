@@ -109,6 +109,46 @@ func TestShares(t *testing.T) {
 	}
 }
 
+func TestAFloodOfReadsDelaysAnotherTokenLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, c := simulate(false, false)
+		var flood sync.WaitGroup
+		for range 1000 {
+			flood.Go(func() { c.finish(take(s, Reads, Caller{ID: 1}), time.Millisecond) })
+		}
+		for range 20 {
+			synctest.Wait()
+			began := time.Now()
+			c.finish(take(s, Reads, Caller{ID: 2}), time.Millisecond)
+			if took := time.Since(began); took > 3*time.Millisecond {
+				t.Errorf("another token's read took %v", took)
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+		flood.Wait()
+		time.Sleep(2 * tick)
+	})
+}
+
+func TestANodeWithLateReceiptsAndNoTimeInspectsSeldomButNeverStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const look = 2 * time.Millisecond
+		s, c := simulate(true, true)
+		var worked time.Duration
+		for began := time.Now(); time.Since(began) < time.Minute; worked += look {
+			asked := time.Now()
+			c.finish(take(s, Checks, Caller{}), look)
+			if took := time.Since(asked); took > time.Second {
+				t.Fatalf("one look took %v", took)
+			}
+		}
+		if worked < time.Minute*4/100 || worked > time.Minute*6/100 {
+			t.Errorf("it inspected for %v of a minute", worked)
+		}
+		time.Sleep(2 * tick)
+	})
+}
+
 func TestReadsThatWaitForADiskHoldUpNoOthersUntilThereAreTooMany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, c := simulate(false, false)

@@ -39,6 +39,8 @@ type Options struct {
 	Changes []Change
 	// WholeLists makes readers fetch every list whole, instead of what has changed since the one that they have.
 	WholeLists bool
+	// WithheldLists has a reader and a site also read lists with their own tokens alone. It needs level 1.
+	WithheldLists bool
 	// EarlierNodes is as in history.Recorder.
 	EarlierNodes bool
 }
@@ -138,6 +140,11 @@ func (l *Load) Run(ctx context.Context, faults func(ctx context.Context, start t
 	for node := range l.admin.Nodes() {
 		clients.Go(func() { l.auditor.probe(playing, node, 50*time.Millisecond, l.auditor.readAt) })
 		clients.Go(func() { l.auditor.probe(playing, node, 250*time.Millisecond, l.auditor.resendAt) })
+	}
+	if l.WithheldLists {
+		for _, participant := range []*client.Client{l.auditor.client, l.sites[1%len(l.sites)].client} { // the first may be withdrawn
+			clients.Go(func() { l.auditor.watchWithheld(playing, participant.Credentials()) })
+		}
 	}
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()

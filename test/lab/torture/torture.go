@@ -101,7 +101,10 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 	heldUp := watchOwnDelays(ctx)
 	var keepErr error
 	_, err := bench.Run(ctx, schedule.Workload, bench.Options{
-		Load:      load.Options{Exchange: loadExchange, WithdrawAt: schedule.WithdrawAt, MuteAt: schedule.MuteAt, Changes: schedule.Changes},
+		Load: load.Options{
+			Exchange: loadExchange, WithdrawAt: schedule.WithdrawAt, MuteAt: schedule.MuteAt, Changes: schedule.Changes,
+			WithheldLists: options.MaxGap == 0, // a run that is timed keeps the load with which its seed was found
+		},
 		Configure: p.configure, Faults: p.faults,
 		Finally: func(c *cluster.Cluster, result *bench.Result) {
 			if result != nil {
