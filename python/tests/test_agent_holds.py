@@ -340,14 +340,18 @@ def test_holds_follow_a_small_model_and_never_keep_a_bad_round_unawares(
                 kept, teachers = kind, hospitals
 
 
-@known_bug("L-48: the support does not say which clinics are skilled", symptom="poor labels taken")
+@known_bug("L-48: the support does not say which clinics are skilled", symptom=r"^the model has lost 0\.0[5-8] of")
 def test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill(cluster: Cluster, tmp_path: Path) -> None:
-    network = Network(cluster, tmp_path, validated=True)
-    without_cases(network, "own.json")
-    network.teach(CLINICS[:4])
-    network.once()
+    """The one that keeps its skill has always been the poorest."""
+    network = student_of(cluster, tmp_path)
+    network.teach(CLINICS[1:4])
+    network.teach(CLINICS[:1], confusion=1.2)
+    turn_with_a_cut(tmp_path)
+    before = network.aurocs()
     network.teach(CLINICS[1:4], confusion=1000)
-    assert "holds back" in network.once(), "poor labels taken"
+    turn_with_a_cut(tmp_path)
+    loss = (before - network.aurocs()).max()
+    assert loss < 0.01, f"the model has lost {loss:.2f} of AUROC"
 
 
 def test_a_commands_model_can_be_rolled_back(cluster: Cluster, tmp_path: Path) -> None:
@@ -458,13 +462,15 @@ def test_a_model_that_was_learnt_from_misread_items_is_not_held(
 
 def holds_of(folder: Path, *rounds: tuple[int, Any]) -> list[bool]:
     """Each round has a number of hospitals, and their calibrated logits for one class."""
-    notes: dict[str, Any] = {}
-    holds = []
+    notes: dict[str, Any] = {"taught": {}}
+    holds, borne_out = [], None
     for hospitals, logits in rounds:
         with closing(RoundLabels(logitx.Exchange("x", ("a",), 1, len(logits)), [0], folder)) as labels:
             labels.add(0, 1, (1 / (1 + np.exp(-logits))).astype("f"))
-            teaching = Teaching(labels, np.array([[[hospitals, hospitals, 0]]]), is_calibrated=True, kept=folder)
-            holds.append(bool(teaching.verdict(notes.get("taught", {}), "a").hold))
+            support = np.array([[[hospitals, hospitals, 0]]])
+            teaching = Teaching(labels, support, is_calibrated=True, kept=folder, borne_out=borne_out)
+            holds.append(bool(teaching.verdict(notes["taught"], "a").hold))
+            borne_out = teaching.borne_out(notes["taught"])
             if not holds[-1]:
                 labels.save(file_of_labels(folder, labels.digest))
                 notes = teaching.notes(notes, np.array([True]), np.array([True]))
@@ -477,7 +483,6 @@ def good_and_poor_logits() -> list[Any]:
     return [skill * (skill * (truth - 0.5) + rng.normal(size=truth.shape)) + np.log(3 / 7) for skill in (3, 1.5)]
 
 
-@known_bug("AGENT-62: one round that fails to bear out the kept labels resets the mark", symptom="the hold has leaked")
 def test_a_hold_against_poor_teachers_outlasts_a_fall_of_their_mean(tmp_path: Path) -> None:
     good, poor = good_and_poor_logits()
     _, began, lasted = holds_of(tmp_path, (4, good), (4, poor), (4, poor - 1))
@@ -485,7 +490,43 @@ def test_a_hold_against_poor_teachers_outlasts_a_fall_of_their_mean(tmp_path: Pa
     assert lasted, "the hold has leaked"
 
 
+@pytest.mark.parametrize("has_cases", [False, True])
+def test_a_hold_outlasts_poor_hospitals_that_retrain(cluster: Cluster, tmp_path: Path, has_cases: bool) -> None:
+    network = Network(cluster, tmp_path, validated=True) if has_cases else student_of(cluster, tmp_path)
+    network.teach(HOSPITALS)
+    turn_with_a_cut(tmp_path)
+    for shift in (0, 0, 2):  # only by their second models do they all count as skilled
+        network.teach(HOSPITALS, confusion=2, fault=lambda logits: logits - shift)  # noqa: B023
+        turn_with_a_cut(tmp_path)
+        assert network.aurocs()[1:].min() > 0.95, shift
+
+
+@pytest.mark.parametrize("gain", [-0.2, 0.2])
+def test_labels_that_were_borne_out_still_go_if_they_prove_inverted_or_overconfident(
+    tmp_path: Path, gain: float
+) -> None:
+    kept, poor = good_and_poor_logits()
+    assert holds_of(tmp_path, (4, kept), (4, poor), (4, gain * kept)) == [False, True, False]
+
+
+def test_fewer_teachers_bear_out_nothing_for_later_rounds(tmp_path: Path) -> None:
+    kept, poor = good_and_poor_logits()
+    assert holds_of(tmp_path, (4, kept), (1, poor), (4, poor - 1)) == [False, True, False]
+
+
+@known_bug("L-15: flatter labels with a lower mean look like those of a mended fault", symptom="poor labels taken")
+def test_a_hold_begins_though_the_poor_teachers_mean_is_low_at_once(tmp_path: Path) -> None:
+    good, poor = good_and_poor_logits()
+    assert holds_of(tmp_path, (4, good), (4, poor - 1))[-1], "poor labels taken"
+
+
 @known_bug("AGENT-64: labels of far fewer teachers dispute nothing", symptom="the bad round is held")
 def test_a_bad_round_goes_though_its_culprits_joined_with_it(tmp_path: Path) -> None:
     good, _ = good_and_poor_logits()
     assert not holds_of(tmp_path, (2, good), (5, -good), (2, good))[-1], "the bad round is held"
+
+
+def test_what_further_hospitals_mended_stays_when_they_leave(tmp_path: Path) -> None:
+    """These are the rounds of the test above, for the class that is its opposite."""
+    good, _ = good_and_poor_logits()
+    assert holds_of(tmp_path, (2, -good), (5, good), (2, -good)) == [False, False, True]

@@ -72,6 +72,7 @@ class Holds:
             "is_unguarded": is_unguarded,
             "uncounted_since": self._uncounted_since,
             "inherited_marks": self._inherited_marks,
+            "borne_out": self._teaching.borne_out(self._taught),
             "measured_since": None if is_unguarded else self._measured_since,
             "doubtful_classes": list(compress(self._classes, self._in_doubt & ~taken)),
             "contradicted_classes": list(compress(self._classes, self._contradicted & ~taken)),

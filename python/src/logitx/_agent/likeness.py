@@ -72,6 +72,12 @@ class Likeness(NamedTuple):
         return is_shifted or self.covariance / self.variance + _ERRORS * slope_error < self.kept_skill
 
     @property
+    def was_overconfident(self) -> bool:
+        """Whether the kept labels are little more than these, made steeper."""
+        is_steeper = _LEAST_SLOPE * self.covariance > self.variance
+        return is_steeper and self.covariance**2 >= _MOST_EXPLAINED * self.variance * self.kept_variance
+
+    @property
     def bears_out(self) -> bool:
         """Whether the kept labels look like these calibrated ones with knowledge added, and not a fault.
 
@@ -79,8 +85,7 @@ class Likeness(NamedTuple):
         """
         if self.concordance > _NEARLY_THE_SAME:
             return True
-        is_steeper = _LEAST_SLOPE * self.covariance > self.variance
-        if is_steeper and self.covariance**2 >= _MOST_EXPLAINED * self.variance * self.kept_variance:
+        if self.was_overconfident:
             return False
         error = _ERRORS * math.sqrt(max(0, self.kept_variance + self.variance - 2 * self.covariance) / self.items)
         # Noise lowers the slope of a common class, but shows in a rare one only by raising its mean.

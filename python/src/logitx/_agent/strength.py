@@ -308,11 +308,13 @@ class Teaching:
         withdrawn: Sequence[Withdrawn] = (),
         shards_wanted: int = 0,
         kept: Path | None = None,
+        borne_out: Mapping[str, str] | None = None,
     ) -> None:
         """`support` is None if the cluster has not given it. `shards_wanted` includes those whose items are missing.
 
-        The labels of earlier rounds are in the folder `kept`.
+        The labels of earlier rounds are in the folder `kept`. `borne_out` is what that method gave in the last round.
         """
+        self._borne_out = borne_out or {}
         self._kept = kept
         self.sample: Sample | None = None
         self._compared: dict[str, dict[str, Likeness]] = {}
@@ -349,11 +351,28 @@ class Teaching:
             self._withdrawn[name],
             self._muted[name],
             shards_wanted=self._shards_wanted,
-            may_be_mended=not (last and last.bears_out) or _is_on_probation(noted),
+            may_be_mended=not self._bears_out(noted, name) or _is_on_probation(noted),
             contradicts=bool(last and last.contradicts),
             is_as_telling=bool(last and last.is_as_telling),
             is_seconded=bool(disputed and disputed.agrees),
         )
+
+    def borne_out(self, taught: Taught) -> dict[str, str]:
+        """By class, the digest of the labels that taught it, if as many teachers' flatter ones have borne them out."""
+        found = {}
+        for name in taught.keys() & self._classes:
+            noted, before, now = taught[name], self._standing(taught, name), self._strengths.get(name)
+            is_flatter = before and now and now.is_far_flatter(before) and not now.shortfall(before, self._shards_wanted)
+            if self._borne_out.get(name) == noted["labels"] or (is_flatter and self._bears_out(noted, name)):
+                found[name] = noted["labels"]
+        return found
+
+    def _bears_out(self, noted: Mapping[str, Any], name: str) -> bool:
+        """Once is enough, until a plain fault shows. Of many rounds of poor labels, one would fail by chance."""
+        if not (last := self._likeness(noted.get("labels"), name)):
+            return False
+        shows_fault = last.contradicts or last.was_overconfident
+        return last.bears_out or (self._borne_out.get(name) == noted["labels"] and not shows_fault)
 
     def _likeness(self, digest: str | None, name: str) -> Likeness | None:
         if not digest or not self._kept:

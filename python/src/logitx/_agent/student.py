@@ -38,7 +38,14 @@ ShardTable = Callable[[Outputs, int], Table | None]
 """Gives a network's outputs for a shard, or None after it has reported why it cannot."""
 
 _SHARDS_AT_ONCE = 64
-_FACTS_OF_A_HOLD = "measured_since", "uncounted_since", "inherited_marks", "doubtful_classes", "contradicted_classes"
+_FACTS_OF_A_HOLD = (
+    "measured_since",
+    "uncounted_since",
+    "inherited_marks",
+    "borne_out",
+    "doubtful_classes",
+    "contradicted_classes",
+)
 
 
 @contextmanager
@@ -72,6 +79,7 @@ def read_labels(context: Context, shards: Sequence[int], *, skilled_only: bool) 
             withdrawn=withdrawn_from(counts, record.labels_withdrawals, x.classes),
             shards_wanted=context.shards_wanted,
             kept=context.settings.labels_folder,
+            borne_out=record.lesson.get("borne_out"),
         )
 
 
