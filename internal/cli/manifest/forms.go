@@ -34,6 +34,21 @@ type recordForm struct {
 
 // writeForms brings the list up to date with these parts.
 func writeForms(ctx context.Context, root string, parts []line) error {
+	content, err := listForms(ctx, root, parts)
+	if err != nil {
+		return err
+	}
+	if content != nil {
+		return os.WriteFile(filepath.Join(root, formsName), content, 0o644)
+	}
+	if err := os.Remove(filepath.Join(root, formsName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// listForms gives the content of the list, or nil if the set needs none.
+func listForms(ctx context.Context, root string, parts []line) ([]byte, error) {
 	byPart := make([][]recordForm, len(parts))
 	err := inParallel(ctx, len(parts), func(i int) error {
 		files, err := read(root, parts[i])
@@ -45,31 +60,16 @@ func writeForms(ctx context.Context, root string, parts []line) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var forms []recordForm
 	for _, form := range slices.Concat(byPart...) {
 		forms = withForm(forms, form)
 	}
 	if len(forms) < 2 {
-		if err := os.Remove(filepath.Join(root, formsName)); hasForms(root) {
-			return err
-		}
-		return nil
+		return nil, nil
 	}
-	content, err := json.Marshal(forms)
-	if err != nil {
-		return err
-	}
-	if saved, _ := os.ReadFile(filepath.Join(root, formsName)); slices.Equal(saved, content) {
-		return nil // the folder may be read-only
-	}
-	return os.WriteFile(filepath.Join(root, formsName), content, 0o644)
-}
-
-func hasForms(root string) bool {
-	_, err := os.Stat(filepath.Join(root, formsName))
-	return !errors.Is(err, fs.ErrNotExist)
+	return json.Marshal(forms)
 }
 
 func withForm(forms []recordForm, form recordForm) []recordForm {

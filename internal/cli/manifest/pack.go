@@ -48,30 +48,20 @@ func Pack(ctx context.Context, root, out string) (Packed, error) {
 		if err := refuseLabels(root, files); err != nil { // an earlier release may have written the manifest
 			return err
 		}
-		size, err := packListing(root, out, parts[i], files)
+		size, err := packListing(root, out, parts[i], files, nil)
 		total.Add(size)
 		return err
 	})
 	if err != nil {
 		return Packed{}, err
 	}
-	size, err := packIndex(ctx, root, out, top, parts[:shards])
-	return Packed{Archives: len(parts) + 1, Bytes: total.Load() + size}, err
-}
-
-// packIndex adds the list of records' forms, which the manifest of an earlier release lacks.
-func packIndex(ctx context.Context, root, out string, top line, parts []line) (size int64, err error) {
-	if err := writeForms(ctx, root, parts); err != nil {
-		return 0, err
-	}
-	if !hasForms(root) {
-		return packListing(root, out, top, nil)
-	}
-	forms, err := hash(root, formsName)
+	// The manifest of an earlier release lacks this list, and root may be read-only.
+	forms, err := listForms(ctx, root, parts[:shards])
 	if err != nil {
-		return 0, err
+		return Packed{}, err
 	}
-	return packListing(root, out, top, []line{forms})
+	size, err := packListing(root, out, top, nil, forms)
+	return Packed{Archives: len(parts) + 1, Bytes: total.Load() + size}, err
 }
 
 // partsOf gives the parts of the shards, followed by those of the validation sets.
@@ -97,14 +87,14 @@ func partsOf(root string, top line) (parts []line, shards int, err error) {
 
 // packListing writes one archive, unless it is already there, and gives its size. An archive's comment is the digest
 // of its listing, which is how one from another manifest is told apart.
-func packListing(root, out string, listing line, files []line) (size int64, err error) {
+func packListing(root, out string, listing line, files []line, forms []byte) (size int64, err error) {
 	name := strings.TrimSuffix(path.Base(listing.path), ".sha256") + ".zip"
 	archive := filepath.Join(out, name)
-	if !isPacked(archive, listing, files) {
+	if !isPacked(archive, listing, len(files) > 0 || forms != nil) {
 		// A web server must never hand out half of an archive.
 		unfinished := filepath.Join(out, "."+name)
 		defer os.Remove(unfinished)
-		if err := writeArchive(root, unfinished, listing, files); err != nil {
+		if err := writeArchive(root, unfinished, listing, files, forms); err != nil {
 			return 0, err
 		}
 		if err := os.Rename(unfinished, archive); err != nil {
@@ -119,16 +109,16 @@ func packListing(root, out string, listing line, files []line) (size int64, err 
 }
 
 // isPacked is false for an archive that is missing or cannot be read, or that has only the listing and should have more.
-func isPacked(archive string, listing line, files []line) bool {
+func isPacked(archive string, listing line, hasMore bool) bool {
 	r, err := zip.OpenReader(archive)
 	if err != nil {
 		return false
 	}
 	defer r.Close()
-	return r.Comment == listing.digest.String() && (len(files) == 0 || len(r.File) > 1)
+	return r.Comment == listing.digest.String() && (!hasMore || len(r.File) > 1)
 }
 
-func writeArchive(root, name string, listing line, files []line) (err error) {
+func writeArchive(root, name string, listing line, files []line, forms []byte) (err error) {
 	f, err := os.Create(name)
 	if err != nil {
 		return err
@@ -143,6 +133,15 @@ func writeArchive(root, name string, listing line, files []line) (err error) {
 		}
 		added[file.path] = true
 		if err := addFile(w, root, file); err != nil {
+			return err
+		}
+	}
+	if forms != nil {
+		member, err := w.Create(formsName)
+		if err != nil {
+			return err
+		}
+		if _, err := member.Write(forms); err != nil {
 			return err
 		}
 	}

@@ -86,3 +86,27 @@ func TestPackingNoticesAChangedItemAndReplacesAnotherManifestsArchives(t *testin
 		}
 	}
 }
+
+func TestPackingWritesNothingIntoTheReferenceFolder(t *testing.T) {
+	root, out := folder(t, "a.dat", "b.dat"), t.TempDir()
+	for name, text := range map[string]string{"a.hea": "a 1 100\na.dat 16\n", "b.hea": "b 1 200\nb.dat 16\n"} {
+		if err := os.WriteFile(filepath.Join(root, name), []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := Build(t.Context(), root, []string{"a.hea", "b.hea"}, 1); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Remove(filepath.Join(root, formsName)); err != nil { // as in a manifest of release 0.2
+		t.Fatal(err)
+	}
+	if _, err := Pack(t.Context(), root, out); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(filepath.Join(root, formsName)); err == nil {
+		t.Errorf("packing wrote %s, and the folder may be read-only", formsName)
+	}
+	if got := members(t, filepath.Join(out, "index.zip")); !slices.Equal(got, []string{indexName, formsName}) {
+		t.Errorf("index.zip has %q", got)
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func put(t *testing.T, root, name, content string) {
@@ -131,5 +133,37 @@ func TestItemsMayNotCarryTheirValidationLabels(t *testing.T) {
 		if (byLabels != nil) != c.byLabels || (byName != nil) != c.byName {
 			t.Errorf("%+v: with the labels, %v; without, %v", c, byLabels, byName)
 		}
+	}
+}
+
+// checkDICOMs checks a set of 40 files, of which the first 20 are positive and have this description.
+func checkDICOMs(t *testing.T, description string) error {
+	root, items, secret := t.TempDir(), make([]string, 40), make([]byte, 40)
+	for i := range items {
+		items[i] = fmt.Sprintf("%02d.dcm", i)
+		own := "CHEST"
+		if i < 20 {
+			own, secret[i] = description, 1
+		}
+		put(t, root, items[i], fmt.Sprintf("%sDICM\x08\x00\x30\x10LO\x10\x00%-16s\xe0\x7f\x10\x00%d", make([]byte, 128), own, i))
+	}
+	if _, err := BuildValidation(root, "spring", items); err != nil {
+		t.Fatal(err)
+	}
+	return CheckUnlabelled(root, "spring", []string{"nodule"}, secret)
+}
+
+func TestDICOMTagsMayNotCarryValidationLabels(t *testing.T) {
+	if err := checkDICOMs(t, "CHEST MASS"); err == nil || !strings.Contains(err.Error(), `"mass"`) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheOrderOfItemsMayNotCarryValidationLabels(t *testing.T) {
+	if knownbug.Expect(t, "FILE-43", "sorted by its labels is accepted") {
+		return
+	}
+	if checkDICOMs(t, "CHEST") == nil {
+		t.Error("a set that is sorted by its labels is accepted")
 	}
 }

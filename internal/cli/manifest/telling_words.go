@@ -1,9 +1,12 @@
 package manifest
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"math"
+	"os"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -20,11 +23,15 @@ const (
 	tellingGap = 0.9
 	// shortestTellingName leaves out the names of classes that a hash in a path can spell, such as AF.
 	shortestTellingName = 4
+
+	dicomMarkAt  = 128
+	mostTagBytes = 64 << 10
+	pixelsTag    = "\xe0\x7f\x10\x00"
 )
 
 var wordOrNumber = regexp.MustCompile(`\pL+|\pN+`)
 
-// CheckUnlabelled refuses a validation set whose labels can be read from its items' paths, comments or notes.
+// CheckUnlabelled refuses a validation set whose labels can be read from its items' paths, comments, tags or notes.
 // secret has the labels, class by class. If it is nil, only the names of the classes are looked for.
 func CheckUnlabelled(root, set string, classes []string, secret []byte) error {
 	file, err := hash(root, validationName(set))
@@ -45,7 +52,7 @@ func CheckUnlabelled(root, set string, classes []string, secret []byte) error {
 		for class, name := range classes {
 			if secret == nil && len(word) >= shortestTellingName && strings.EqualFold(word, name) ||
 				secret != nil && divides(with, secret[class*len(items):][:len(items)]) {
-				return fmt.Errorf("every site could read the validation labels of %s from the word %.40q in the items' paths, comments or notes, as in %q\n"+
+				return fmt.Errorf("every site could read the validation labels of %s from the word %.40q in the items' paths, comments, tags or notes, as in %q\n"+
 					"Next: take such words out, and list the items again; if sites may have them already, use other items", name, word, items[with[0]])
 			}
 		}
@@ -53,14 +60,14 @@ func CheckUnlabelled(root, set string, classes []string, secret []byte) error {
 	return nil
 }
 
-// wordsOf gives the numbers of the items that have each word in a path, in a line that begins with "#", or in a further file of text.
+// wordsOf gives the numbers of the items that have each word in a path, in DICOM tags, in a line that begins with "#", or in a further file of text.
 func wordsOf(root string, part []line) map[string][]int {
 	itemsWith, item := map[string][]int{}, -1
 	for _, file := range part {
 		if !file.further {
 			item++
 		}
-		text := []string{file.path}
+		text := []string{file.path, dicomTags(filepath.Join(root, file.path))}
 		isNote := file.further && !slices.Contains([]string{".csv", ".hea"}, strings.ToLower(path.Ext(file.path)))
 		for l := range strings.Lines(labels.FirstText(filepath.Join(root, file.path))) {
 			if isNote || strings.HasPrefix(strings.TrimSpace(l), "#") {
@@ -74,6 +81,22 @@ func wordsOf(root string, part []line) map[string][]int {
 		}
 	}
 	return itemsWith
+}
+
+// dicomTags gives the bytes before a DICOM file's pixels, among which the tags' values stand as plain text.
+// It gives nothing for any other file.
+func dicomTags(name string) string {
+	f, err := os.Open(name)
+	if err != nil {
+		return ""
+	}
+	defer f.Close()
+	head, _ := io.ReadAll(io.LimitReader(f, mostTagBytes))
+	if !bytes.HasPrefix(head[min(dicomMarkAt, len(head)):], []byte("DICM")) {
+		return ""
+	}
+	tags, _, _ := strings.Cut(string(head), pixelsTag)
+	return tags
 }
 
 // divides says whether some items are nearly just the positive ones of a class, or the negative ones.
