@@ -10,6 +10,7 @@ import pytest
 from steps import drain, submit
 
 import logitx
+from lab.cluster import Cluster
 from logitx._values import Layout
 
 LOGITS = np.arange(8.0).reshape(4, 2) - 4
@@ -49,3 +50,12 @@ def test_the_programs_own_random_numbers_are_left_alone(file: Path) -> None:
         submit(site, 1, [0])
         drain(site)
     assert random.getstate() == before
+
+
+@pytest.mark.parametrize("classes", [{"c0": 1, "c1": 0}, {"c0": "2", "c1": "1"}, {"c0", "c1"}])
+def test_classes_with_no_order_or_another_are_refused(cluster: Cluster, tmp_path: Path, classes: Any) -> None:
+    in_order: Any = {"c1": 0, "c0": 1}
+    with logitx.Site(cluster.enrol(cluster.exchange(), tmp_path / "site.json")) as site:
+        site.new_model(1, classes=in_order)
+        with pytest.raises(logitx.BadInputError, match="in the order of the model's outputs"):
+            site.new_model(1, classes=classes)

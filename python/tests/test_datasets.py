@@ -159,3 +159,10 @@ def test_a_dataset_that_was_rounded_offline_is_made_again_after_an_exact_one(
         upload(file, 3, [1])
         for dataset in (first, reader.dataset()):
             assert reader.dataset(versions=dataset.versions).digest == dataset.digest
+
+
+def test_a_loop_over_too_few_items_does_not_end_in_silence() -> None:
+    rows, labels = np.arange(3), np.zeros((3, 1), np.float32)
+    assert [item for item, _ in logitx.Dataset(rows, labels, "abc")] == ["a", "b", "c"]
+    with pytest.raises(IndexError):
+        list(logitx.Dataset(rows, labels, "ab"))

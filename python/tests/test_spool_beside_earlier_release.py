@@ -13,6 +13,7 @@ from steps import drain, outcomes, submit
 import logitx
 from lab import releases
 from lab.cluster import Link
+from lab.known_bug import known_bug
 
 OBEY = """
 import shutil, sys
@@ -27,6 +28,8 @@ for line in sys.stdin:
                 site = logitx.Site(file)
             case "close":
                 site.close()
+            case "quiet":  # from now on its sender cannot use the spool
+                site._spool.database._lock.acquire()
             case "copy":
                 shutil.copytree(f"{file}.spool", f"{file}.copy")
             case shard:
@@ -105,3 +108,21 @@ def test_an_open_site_writes_nothing_to_a_spool_that_has_replaced_its_own(file: 
             other.new_model(1)
             with pytest.raises(logitx.SpoolError, match="was replaced"):
                 submit(site, 1, [0], model)
+
+
+@known_bug("LIB-26: a hidden program with no lock looks like a killed one", symptom=r"^the uploads for \[[\d, ]+\] are lost")
+def test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool(
+    file: Path, link: Link, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("logitx._locks.is_seen_open", lambda _: False)  # as from another container
+    link.do("down")
+    with program_of("0.2", file) as earlier, logitx.Site(file) as site:
+        model = submit(site, 1, [0])
+        with site._spool.database._lock:  # the sender is not to come between these steps
+            earlier.do("open", 1, "quiet", "copy")
+            submit(site, 1, [2], model)
+            earlier.do(3)
+            earlier.kill()
+        link.do("up")
+        lost = sorted({0, 1, 2, 3} - {shard for shard, _ in outcomes(drain(site))})
+        assert not lost, f"the uploads for {lost} are lost"
