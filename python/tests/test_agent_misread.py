@@ -17,6 +17,7 @@ from test_agent_triage import teach, triage
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx._agent import cases, export, items, models, records, scales
 from logitx._agent.outputs import Table
 from logitx._agent.problems import ProblemError, UnreadableError
@@ -353,3 +354,31 @@ def test_a_probability_that_rounding_has_put_outside_its_range_is_uploaded(clust
     assert clinic.version(0).probabilities[:3, 2] == pytest.approx([0.02, 1, 0], abs=2e-3)
     clinic.edit("triage.py", "1.0000001", "1.5")
     assert "to 1.5, so they are not probabilities" in clinic.once(ok=False)
+
+
+@known_bug("FILE-80: a large finding looks like other units", symptom="^6 of the 6 sick cases are left out")
+def test_a_finding_that_is_a_large_signal_is_learnt_from(tmp_path: Path) -> None:
+    file = files.write_network(tmp_path / "backbone.onnx", (32,), ("Flatten", [], {}))
+    rows = np.random.default_rng(0).normal(size=(50, 32)).astype(np.float32)
+    rows[:6] *= 20
+    paths = [tmp_path / f"{n}.npy" for n in range(50)]
+    for path, row in zip(paths, rows, strict=True):
+        np.save(path, row)
+    files.write_cases(tmp_path / "cases.csv", paths, ["a"], (np.arange(50)[:, None] < 6).astype(int))
+    listed = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("a",), 1, 1), print)
+    backbone = models.load(ModelSettings(tmp_path, file, None), Preprocess(), 1)
+    left_out = scales.without_odd_cases(Table(rows, {}), listed, backbone).unreadable
+    assert not left_out, f"{len(left_out)} of the 6 sick cases are left out"
+
+
+def test_a_backbone_that_takes_any_size_is_not_given_two_resolutions(tmp_path: Path) -> None:
+    def image(side: int) -> list[Path]:
+        Image.fromarray(np.random.default_rng(0).integers(256, size=(8, 8), dtype=np.uint8)).resize((side, side)).save(
+            path := tmp_path / f"{side}.png"
+        )
+        return [path]
+
+    items.check_scale(image(32), image(40), lambda _: Preprocess())
+    items.check_scale(image(32), image(256), lambda _: Preprocess(size=(32, 32)))
+    with pytest.raises(ProblemError, match=r"256.png is 256 pixels across.* set size"):
+        items.check_scale(image(32), image(256), lambda _: Preprocess(channels_last=True))

@@ -14,6 +14,7 @@ from test_agent_items import STORED, shown, table
 from test_agent_misread import SIGNAL, write_record
 
 from lab import files
+from lab.known_bug import known_bug
 from logitx._agent import items, models, records, settings
 from logitx._agent.problems import ProblemError, UnreadableError
 from logitx._agent.settings import ModelSettings, Preprocess
@@ -196,6 +197,64 @@ def test_a_cut_jpeg_is_refused_though_it_has_its_end_marker(tmp_path: Path, name
     assert load(whole).shape[1:] == (128, 128)
     with pytest.raises(UnreadableError, match="cut short"):
         load(whole[: len(whole) * 45 // 100] + b"\xff\xd9")
+
+
+@pytest.mark.parametrize("options", [{}, {"progressive": True}, {"restart_marker_rows": 1}])
+def test_a_jpeg_is_refused_wherever_it_is_cut(tmp_path: Path, options: dict[str, Any]) -> None:
+    """Each row has one block, so each cut is in the last block of a row."""
+    pixels = np.random.default_rng(0).integers(256, size=(256, 8))
+    pixels[-16:] = 128
+    path = saved(tmp_path / "a.jpg", pixels, np.uint8, **options)
+    items.load(path, Preprocess())
+    whole = path.read_bytes()
+    for end in range(whole.rindex(b"\xff\xda") + 20, len(whole) - 60):
+        path.write_bytes(whole[:end] + b"\xff\xd9")
+        with pytest.raises(UnreadableError, match="cut short"):
+            items.load(path, Preprocess())
+
+
+@pytest.mark.parametrize("bits", [8, 12, 16])
+def test_a_cut_lossless_jpeg_is_refused(tmp_path: Path, bits: int) -> None:
+    pixels = np.random.default_rng(0).integers(2**bits, size=(64, 64)).astype(np.uint8 if bits == 8 else np.uint16)
+    pixels[-8:] = 2 ** (bits - 1)
+    path, whole = tmp_path / "a.dcm", bytes(imagecodecs.jpeg8_encode(pixels, lossless=True, bitspersample=bits))
+
+    def load(stream: bytes) -> Any:
+        tags: Any = {"BitsAllocated": 8 * pixels.itemsize, "BitsStored": bits, "HighBit": bits - 1}
+        dataset = pydicom.dcmread(files.write_dicom(path, pixels / 2**bits, **tags))
+        dataset.file_meta.TransferSyntaxUID = pydicom.uid.JPEGLosslessSV1
+        dataset.PixelData = pydicom.encaps.encapsulate([stream], fragments_per_frame=2)
+        dataset["PixelData"].VR = "OB"
+        dataset.save_as(path)
+        return items.load(path, Preprocess())
+
+    load(whole)
+    with pytest.raises(UnreadableError, match="cut short"):
+        load(whole[: len(whole) // 2] + b"\xff\xd9")
+
+
+def assert_is_right_or_refused(path: Path, grey: Any, **steps: Any) -> None:
+    with suppress(UnreadableError):
+        error = np.abs(items.load(path, Preprocess(**steps))[0] - grey).max()
+        assert error < 0.003, f"it is off by {error:.2f}"
+
+
+@known_bug("L-46: beside images of 16 bits, one of 15 looks like a dark one", symptom="^it is off by 0.45")
+def test_15_bits_are_not_misread_beside_16(tmp_path: Path) -> None:
+    saved(tmp_path / "16.png", GREY * 65535)
+    assert_is_right_or_refused(saved(tmp_path / "15.png", 0.9 * GREY * 32767), 0.9 * GREY)
+
+
+@known_bug("FILE-44: such a negative looks like a scan of paper", symptom="^it is off by 0.75")
+def test_a_negative_of_14_bits_with_a_black_marker_is_not_misread(tmp_path: Path) -> None:
+    values = 65535 - (1 - GREY) * 16383
+    values[0, :3] = 0
+    assert_is_right_or_refused(saved(tmp_path / "a.png", values), GREY)
+
+
+@known_bug("L-17: a dark image of 14 bits has the values of a bright one of 12", symptom="^it is off by 0.60")
+def test_a_dark_image_of_14_bits_is_not_read_as_one_of_12(tmp_path: Path) -> None:
+    assert_is_right_or_refused(saved(tmp_path / "a.png", 0.2 * GREY * 16383), 0.2 * GREY, bits=(12, 14))
 
 
 def test_a_colour_negative_of_12_bits_is_refused(tmp_path: Path) -> None:

@@ -100,3 +100,17 @@ def test_an_output_that_denies_a_class_does_not_pass_for_it(tmp_path: Path, deni
     take(["other", "No Finding"], "", "nofinding")
     with pytest.raises(ProblemError, match="the settings take that for nodule"):
         take([denial, "nodule+"], "nodule", "")
+
+
+def test_a_step_that_a_later_file_leaves_out_is_not_applied(cluster: Cluster, tmp_path: Path) -> None:
+    """No file states the scale, so that is the site's own."""
+    clinic = make_clinic(cluster, tmp_path)
+    clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "a.onnx"\ngives = "logits"')
+    clinic.edit("site.toml", "[model]", "[preprocess]\nscale = 2\nmean = 0.5\n[model]")
+    load(tmp_path, {"preprocess": {"size": 4, "mean": 0.5}}, Preprocess(mean=(0.5,)))
+    clinic.once()
+    load(tmp_path, {"preprocess": {"size": 4}}, Preprocess())
+    assert "no longer states mean" in agents.command(tmp_path, "check", ok=False)
+    assert "no longer states mean" in clinic.once(ok=False)
+    clinic.edit("site.toml", "mean = 0.5", "")
+    clinic.once()

@@ -250,6 +250,7 @@ class Context:
             self._network = models.load(settings.model, settings.preprocess, self.top.threads, self.on_wait)
         if isinstance(network := self._network, models.Onnx):
             stated.check_names(network.metadata, settings.model, self.exchange.classes, self.record.stated_classes)
+            stated.check_dropped_steps(network.metadata, settings.model, settings.preprocess, self.record.stated_steps)
             if network.lost_gpu:
                 self.warn(f"No GPU could be started, so {settings.model.file} runs on the processor. {devices.ADVICE}")
         return network

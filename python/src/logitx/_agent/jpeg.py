@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -13,9 +14,10 @@ _LOSSLESS = ("1.2.840.10008.1.2.4.57", "1.2.840.10008.1.2.4.70")
 _LS = ("1.2.840.10008.1.2.4.80", "1.2.840.10008.1.2.4.81")
 _EXTENDED = "1.2.840.10008.1.2.4.51"
 CLASSIC = ("1.2.840.10008.1.2.4.50", _EXTENDED, *_LOSSLESS)
-_FEWEST_ROWS = 4
 _SCAN_MARKER = b"\xff\xda"
 _END_MARKER = b"\xff\xd9"
+_MORE_DATA = b"".join(bytes([*range(90, 122), 0xFF, restart]) for restart in [*range(0xD0, 0xD8), 0xD0])
+"""It has every restart marker, since the data may have been cut where one was due."""
 
 DECODER_DEPENDENCIES = dict.fromkeys((*_LOSSLESS, *_LS, _EXTENDED), ("imagecodecs",))
 """pydicom asks for this, and for `is_available`."""
@@ -32,14 +34,16 @@ def register(pydicom: Any) -> None:
         pydicom.pixels.get_decoder(syntax).add_plugin("imagecodecs", (__name__, "decode_frame"))
 
 
-def check_is_whole(pixels: Any, bits: int) -> None:
-    """If the data stops early but has its end marker, libjpeg makes the rest middle grey, from within some row on.
+def may_be_cut(pixels: Any, bits: int) -> bool:
+    """If the data stops early but has its end marker, libjpeg makes the rest middle grey."""
+    return bool((np.abs(pixels[-1, -1].astype(int)) == 2 ** (bits - 1)).any())
 
-    A sound image may be padded with that grey, but in whole rows, or from its top.
-    """
-    is_grey = (pixels == 2 ** (bits - 1)).reshape(*pixels.shape[:2], -1).all(axis=-1)
-    left, right = np.cumprod(is_grey[::-1, [0, -1]], axis=0).sum(axis=0)
-    if is_grey[-_FEWEST_ROWS:].all() and left < right < len(is_grey):
+
+def check_is_whole(stream: bytes, decode: Callable[[bytes], Any]) -> None:
+    """A decoder passes over data that follows a whole image, and takes it for the rest of one that is cut."""
+    if (end := stream.find(_END_MARKER, stream.rfind(_SCAN_MARKER))) < 0:
+        return
+    if not np.array_equal(decode(stream), decode(stream[:end].rstrip(b"\xff") + _MORE_DATA + _END_MARKER)):
         raise ValueError("its JPEG data is cut short")
 
 

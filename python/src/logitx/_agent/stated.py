@@ -15,6 +15,8 @@ from .settings import ModelSettings, Preprocess
 from .sheet import fold
 
 _NUMBERS = ("rate_hz", "size", "standardise", "scale", "mean", "std")
+_STEPS = ("fit", "standardise", "scale", "mean", "std")
+"""Those that are skipped unless they are set."""
 _LAYOUT = ("channels", "channels_last")
 _MINUS = re.compile(r"^\W*[-\u2212\u2013!~\u00ac]|[-\u2212\u2013]\W*$|[\s(]-ve\b")
 _DENIAL = re.compile(rf"{_MINUS.pattern}|\b(?:no[nt]?|without|neg|negative|absent|free)\b", re.IGNORECASE)
@@ -65,6 +67,25 @@ def check_names(metadata: Mapping[str, str], model: ModelSettings, known: Sequen
                 f"names mean the same, add this line there: stated_classes = {json.dumps(classes):.2000}"
             )
     last.update(names)
+
+
+def check_dropped_steps(
+    metadata: Mapping[str, str], model: ModelSettings, preprocess: Preprocess, last: list[str]
+) -> None:
+    """A step that the last file stated, and this one leaves out, is no longer wanted. Any other is the site's own.
+
+    `last` has those that the last file stated, and is brought up to date.
+    """
+    steps, plain = _parsed(metadata, "preprocess"), Preprocess()
+    if not isinstance(steps, dict):
+        return
+    for key in _STEPS:
+        if key in last and key not in steps and np.any(np.array(getattr(preprocess, key)) != getattr(plain, key)):
+            raise ProblemError(
+                f"{model.file} no longer states {key} among its steps, as the model before it did. Remove {key} under "
+                "[preprocess]. If the model still needs that step, ask its author for one with the right metadata."
+            )
+    last[:] = [key for key in _STEPS if key in steps]
 
 
 def _parsed(metadata: Mapping[str, str], key: str) -> Any:
