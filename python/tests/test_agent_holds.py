@@ -530,3 +530,41 @@ def test_what_further_hospitals_mended_stays_when_they_leave(tmp_path: Path) -> 
     """These are the rounds of the test above, for the class that is its opposite."""
     good, _ = good_and_poor_logits()
     assert holds_of(tmp_path, (2, -good), (5, good), (2, -good)) == [False, False, True]
+
+
+@known_bug("L-29: with no counts, overconfident labels look like sharp ones", symptom=r"^the model has lost 0\.[01]")
+def test_overconfident_weak_labels_end_no_hold_on_release_0_1(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def as_release_0_1(*_: Any) -> None:
+        raise logitx.RefusedError({"reason": "not_found"})
+
+    network = Network(cluster, tmp_path, validated=False)
+    without_cases(network, "own.json")
+    network.teach(HOSPITALS[:2])
+    turn_with_a_cut(tmp_path)
+    before = network.aurocs()[2]
+    network.teach(HOSPITALS[:2], away=True)
+    network.teach(CLINICS[:1], confusion=1, fault=lambda logits: 5 * logits + 8)
+    monkeypatch.setattr(logitx.Reader, "_support_of", as_release_0_1)
+    turn_with_a_cut(tmp_path)
+    loss = before - network.aurocs()[2]
+    assert loss < 0.01, f"the model has lost {loss:.2f} of AUROC"
+
+
+@known_bug(
+    "AGENT-35: a poor model looks like that of a poor backbone", symptom=r"^the held model has an AUROC of 0\.[5-8]"
+)
+def test_a_poor_model_from_misread_items_is_not_held(cluster: Cluster, tmp_path: Path) -> None:
+    network, load = Network(cluster, tmp_path, validated=False), agent_items.load
+    without_cases(network, "own.json")
+    network.teach(HOSPITALS[:3])
+    with pytest.MonkeyPatch.context() as earlier_release:
+        earlier_release.setattr(
+            agent_items, "load", lambda *given: load(*given) + 3 * np.pad(load(*given)[3:6], (0, 9))
+        )
+        earlier_release.setattr("logitx._agent.models._OUTPUTS_FORMAT", 0)
+        turn_with_a_cut(tmp_path)
+    network.teach(HOSPITALS[:2], away=True)
+    turn_with_a_cut(tmp_path)
+    assert network.aurocs()[2] > 0.9, f"the held model has an AUROC of {network.aurocs()[2]:.2f}"

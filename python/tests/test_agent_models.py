@@ -271,6 +271,26 @@ def test_a_training_that_outlives_its_agent_has_no_checkpoint_uploaded(
     assert clinic.listed()["receipts"] == (SHARDS if end == signal.SIGTERM else 0)
 
 
+@pytest.mark.parametrize("inherited", [signal.SIG_DFL, signal.SIG_IGN])
+def test_a_closed_terminal_ends_the_training_with_its_agent_except_under_nohup(
+    cluster: Cluster, tmp_path: Path, inherited: signal.Handlers
+) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    (tmp_path / "train.sh").write_text(WRITES_LATE)
+    clinic.edit("site.toml", "[model]", '[learn]\ncommand = ["sh", "train.sh"]\n[model]')
+    start = f"import os, signal, sys; signal.signal(signal.SIGHUP, signal.{inherited.name})"
+    start += "; os.execv(sys.argv[1], sys.argv[1:])"
+    with subprocess.Popen([sys.executable, "-c", start, agents.PROGRAM, "run", "--once"], cwd=tmp_path) as process:
+        try:
+            wait_for("the training", (tmp_path / "training").exists)
+            process.send_signal(signal.SIGHUP)
+            if inherited == signal.SIG_DFL:
+                wait_for("the training to be ended with its agent", lambda: not is_training(clinic))
+        finally:
+            (tmp_path / "go").touch()
+    assert process.returncode == (128 + signal.SIGHUP if inherited == signal.SIG_DFL else 0)
+
+
 STOPPED_IN_POPEN = """
 import signal, subprocess
 

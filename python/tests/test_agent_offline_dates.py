@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from test_agent import SHARDS, Clinic, make_clinic
 
+import logitx
 from lab import agents
 from lab.cluster import Cluster, Link
 from logitx._agent import agent, context, settings, uptime
@@ -112,3 +113,16 @@ def test_a_period_that_is_lengthened_meanwhile_does_not_make_the_model_new(
         monkeypatch.setattr(context.Context, "period_s", PERIOD_S)
         assert not opened.once()
     assert clinic.listed()["receipts"] == SHARDS
+
+
+def test_a_model_grows_older_while_the_site_is_refused(clinic: Clinic, monkeypatch: pytest.MonkeyPatch) -> None:
+    def refuse(*_: object) -> None:
+        raise logitx.SetupError("the proxy answers 403")
+
+    with monkeypatch.context() as patch, start(clinic).opened() as opened:
+        patch.setattr(logitx.Reader, "_describe", refuse)
+        assert not opened.once()
+    restart_the_box(monkeypatch)
+    with start(clinic).opened() as opened:
+        assert not opened.once()
+    assert "is stale" in agents.record(clinic.credentials)["age_problem"]

@@ -4,6 +4,7 @@ import argparse
 import json
 import shutil
 import sys
+import zipfile
 from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
@@ -208,9 +209,77 @@ def test_a_command_that_gives_the_same_for_held_labels_stays_fresh(
     trainer.learn(1)
     with logitx.Site(tmp_path / f"others/{HOSPITALS[0]}.json") as site:
         while (generation := site.generation()) < 20:
-            site.submit(site.new_model(generation, classes=["c0"]), 0, logits=trainer.reference[:, :1])
+            site.submit(site.new_model(generation, classes=["c1"]), 0, logits=trainer.reference[:, :1])
             site.flush()
     assert trainer.learn(2, CLINICS[0]) == 1
+
+
+def test_a_hold_of_another_class_keeps_no_model_fresh(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(cluster, "exchange", partial(cluster.exchange, *AGEING))
+    trainer = Trainer(cluster, tmp_path)
+    trainer.learn(1)
+    with logitx.Site(tmp_path / f"others/{HOSPITALS[0]}.json") as site:
+        while (generation := site.generation()) < 20:
+            site.submit(site.new_model(generation, classes=["c0"]), 0, logits=trainer.reference[:, :1])
+            site.flush()
+    assert not agent.run_once(trainer.settings)
+    assert "is stale" in trainer.status()
+
+
+def labels_given(network: Network) -> Any:
+    """Takes a turn with a site's command."""
+    (network.folder / "model.py").write_text("def predict(paths): return [[2, -2] for _ in paths]")
+    model = 'model = { python = "model.py:predict", classes = ["c0", "c1"] }'
+    without_cases(network, "own.json", f'{model}\nlearn.command = ["sh", "-c", "cp $LOGITX_CONSENSUS given"]')
+    network.once()
+    return np.genfromtxt(network.folder / "given", delimiter=",", skip_header=1)[:, 1:]
+
+
+@pytest.mark.parametrize("change", ["none", "items", "damage"])
+def test_a_command_is_given_held_labels_only_for_their_own_items(cluster: Cluster, tmp_path: Path, change: str) -> None:
+    network, root = Network(cluster, tmp_path, validated=False), tmp_path / "reference"
+    network.teach(HOSPITALS[:3])
+    held = labels_given(network)
+    cluster.run("exchange", "delete", network.exchange, "--confirm")
+    shape = "--shards", 1, "--items-per-shard", len(held)
+    cluster.run("exchange", "create", network.exchange, "--classes", "c0,c1,c2", *shape)
+    if change == "items":
+        np.save(root / "items/000.npy", -network.reference[0])
+        shutil.rmtree(root / "logitx-manifest")
+        cluster.run("manifest", "build", root, *shape[2:])
+    for file in tmp_path.glob("own.json.models/labels/*.npz") if change == "damage" else ():
+        file.write_bytes(b"")
+    cluster.run("manifest", "pin", root, "--exchange", network.exchange)
+    (tmp_path / "own.json").unlink()
+    cluster.enrol(network.exchange, tmp_path / "own.json")
+    network.teach(HOSPITALS[3:], fault=np.negative)
+    assert labels_given(network) == pytest.approx(held if change == "none" else 1 - held, abs=0.02)
+
+
+def test_a_command_is_given_a_held_softmax_whole(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=False, single_label=True)
+    network.teach(HOSPITALS[:1])
+    held = labels_given(network)
+    with logitx.Site(tmp_path / f"others/{HOSPITALS[0]}.json") as site:
+        site.submit(site.new_model(site.generation(), classes=["c0", "c1"]), 0, logits=network.reference[:, :2])
+        site.flush()
+    np.testing.assert_array_equal(labels_given(network), held)
+
+
+def test_only_the_present_models_copy_has_the_data_that_a_function_names(trainer: Trainer) -> None:
+    (trainer.folder / "model.py").write_text(f"{MODEL}\nCASES = 'cases.npz'")
+    (trainer.folder / "cases.npz").write_text("patients")
+    for lesson in (1, 2, 3):
+        trainer.learn(lesson)
+    names = []
+    for file in trainer.folder.glob("own.json.models/*.zip"):
+        with zipfile.ZipFile(file) as archive:
+            names += [Path(name).name for name in archive.namelist()]
+    assert (names.count("c2"), names.count("cases.npz")) == (3, 1)
+    trainer.roll_back(1)
+    assert trainer.lesson() == 1
 
 
 def test_copies_leave_room_for_the_training(trainer: Trainer, monkeypatch: pytest.MonkeyPatch) -> None:

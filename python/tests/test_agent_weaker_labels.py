@@ -556,8 +556,26 @@ def test_a_commands_model_is_reported_while_it_has_only_a_withdrawn_teacher(clus
     for _ in range(2):
         assert "has learnt from a withdrawn site" in network.once()
     network.teach(HOSPITALS[1:2])
+    for _ in range(2):  # these trainings leave the model as it is
+        assert "has learnt from a withdrawn site" in network.once()
+    settings = tmp_path / "site.toml"
+    settings.write_text(settings.read_text().replace("echo >>runs", "echo >>runs; sed -i s/0.0/2.0/ model.py"))
     assert "all is well" in network.once()
-    assert runs.stat().st_size == 2
+    assert runs.stat().st_size == 4
+
+
+def test_the_triage_model_is_written_through_a_link(cluster: Cluster, tmp_path: Path) -> None:
+    network, link = Network(cluster, tmp_path, validated=False), tmp_path / "triage.onnx"
+    without_cases(network, "own.json")
+    network.teach(HOSPITALS[:1], confusion=3)
+    network.once()
+    (tmp_path / "software").mkdir()
+    link.symlink_to(link.rename(tmp_path / "software/model.onnx"))
+    network.teach(HOSPITALS[:1])
+    network.once()
+    assert (link.is_symlink(), network.aurocs().min() > 0.95) == (True, True)
+    network.command("rollback")
+    assert (link.is_symlink(), network.aurocs().min() > 0.95) == (True, False)
 
 
 def test_a_readers_command_is_guarded_with_upload_off(cluster: Cluster, tmp_path: Path) -> None:

@@ -254,10 +254,11 @@ class EarlierModels(KeptModels):
             self._keep(unfinished, is_tried=True)
             note(export.digest_of(unfinished))
 
-        disk.delete_unfinished(self.file)
+        file = self.file.resolve()  # it may be a link into the triage software's folder
+        disk.delete_unfinished(file)
         if not hold:  # a rollback must not lose the model that it is after
             self.tidy()
-        self._install(lambda note: disk.replace(self.file, content, partial(prepare, note)), hold=hold)
+        self._install(lambda note: disk.replace(file, content, partial(prepare, note)), hold=hold)
 
     def keep_present(self, *, is_tried: bool) -> Entry | None:
         """For a file that may not have come by `install`. Gives None if there is none that reads as the agent's."""

@@ -8,6 +8,7 @@ import tempfile
 import zipfile
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -18,6 +19,7 @@ from numpy.typing import NDArray
 from .. import _disk as disk
 from .._dataset import canonical_bytes
 from .._exchange import Exchange
+from .._made_for import UNKNOWN, Fit, MadeFor, decode
 from .._values import Floats
 
 DAMAGE = (FileNotFoundError, EOFError, KeyError, ValueError, zipfile.BadZipFile, zlib.error)
@@ -27,8 +29,11 @@ DAMAGE = (FileNotFoundError, EOFError, KeyError, ValueError, zipfile.BadZipFile,
 class RoundLabels:
     """Is filled by `add`, perhaps narrowed by `keep_only`, and then read. It is saved as a `Dataset` is."""
 
-    def __init__(self, exchange: Exchange, shards: Sequence[int], folder: Path) -> None:
+    def __init__(
+        self, exchange: Exchange, shards: Sequence[int], folder: Path, made_for: MadeFor | None = None
+    ) -> None:
         self.exchange = exchange
+        self._made_for = made_for
         self.shards = shards
         self._folder = folder
         self.versions: dict[int, int] = {}
@@ -75,18 +80,50 @@ class RoundLabels:
     def with_saved(self, files: Mapping[str, Path]) -> RoundLabels:
         """A copy, in which each of these classes has the labels in its file, or none if that is damaged."""
         x, places = self.exchange, {int(shard): index for index, shard in enumerate(self.shards)}
-        mixed = RoundLabels(x, self.shards, self._folder)
+        mixed = RoundLabels(x, self.shards, self._folder, self._made_for)
         for index, labels in self:
             mixed.add(index, 0, np.where(np.isin(x.classes, list(files)), np.float32("nan"), labels))
         for file in set(files.values()):
             wanted = np.array([files.get(name) == file for name in x.classes])
             try:
-                for shard, labels in read_saved(file, x):
+                for shard, labels in self.read_saved(file):
                     if shard in places:
                         mixed.add(places[shard], 0, np.where(wanted, labels, mixed.of(places[shard])))
             except DAMAGE:
                 mixed.keep_only(~wanted)
         return mixed
+
+    def read_saved(self, file: Path) -> Iterator[tuple[int, Floats]]:
+        """Each shard of a file that `save` wrote, with its labels for the exchange's classes. It raises `DAMAGE` last.
+
+        A shard that has other items now is left out.
+        """
+        x, size = self.exchange, self.exchange.items_per_shard
+        with np.load(file) as saved, saved.zip.open("labels.npy") as member:
+            own = saved["classes"].tolist()
+            made_for = decode(saved["made_for"].item()) if "made_for" in saved else None
+            columns = [own.index(name) if name in own else -1 for name in x.classes]
+            np.lib.format.read_magic(member)
+            np.lib.format.read_array_header_1_0(member)
+            for shard in (saved["rows"][::size] // size).tolist() if saved["exchange"] == x.name else ():
+                labels = np.frombuffer(member.read(4 * size * len(own)), "<f4").reshape(size, len(own))
+                if self._has_items_of(made_for, shard):
+                    yield shard, np.pad(labels, ((0, 0), (0, 1)), constant_values=np.nan)[:, columns]
+
+    def _has_items_of(self, saved: MadeFor | None, shard: int) -> bool:
+        if saved is None or self._made_for is None:
+            return True  # release 0.2 did not say
+        if saved.origin != self._made_for.origin:  # in a new exchange only the same manifest shows the same items
+            saved = replace(saved, origin=UNKNOWN, incarnation=-1)
+        return saved.part(classes=0, shard=shard).compare(self._made_for).fit is Fit.FITS
+
+    def shards_in(self, file: Path) -> NDArray[np.int64]:
+        """For each class, on how many of this round's shards that file has labels."""
+        counts, wanted = np.zeros(len(self.exchange.classes), np.int64), set(self.shards)
+        try:
+            return sum((~np.isnan(labels[0]) for shard, labels in self.read_saved(file) if shard in wanted), counts)
+        except DAMAGE:
+            return counts
 
     def _rows(self) -> Iterator[NDArray[np.int64]]:
         size = self.exchange.items_per_shard
@@ -108,7 +145,8 @@ class RoundLabels:
         def fill(unfinished: Path) -> None:
             with unfinished.open("r+b") as opened:
                 versions = np.array(list(self.versions.items()), np.uint64).reshape(-1, 2)
-                np.savez_compressed(opened, exchange=x.name, classes=x.classes, versions=versions)
+                made_for = self._made_for.encode() if self._made_for else b""
+                np.savez_compressed(opened, exchange=x.name, classes=x.classes, versions=versions, made_for=made_for)
                 with zipfile.ZipFile(opened, "a", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
                     _write_array(archive, "rows", "<i8", (len(self),), self._rows())
                     _write_array(archive, "labels", "<f4", (len(self), len(x.classes)), (part for _, part in self))
@@ -120,19 +158,6 @@ class RoundLabels:
 
 def file_of_labels(folder: Path, digest: str) -> Path:
     return folder / f"labels-{digest}.npz"
-
-
-def read_saved(file: Path, exchange: Exchange) -> Iterator[tuple[int, Floats]]:
-    """Each shard of a file that `save` wrote, with its labels for the exchange's classes. It raises `DAMAGE` last."""
-    size = exchange.items_per_shard
-    with np.load(file) as saved, saved.zip.open("labels.npy") as member:
-        own = saved["classes"].tolist()
-        columns = [own.index(name) if name in own else -1 for name in exchange.classes]
-        np.lib.format.read_magic(member)
-        np.lib.format.read_array_header_1_0(member)
-        for shard in (saved["rows"][::size] // size).tolist() if saved["exchange"] == exchange.name else ():
-            labels = np.frombuffer(member.read(4 * size * len(own)), "<f4").reshape(size, len(own))
-            yield shard, np.pad(labels, ((0, 0), (0, 1)), constant_values=np.nan)[:, columns]
 
 
 def _write_array(

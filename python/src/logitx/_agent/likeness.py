@@ -13,10 +13,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from .._exchange import Exchange
 from .._values import Floats
 from .head import Head
-from .labels import DAMAGE, RoundLabels, read_saved
+from .labels import DAMAGE, RoundLabels
 
 _FEWEST_ITEMS = 100
 _LEAST_CONCORDANCE = 1 / 3
@@ -99,7 +98,7 @@ def compare(labels: RoundLabels, kept: Path) -> dict[str, Likeness]:
     x, places = labels.exchange, {int(shard): index for index, shard in enumerate(labels.shards)}
     sums = np.zeros((6, len(x.classes)))
     try:
-        for shard, old in read_saved(kept, x):
+        for shard, old in labels.read_saved(kept):
             if shard in places:
                 new = labels.of(places[shard])
                 both = ~np.isnan(old + new)
@@ -123,12 +122,12 @@ class Sample(NamedTuple):
     features: Floats
 
 
-def misfits(head: Head, sample: Sample, kept: Path, exchange: Exchange) -> set[str]:
+def misfits(head: Head, sample: Sample, kept: Path, present: RoundLabels) -> set[str]:
     """The classes in which a head no longer rises with the labels that taught it, as after items were misread."""
     with suppress(*DAMAGE):
-        for shard, labels in read_saved(kept, exchange):
+        for shard, labels in present.read_saved(kept):
             if shard == sample.shard and len(sample.rows) >= _FEWEST_TO_REFIT:
                 p = labels[sample.rows].astype(float).clip(1e-3, 1 - 1e-3)
                 taught, given = (of - of.mean(axis=0) for of in (np.log(p / (1 - p)), head.logits(sample.features)))
-                return set(np.compress((taught * given).mean(axis=0) < -_TINY, exchange.classes).tolist())
+                return set(np.compress((taught * given).mean(axis=0) < -_TINY, present.exchange.classes).tolist())
     return set()

@@ -362,7 +362,9 @@ class Teaching:
         found = {}
         for name in taught.keys() & self._classes:
             noted, before, now = taught[name], self._standing(taught, name), self._strengths.get(name)
-            is_flatter = before and now and now.is_far_flatter(before) and not now.shortfall(before, self._shards_wanted)
+            is_flatter = (
+                before and now and now.is_far_flatter(before) and not now.shortfall(before, self._shards_wanted)
+            )
             if self._borne_out.get(name) == noted["labels"] or (is_flatter and self._bears_out(noted, name)):
                 found[name] = noted["labels"]
         return found
@@ -386,9 +388,21 @@ class Teaching:
         found: set[str] = set()
         if self.sample and self._kept:
             for digest in {noted["labels"] for noted in taught.values()}:
-                names = misfits(head, self.sample, file_of_labels(self._kept, digest), self.labels.exchange)
+                names = misfits(head, self.sample, file_of_labels(self._kept, digest), self.labels)
                 found.update(name for name in names if taught.get(name, {}).get("labels") == digest)
         return found
+
+    def unrepeatable(self, taught: Taught) -> list[str]:
+        """The classes whose kept labels are damaged, or are mostly of other items than this round's."""
+        digests = {noted["labels"] for noted in taught.values()}
+        shards = {of: self.labels.shards_in(file_of_labels(self._kept, of)) for of in digests if self._kept}
+
+        def wanted(name: str) -> float:
+            before = _strength_of(taught, name)
+            return _LEAST_SHARE_OF_SHARDS * min(before.shards if before else 1, len(self.labels.shards))
+
+        places = ((c, name) for c, name in enumerate(self._classes) if name in taught)
+        return [name for c, name in places if shards[taught[name]["labels"]][c] < wanted(name)]
 
     def _standing(self, taught: Taught, name: str) -> Strength | None:
         before = _strength_of(taught, name)

@@ -19,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .. import _disk as disk
+from .._made_for import MadeFor
 from .._reference import Reference
 from .._version import parse_version
 from . import export, keeper, learner
@@ -56,7 +57,7 @@ def read_labels(context: Context, shards: Sequence[int], *, skilled_only: bool) 
     """
     x, record = context.exchange, context.record
     counts = record.labels_counts or context.described
-    with closing(RoundLabels(x, shards, context.settings.state)) as labels:
+    with closing(RoundLabels(x, shards, context.settings.state, MadeFor.of(context.client._credentials))) as labels:
         for start in range(0, len(shards), _SHARDS_AT_ONCE):
             some = shards[start : start + _SHARDS_AT_ONCE]
             cached = context.client._cached(some)
@@ -182,6 +183,7 @@ class _Renewal:
         head: Head | None = None,
         *,
         by_class: bool,
+        never_held: Sequence[str] = (),
     ) -> None:
         classes = context.exchange.classes
         labelled = np.asarray(teaching.labels.labelled.any(axis=0))
@@ -190,7 +192,7 @@ class _Renewal:
         holds = Holds(context, teaching, before, was_borrowed | was_known & ~from_cases, head)
         discredited = holds.discredited
         # With the cases gone, nothing can show that the consensus alone teaches a class as well as they did.
-        held = was_known & (holds.held | ~labelled | from_cases) & ~discredited
+        held = was_known & (holds.held | ~labelled | from_cases) & ~discredited & ~np.isin(classes, never_held)
         taken = ~held if by_class else np.full(len(classes), discredited.any() or not held.any())
         known = list(compress(classes, np.where(taken, labelled, was_known)))
         weaker = compress(classes, held & ~taken & ~from_cases)
@@ -213,23 +215,29 @@ class CommandNotes:
     """What taught the model of a training command. It lies with the labels.
 
     A reader's command waits while a class is held. A site's must go on, or sites that held for each other would all go
-    stale and never return. So for a held class it is given the labels that taught it again.
+    stale and never return. So for a held class it is given the labels that taught it again, as long as there are any.
     """
 
-    def __init__(self, context: Context, teaching: Teaching) -> None:
+    def __init__(self, context: Context, teaching: Teaching, edition: str) -> None:
+        """`edition` names the model as it is before the training."""
         settings = context.settings
         self._context, self._labels = context, teaching.labels
         before = read_notes(settings.notes_file) if settings.model.exists() else {}
         if before is None:
             before = context.record.lesson
-        self._renewal = _Renewal(context, teaching, before, by_class=not settings.command_may_wait)
+        by_class = not settings.command_may_wait and not context.exchange.single_label
+        lost = [] if settings.command_may_wait else teaching.unrepeatable(before.get("taught", {}))
+        self._renewal = _Renewal(context, teaching, before, by_class=by_class, never_held=lost)
+        self._edition = edition
+        still = before.get("discredited_classes", []) if before.get("discredited_edition") == edition else []
+        self._discredited = list(dict.fromkeys([*still, *self._renewal.discredited]))
         self._notes = self._renewal.notes
         is_waiting = settings.command_may_wait and not self._renewal.taken.all()
         # Any but the student may have cases of its own, to train on while there are no labels.
         self.may_train = not is_waiting and (len(teaching.labels) > 0 or not settings.is_student)
         context.record.lesson |= {
             "held_back": self._notes["held_back"],
-            "discredited_classes": self._renewal.discredited,
+            "discredited_classes": self._discredited,
             **{name: self._renewal.facts[name] for name in _FACTS_OF_A_HOLD},
         }
         if self._notes["held_back"] and is_waiting:  # it has outlasted these, so they call for no further round
@@ -241,11 +249,21 @@ class CommandNotes:
         held = {
             name: file_of_labels(folder, taught[name]["labels"]) for name in taught.keys() & self._notes["held_back"]
         }
+        if held and self._context.exchange.single_label:  # each row must be of one round
+            held = dict.fromkeys(self._context.exchange.classes, min(held.values()))
         return closing(self._labels.with_saved(held)) if held else nullcontext(self._labels)
 
-    def save(self, earlier: Sequence[Entry]) -> None:
-        """Is called once the command has succeeded."""
+    @property
+    def holds_whole_model(self) -> bool:
+        """Whether a hold leaves the command with no new labels for any of its model's classes."""
+        own = [name for name in self._context.settings.model.classes if name in self._notes["taught"]]
+        return bool(own) and not self._renewal.taken[np.isin(self._context.exchange.classes, own)].any()
+
+    def save(self, earlier: Sequence[Entry], edition: str) -> None:
+        """Is called once the command has succeeded, and has left the model of this edition."""
         context, settings = self._context, self._context.settings
+        if is_unmended := bool(self._discredited) and edition == self._edition:
+            self._notes |= {"discredited_classes": self._discredited, "discredited_edition": edition}
         folder, digests = settings.labels_folder, {self._labels.digest, *self._notes["versions"]}
         if not settings.command_may_wait:  # it may be given these again after a rollback
             digests.update(digest for entry in earlier for digest in entry.labels)
@@ -255,8 +273,8 @@ class CommandNotes:
             file.unlink()
         context.record.lesson = {name: fact for name, fact in self._notes.items() if name != "versions"}
         context.record.lesson |= self._renewal.facts
-        keeper.warn_of_withdrawal(context, settings.model.file, context.record.lesson)
-        if self._renewal.discredited:
+        if self._renewal.discredited and not is_unmended:
+            keeper.warn_of_withdrawal(context, settings.model.file, context.record.lesson)
             context.warn(
                 "If the training command goes on from its last model, some of what that site taught may remain. "
                 "`logitx-site rollback --list` has the earlier models."

@@ -207,9 +207,38 @@ class TrainedModels(KeptModels):
     def tidy(self) -> None:
         """The training needs the room more than the copy of the present model does."""
         super().tidy()
+        if self._settings.model.function:
+            in_use = [*self.history()[:1], self.present()]
+            for entry in self.entries():
+                if entry not in in_use:
+                    self._shed_data(entry)
         if (entries := self.entries()) and not self._has_room(self.file_of(entries[0]).stat().st_size, 0):
             self._delete_all_but([])
             self.lacked_room = True
+
+    def _shed_data(self, entry: Entry) -> None:
+        """Only the present model's copy needs the files that no training has written, since the next one may."""
+        if not (contents := self._contents(entry)):
+            return
+        own = self._own(contents.files)
+        data = {_member(n, name) for n, name in enumerate(contents.files) if name not in own}
+
+        def fill(unfinished: Path) -> None:
+            with (
+                zipfile.ZipFile(self.file_of(entry)) as old,
+                _writing(unfinished) as out,
+                zipfile.ZipFile(out, "w") as new,
+            ):
+                for member in old.infolist():
+                    if member.filename not in data:
+                        with old.open(member) as source, new.open(member, "w") as target:
+                            shutil.copyfileobj(source, target)
+
+        with suppress(zipfile.BadZipFile, EOFError, RuntimeError):  # a rollback says that it is damaged
+            with zipfile.ZipFile(self.file_of(entry)) as archive:
+                has_data = not data.isdisjoint(archive.namelist())
+            if has_data and self._has_room(self.file_of(entry).stat().st_size, 0):
+                disk.replace(self.file_of(entry), b"", fill)
 
     def _has_room(self, size_bytes: int, copies: int) -> bool:
         return shutil.disk_usage(self.folder).free >= (copies + _TRAININGS_COPIES) * size_bytes
@@ -267,6 +296,8 @@ class TrainedModels(KeptModels):
                 for n, name in enumerate(contents.files):
                     if (path := self._path(name).resolve()) in paths:
                         path.parent.mkdir(parents=True, exist_ok=True)
+                        if _member(n, name) not in archive.namelist():
+                            raise self._refusal(entry, f"has no copy of {path}, which no training had written then")
                         member = archive.getinfo(_member(n, name))
                         with archive.open(member) as source, _writing(_beside(path, _COMING)) as out:
                             shutil.copyfileobj(source, out)
