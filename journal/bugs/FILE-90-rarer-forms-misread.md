@@ -13,7 +13,7 @@ State: fixed.
 | A colour negative of 12 bits in 16 | Refused. |
 | Segments of a record with other leads, or a unit after a space | Refused. |
 | Leads called `ECG Lead II` or `D2` | Known as II. |
-| The patient `17.0` or `1,019` | The same as `17` or `1019`. |
+| The patient `17.0`, `1,019`, `1.019` or `1 019` | The same as `17` or `1019`. A site with such codes holds out other patients than before. |
 | Percentages from a model | Refused, unless `gives = "logits"`. |
 
 **Cause.** The libraries accept these forms, and the agent trusted them.

@@ -103,3 +103,13 @@ def test_the_same_cases_are_held_out_however_their_patients_numbers_are_saved(tm
         return [case.held_out for case in cases.read(tmp_path / "cases.csv", XRAY)]
 
     assert held_out("d") == held_out(".1f") == held_out(",d") == held_out(",.2f")
+
+
+@pytest.mark.parametrize("mark", [".", " ", "\u202f"])
+def test_the_same_patients_are_held_out_however_their_thousands_are_marked(tmp_path: Path, mark: str) -> None:
+    def held_out(between: str) -> list[bool]:
+        rows = "".join(f"{n}.png;1{between}{n:03};1\n" for n in range(40))
+        (tmp_path / "cases.csv").write_text(f"file;patient;nodule\n{rows}", encoding="utf-8")
+        return [case.held_out for case in cases.read(tmp_path / "cases.csv", XRAY, print)]
+
+    assert held_out(mark) == held_out("")

@@ -78,9 +78,9 @@ def read(file: Path, exchange: Exchange, warn: Callable[[str], None] = lambda _:
 
 
 def _patient(cell: str) -> str:
-    """A table that is saved again may have 1019 as "1019.0" or "1,019"."""
-    number = re.fullmatch(r"(\d+)[.,]0{1,2}|(\d{1,3}(?:,\d{3})+)(?:\.0+)?", cell)
-    return (number[1] or number[2].replace(",", "")) if number else cell
+    """A table that is saved again may have 1019 as "1019.0", "1,019", "1.019" or "1 019"."""
+    number = re.fullmatch(r"(\d+)[.,]0{1,2}|(\d{1,3}(?:[,.\s]\d{3})+)(?:[.,]0+)?", cell)
+    return (number[1] or re.sub(r"\D", "", number[2])) if number else cell
 
 
 def _plain(name: str) -> tuple[str, list[str]]:
