@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** Unchanged weights kept their date. The fix of L-16 had not allowed for that.
 
-**Fix.** While a class is held, a training that succeeds dates the model anew, if the command had changed it in its last round with no hold.
+**Fix.** While all of the model's taught classes are held, a training that succeeds dates the model anew, if the command had changed it in its last round with no hold.
 
 **Test.** `test_a_command_that_gives_the_same_for_held_labels_stays_fresh`.

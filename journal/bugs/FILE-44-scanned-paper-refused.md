@@ -1,6 +1,6 @@
 # FILE-44. A sound 16-bit scan of paper was refused
 
-State: fixed.
+State: partly fixed.
 
 **Found by** an independent check of clinics' files.
 
@@ -11,3 +11,5 @@ State: fixed.
 **Fix.** Black pixels are passed over only if the rest lies in the top sixteenth. `bits = 16` lifts that rule too. A 14-bit negative with a black marker looks just like such a scan, and needs `bits = 14`.
 
 **Test.** `test_sound_images_of_16_bits_need_no_setting`.
+
+**What stays open.** Such a negative is off by up to 0.75 of the range. `test_a_negative_of_14_bits_with_a_black_marker_is_not_misread` is expected to fail. To refuse it is the rule that caused this bug.

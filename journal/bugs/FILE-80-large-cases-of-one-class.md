@@ -1,6 +1,6 @@
 # FILE-80. Large cases of one rare class flattened every class
 
-State: fixed.
+State: partly fixed.
 
 **Found by** an independent check of the fixes for clinics' files.
 
@@ -11,3 +11,5 @@ State: fixed.
 **Fix.** That part is undone, for reference items too. An item that varies eight times more is named and left out, even if that is its finding.
 
 **Test.** `test_a_class_may_explain_small_signals_but_not_large_ones`.
+
+**What stays open.** Such a finding is not learnt from the cases. To keep them is the rule that caused this bug. `test_a_finding_that_is_a_large_signal_is_learnt_from` is expected to fail.

@@ -8,7 +8,7 @@ State: fixed.
 
 | form | now |
 | --- | --- |
-| A cut JPEG that has its end marker, also in DICOM | Refused, by the middle grey that libjpeg fills in from within a row. A cut at the end of a row, or in a lossless stream, can still pass. |
+| A cut JPEG that has its end marker, also in DICOM | Refused. |
 | Uncompressed TIFF in YCbCr or in 16-bit planes, and compressed, signed, big-endian TIFF | Refused with a Pillow before 13. Lab was read rightly by 12.3 and 13.1 in the one file tried. |
 | A colour negative of 12 bits in 16 | Refused. |
 | Segments of a record with other leads, or a unit after a space | Refused. |
@@ -18,6 +18,9 @@ State: fixed.
 
 **Cause.** The libraries accept these forms, and the agent trusted them.
 
-**Fix.** As in the table.
+**Fix.** As in the table. A cut JPEG was first known by the shape of the middle grey that libjpeg fills in, which missed cuts at the end of a row, and lossless and progressive streams.
+An image that ends in that grey, or is progressive, is now decoded again with further bytes before its end marker. They change the pixels only if the decoder still wanted data.
+
+**Cost.** Such an image is decoded three times. A cut within the very last block or lossless row, or just between two progressive scans, is not noticed.
 
 **Test.** Each has one in `test_agent_odd_files.py`, `test_agent_cases.py` or `test_agent_misread.py`.

@@ -22,3 +22,5 @@ The last part had a trap. A lying hospital that is made a clinic, uploads again 
 
 **Test.** Those of `python/tests/test_agent_holds.py`, from `test_poor_hospitals_do_not_replace_as_many_good_ones` to the property test.
 `test_two_poor_hospitals_do_not_replace_two_good_ones` and `test_a_hold_outlasts_a_later_hospital_that_never_taught_it` are expected to fail.
+
+**What stays open.** No hold begins, either, if the first poor round has a far lower mean, as it often has in a rare class. [AGENT-62](AGENT-62-a-hold-against-poor-teachers-leaks.md) has the rule that was tried. `test_a_hold_begins_though_the_poor_teachers_mean_is_low_at_once` is expected to fail.

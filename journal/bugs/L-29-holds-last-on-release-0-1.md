@@ -1,6 +1,6 @@
 # L-29. The agent's holds do not end once the cluster has gone back to release 0.1
 
-State: fixed.
+State: partly fixed.
 
 **Found by** a reading of the known issues.
 
@@ -13,3 +13,5 @@ State: fixed.
 **Cost.** Overconfident weak labels can pass there, and `status` says that there is no guard.
 
 **Test.** `test_a_hold_can_end_after_the_cluster_has_gone_back_to_release_0_1`, which stands in for that release by refusing the request for counts, and `test_with_no_counts_other_labels_are_held_back_for_a_week`.
+
+**What stays open.** `test_overconfident_weak_labels_end_no_hold_on_release_0_1` is expected to fail: the model loses 0.03 of AUROC. To hold those labels too is the rule that caused this bug.

@@ -10,10 +10,8 @@ State: open.
 
 **Fix.** The class is now held when its labels show the loss, by the rule of [L-15](L-15-the-hold-counts-teachers.md). With three good clinics lost and a poor one left, the model keeps an AUROC above 0.95.
 
-**What stays open.** It is not held while the labels stay about as telling. In the first test of this bug, the one clinic that is left is as good as the four were, and the labels and the counts are the same, bit for bit.
-Only a count of skilled clinics could tell that case from no change, and `TestSupportIsTheSameWhateverAFurtherClinicKnowsAndWhereverItIs` forbids [such a count](../withheld-lists.md).
+**What stays open.** It is not held while the labels stay over two thirds as telling. Three good clinics went blind, and a poorer one was left. As that one was made poorer, the model lost 0.01, 0.02, 0.03, 0.04, 0.05 and 0.07 of AUROC; at the last step the first class was held.
+A count of skilled clinics would show it, but `TestSupportIsTheSameWhateverAFurtherClinicKnowsAndWhereverItIs` forbids [such a count](../withheld-lists.md).
 
-**Test.** `test_a_class_is_held_while_its_teachers_have_lost_their_skill`. `test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill` is expected to fail.
-
-**An independent reading** agrees that no sound fix can pass the second test. It ran nothing. The four clinics upload the same values, and the three that go blind then sit out, so the rule gives the same labels. The support is one voice and four clinics both times.
-An agent that held there would also hold when sound clinics retrain. So the test is wrong: it reports "poor labels taken" of good labels, and shows no harm. It should give way to one whose last clinic is a little worse, and which measures the model's AUROC.
+**Test.** `test_a_class_is_held_while_its_teachers_have_lost_their_skill`. `test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill` is expected to fail, by 0.07.
+Its first form had four equal clinics. An independent reading showed that the labels then stay the same, so that it showed no harm and could never pass.

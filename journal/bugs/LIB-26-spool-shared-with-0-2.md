@@ -1,6 +1,6 @@
 # LIB-26. A spool that release 0.2 had open too lost uploads
 
-State: fixed.
+State: partly fixed.
 
 **Found by** an independent check of the fixes for sites.
 
@@ -31,3 +31,5 @@ Only Linux was tried. On macOS and the BSDs the lock is `flock`, and Windows kee
 A program of 0.2 that copies its own folder still has LIB-1. If `/proc` hides it, as from another container, it looks just like one that was killed.
 
 **Test.** `test_spool_beside_earlier_release.py` forces each case with the real earlier releases. The first check's mixed runs count a refused `Site` as a failure, so they were judged by their uploads: of 2,753, none was lost or answered twice.
+
+**What stays open.** `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` is expected to fail: the upload that the program of 0.2 submits next is lost.

@@ -9,7 +9,7 @@ State: fixed.
 
 **Fix.** Whenever `check` or `run` loads a model or a backbone, it holds the settings against the file's metadata. It refuses the model, and names the line to correct,
 if a class or a lead that both name is in another place, if the number of leads differs, or if a stated `rate_hz`, `size`, `fit`, `standardise`, `scale`, `mean` or `std` differs.
-Names that are only spelt otherwise are allowed. A step that the file does not state is left to the settings, so a new file that merely omits a step of the old one is not noticed.
+Names that are only spelt otherwise are allowed. A step that the file does not state is left to the settings, unless the last file stated it ([FILE-91](FILE-91-later-model-states-fewer-steps.md)).
 
 **Cost.** A site whose settings contradict its model's metadata, even on purpose, uploads nothing new until one of the two is corrected. Its exported model stays.
 

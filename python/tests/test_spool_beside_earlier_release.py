@@ -110,7 +110,9 @@ def test_an_open_site_writes_nothing_to_a_spool_that_has_replaced_its_own(file: 
                 submit(site, 1, [0], model)
 
 
-@known_bug("LIB-26: a hidden program with no lock looks like a killed one", symptom=r"^the uploads for \[[\d, ]+\] are lost")
+@known_bug(
+    "LIB-26: a hidden program with no lock looks like a killed one", symptom=r"^the uploads for \[[\d, ]+\] are lost"
+)
 def test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool(
     file: Path, link: Link, monkeypatch: pytest.MonkeyPatch
 ) -> None:
