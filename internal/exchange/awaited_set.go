@@ -22,6 +22,22 @@ func (e *Exchange) weighsByScores() bool {
 	return e.hasValidationSet() || e.Awaited != nil && e.Awaited.Weighs
 }
 
+// noteFullWeights comes just before a validation set. If that is the first, the uploads so far keep their full weight, and must return with it after a restore.
+func (e *Exchange) noteFullWeights() {
+	if e.state.Level < wire.Level2 || e.weighsByScores() {
+		return
+	}
+	for id, site := range e.Sites {
+		if site.Live > 0 {
+			e.changeSite(uint32(id), func(s *Site) { s.FullWeightThrough = s.HighestRevision })
+		}
+	}
+}
+
+func (e *Exchange) hadFullWeight(u *Upload) bool {
+	return e.hadReceiptBelow(u, e.state.versionFloor()) && u.Revision <= e.testedSite(u.Site).FullWeightThrough
+}
+
 // endWaitFor follows the arrival of a validation set. The caller must save the progress.
 func (e *Exchange) endWaitFor(name string) {
 	switch {

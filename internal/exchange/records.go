@@ -36,6 +36,7 @@ type siteRecord struct {
 	WithdrawnBelowVersion uint64        `json:",omitempty"`
 	FirstNumbered         FirstNumbered `json:",omitzero"`
 	WasHospital           bool          `json:",omitempty"`
+	FullWeightThrough     uint64        `json:",omitempty"`
 	// LastHeirs has each Score.LastHeir, by the score's revision.
 	LastHeirs map[uint64]uint64 `json:",omitempty"`
 	// InMarks says that the site is withdrawn and the withdrawal marks show it, which they do not of a correction.
@@ -102,6 +103,7 @@ func (s *Site) record() siteRecord {
 		Place: Place{s.pool, s.group}, PositivesCap: s.PositivesCap, OwnQuotaBytes: s.OwnQuotaBytes,
 		Mutes: s.Mutes, DroppedClasses: s.DroppedClasses, WithdrawnUploads: s.WithdrawnUploads, InMarks: s.Withdrawn,
 		WithdrawnBelowVersion: s.WithdrawnBelowVersion, FirstNumbered: s.FirstNumbered, WasHospital: s.WasHospital, PerhapsErased: s.PerhapsErased,
+		FullWeightThrough: s.FullWeightThrough,
 	}
 }
 
@@ -111,6 +113,7 @@ func (r siteRecord) keptIn(p Profile) Profile {
 	p.FirstNumbered = r.FirstNumbered
 	p.WasHospital = r.WasHospital
 	p.PerhapsErased = r.PerhapsErased
+	p.FullWeightThrough = r.FullWeightThrough
 	p.PositivesCap, p.OwnQuotaBytes = r.PositivesCap, r.OwnQuotaBytes
 	p.Mutes, p.DroppedClasses, p.WithdrawnUploads = r.Mutes, r.DroppedClasses, r.WithdrawnUploads
 	return p

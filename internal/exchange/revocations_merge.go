@@ -364,6 +364,7 @@ func (e *Exchange) mergeLimits(id uint32, r siteRecord) (done []string) {
 	for _, class := range r.DroppedClasses {
 		e.noteDroppedClass(id, class)
 	}
+	site.FullWeightThrough = max(site.FullWeightThrough, r.FullWeightThrough)
 	site.WasHospital = site.WasHospital || r.WasHospital
 	if site.PositivesCap != r.PositivesCap {
 		site.PositivesCap = r.PositivesCap
@@ -372,11 +373,11 @@ func (e *Exchange) mergeLimits(id uint32, r siteRecord) (done []string) {
 	return append(done, site.setOwnQuota(r.OwnQuotaBytes))
 }
 
-// mergeScores adds those that the site lacks. The caller must save it.
+// mergeScores adds those that the site lacks, or has on a set that has been replaced since. The caller must save it.
 func (e *Exchange) mergeScores(id uint32, scores []listedScore) {
 	site := e.Sites[id]
 	for _, listed := range scores {
-		if _, known := site.findScore(listed.Revision); !known && !e.Deleted {
+		if _, known := site.findScore(listed.Revision); (!known || e.Awaited != nil) && !e.Deleted {
 			listed.widen(len(e.Classes))
 			listed.Calibration = e.internCalibration(id, listed.Scale, listed.Offset)
 			e.keepScore(site, listed.Score)

@@ -250,6 +250,10 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	e.abstainWhereMuted(weights, site)
 	e.abstainAgain(weights, site, u)
 	copy(weights[len(e.Classes):], known.weights)
+	if e.hadFullWeight(u) {
+		r.Calibration = wire.Identity
+		copy(weights[len(e.Classes):], slices.Repeat([]byte{scoring.FullQuality}, len(e.Classes)))
+	}
 }
 
 // Weigh gives what a site's upload of a revision would be listed with now, if it declared no positives.

@@ -2,7 +2,7 @@
 
 State: fixed at level 2.
 
-**Found by.** A reading of the list of revocations.
+**Found by.** A reading of the list of revocations, and an independent check of restores (as OPS-54).
 
 **How it showed.** An operator removed wrong labels with `exchange audit clear`. After a restore with a later list, the audit judged the sites by them again.
 
