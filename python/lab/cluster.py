@@ -58,6 +58,7 @@ def hold_free_port() -> socket.socket:
 class Cluster:
     def __init__(self, directory: Path, nodes: int, *flags: object) -> None:
         self.directory = directory
+        self._with_own_period: list[str] = []
         directory.mkdir(exist_ok=True)
         self._processes = [self._start("dev", "--nodes", nodes, "--dir", directory, *flags)]
         self.admin = directory / "admin.json"
@@ -98,7 +99,14 @@ class Cluster:
     def exchange(self, *flags: object, name: str = "", shards: int = 8, items: int = 20, classes: int = 3) -> str:
         name, names = name or "x" + secrets.token_hex(3), ",".join(f"c{c}" for c in range(classes))
         self.run("exchange", "create", name, "--classes", names, "--shards", shards, "--items-per-shard", items, *flags)
+        if "--generation" in flags:
+            self._with_own_period.append(name)
         return name
+
+    def lengthen_generations(self) -> None:
+        """For exchanges that are no longer used. One with a period of 1 ms has three nodes sync 900 times a second."""
+        while self._with_own_period:
+            self.run("exchange", "set", self._with_own_period.pop(), "--generation", "1h")
 
     def enrol(self, exchange: str, out: Path, role: str = "site", *flags: object) -> Path:
         self.run(role, "add", out.stem, "--exchange", exchange, "--out", out, *flags)

@@ -16,10 +16,16 @@ def _plain_environment(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """Shared by the tests that leave its nodes alone; each has an exchange of its own."""
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with closing(Cluster(tmp_path_factory.mktemp("shared") / "cluster", 3)) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def cluster(shared_cluster: Cluster) -> Iterator[Cluster]:
+    """Shared by the tests that leave its nodes alone; each has an exchange of its own."""
+    yield shared_cluster
+    shared_cluster.lengthen_generations()
 
 
 @pytest.fixture
