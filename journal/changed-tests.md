@@ -814,3 +814,10 @@ An independent reading of the diff from 34895c40 to 98af3917 finds that test str
 | `TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill`, an expected failure | replaced by `TestPayloadsOpenAfterAKillAmongFailingWritesWhereverTheMarkerIs` | The same scene must pass, with the options that the server gives the store. |
 | `TestMoreConnectionsGainATokenNoMoreOfALink` | its body is shared with a new expected failure | It runs as before. |
 | the harness of `internal/node` | can hold up the state's reads, and set the payloads' options | Neither happens unless a test asks. |
+
+## Tests that could fail by chance
+
+| test | change | why it is as strict |
+|---|---|---|
+| `test_an_upload_that_is_on_its_way_is_not_denied_when_a_restore_puts_the_generation_back` | asks a reader for the generation, and not the site | the assertions are the same; the old wait ended at once (TEST-31) |
+| Python's fixture `cluster` | after a test, its exchanges get generations of an hour | no test uses another's exchange (TEST-30) |
