@@ -46,6 +46,8 @@ type Copies struct {
 	turn atomic.Uint32 // spreads fetches over the peers
 	lag  lag
 
+	// patientReads has a unit for each read of viewUntil.
+	patientReads *semaphore.Weighted
 	// fetching has a unit for each batch of the repair that is under way, from its request to its last sync.
 	fetching     *semaphore.Weighted
 	repairPermit sched.Job
@@ -71,6 +73,7 @@ func New(self string, store *payload.Store, network *peer.Network, cluster Clust
 	c := &Copies{
 		self: self, store: store, network: network, cluster: cluster, health: table, clock: clock, log: cmp.Or(log, slog.Default()),
 		links: map[address]*link{}, fetching: semaphore.NewWeighted(repairWorkers), suspects: make(chan []wire.Digest),
+		patientReads: semaphore.NewWeighted(mostPatientReads),
 		repairPermit: repairPermit, readsForPeers: semaphore.NewWeighted(maxReadsForPeers),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())

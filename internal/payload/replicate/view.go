@@ -53,14 +53,43 @@ func (c *Copies) Find(ctx context.Context, items []payload.Item) (found []bool) 
 }
 
 // ViewFromPeers is View for the items at some indices, which this node has just failed to give.
-// Once ctx has ended, it does not begin to wait for this node's disk.
+// It waits for this node's disk only until ctx ends.
 func (c *Copies) ViewFromPeers(ctx context.Context, items []payload.Item, wanted []int, use func(i int, data []byte)) error {
 	return c.viewRest(ctx, items, wanted, use, func(d wire.Digest, use func([]byte)) error {
 		if ctx.Err() != nil {
 			return c.store.ViewPromptly(d, use)
 		}
-		return c.store.ViewEarly(d, use)
+		return c.viewUntil(ctx, d, use)
 	})
+}
+
+// mostPatientReads bounds the threads that viewUntil can leave in a disk that hangs.
+const mostPatientReads = 64
+
+// viewUntil is the store's ViewEarly, but leaves the read behind when ctx ends.
+func (c *Copies) viewUntil(ctx context.Context, d wire.Digest, use func([]byte)) error {
+	if err := c.patientReads.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	var content []byte
+	var err error
+	done := make(chan *panics.Error, 1)
+	go func() {
+		defer c.patientReads.Release(1)
+		done <- panics.Catch(func() { err = c.store.ViewEarly(d, func(data []byte) { content = slices.Clone(data) }) })
+	}()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case panicked := <-done:
+		if panicked != nil {
+			panic(panicked)
+		}
+	}
+	if err == nil {
+		use(content)
+	}
+	return err
 }
 
 // viewRest asks the peers, and then viewHere.
