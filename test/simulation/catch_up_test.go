@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/logitx/internal/ledger/replica"
+	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/ledger/timing"
 )
 
@@ -125,6 +126,25 @@ func TestTheLeadStaysWhileAPieceOfACommandCrossesNarrowLinks(t *testing.T) {
 		holdEntries(false)
 		if terms+w.termsWithin(3*time.Second, leader) > 0 || !leader.process.replica.Leads() {
 			w.fail("churn", "the leader gave up its term")
+		}
+	})
+}
+
+func TestANewNodeGetsNoVoteWhileItNeedsAnotherSnapshot(t *testing.T) {
+	eachSeed(t, 1, ms, func(w *world, founder *node, _ []*node) {
+		founder.process.replica.KeepBytes = 1 << 8
+		w.run(10 * time.Second)
+		fresh := w.newNode("b")
+		w.way(founder, fresh).snapshotTime = 8 * time.Second
+		fresh.start()
+		adding := &nemesis{world: w, change: &roster.Change{Verb: roster.Add, Node: fresh.Member}}
+		for end := w.now + 30*time.Second; w.now < end; w.run(100 * ms) {
+			adding.ask()
+			w.awaitAnswers(timing.Resume, founder)
+		}
+		w.way(founder, fresh).snapshotTime = 0
+		if !w.runUntil(30*time.Second, func() bool { return len(w.membership.Voters()) == 2 }) {
+			w.stuck("the new node never gets a vote")
 		}
 	})
 }

@@ -59,7 +59,7 @@ func (r *Replica) nextMembership() *roster.Membership {
 		case report.Ticket != 0 && report.Ticket != member.Ticket:
 			tickets[member.Name] = report.Ticket
 		case next != nil:
-		case !member.Voter && m.MayVote(member) && !r.mustFirstName(member) && (r.current(member) || r.hasAllWithinReach(report) || r.mayInherit(member, report)):
+		case !member.Voter && m.MayVote(member) && !r.mustFirstName(member) && r.isReadyToVote(member, report):
 			next = r.promote(member)
 		// A request from a node that has missed a change may have been overtaken by it.
 		case report.Request != nil && report.Epoch == m.Epoch && report.Request.Round == m.Round && !report.Request.Done(m):
@@ -77,6 +77,11 @@ func (r *Replica) nextMembership() *roster.Membership {
 		return r.nextMove()
 	}
 	return next
+}
+
+// isReadyToVote is false of a member whose snapshot took so long that it needs another, since commits might wait for that one.
+func (r *Replica) isReadyToVote(member roster.Member, report Report) bool {
+	return report.Last.Index >= r.log.base.Index && (r.current(member) || r.hasAllWithinReach(report) || r.mayInherit(member, report))
 }
 
 // promote returns the membership in which a member votes, unless it is to have this leader's own vote. That waits for another leader.
