@@ -157,3 +157,18 @@ func TestALeaderThatIsAskedToStopHandsOverFirst(t *testing.T) {
 		}
 	}
 }
+
+// Each write of the log is two syncs of 120 ms.
+func TestAnElectionOnSlowDisksTakesOneTerm(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		for _, n := range w.nodes {
+			n.syncTime = 240 * ms
+		}
+		w.run(2 * time.Second)
+		leader.kill()
+		leader.hangUp()
+		if terms := w.termsWithin(3*time.Second, others[0]); terms != 1 {
+			w.fail("churn", "%d terms began", terms)
+		}
+	})
+}
