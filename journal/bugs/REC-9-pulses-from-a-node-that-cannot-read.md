@@ -16,6 +16,6 @@ That covers retries, lookups, receipts' statuses, and earlier lists and their ex
 **Cost.** A batch of payloads that is not in locked memory changes goroutines twice, and the scheduler does not charge its reading to the token. A search changes goroutines twice too, and one for an earlier list takes two permits more.
 Once a search has been left behind, the node refuses all others for as long as the read hangs, even those that its memory could answer.
 
-**What still waits.** A request for a payload waits for the node's own disk if no peer can give it, since no other node could answer either. A backup waits in its own reads, and so does an export in those of payloads.
+**What still waits.** A request for a payload waits for the node's own disk if no peer can give it, [until its time is up](STALL-30-hung-read-at-a-cut-off-node.md). A backup waits in its own reads, and so does an export in those of payloads.
 
 **Tests.** `TestRequestsThatAreInAHungReadOfTheStateAreToldToAskAgain`, `TestARequestThatIsInAHungReadIsServedFromAPeersCopy` and `TestAReadThatHangsOnOneFileIsTrouble`. What a slow node does has tests of its own; only the independent check ran the two together.
