@@ -59,16 +59,9 @@ func TestAnErasureReachesPayloadsFromBeforeAnOverridePutTheClockBack(t *testing.
 		t.Run(order, func(t *testing.T) {
 			t.Parallel()
 			r := newErasureRig(t, wire.Level2)
-			restart := func() {
-				must(0, r.payloads.Close())
-				r.payloads = must(payload.Open(vfs.Default, r.dir, payload.Options{Log: slog.New(slog.DiscardHandler)}))
-				r.uses.counting.Wait()
-				r.uses.payloads = r.payloads
-				r.restoreOwnSnapshot()
-			}
 			must(0, r.payloads.Put(r.items, uint64(24*time.Hour.Milliseconds())))
 			r.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 5}})
-			restart()
+			r.restart()
 			files := must(filepath.Glob(r.dir + "/*"))
 			for step := range strings.FieldsSeq(order) {
 				switch step {
@@ -82,13 +75,28 @@ func TestAnErasureReachesPayloadsFromBeforeAnOverridePutTheClockBack(t *testing.
 							t.Fatal("the files were not written again")
 						}
 					}
-					restart()
+					r.restart()
 				}
 				r.passAMinute()
 			}
 			r.awaitErasure(t)
 		})
 	}
+}
+
+func TestAnErasureReachesANodeThatJoinsOnceTheClockHasPassedItsStampsAgain(t *testing.T) {
+	t.Parallel()
+	r := newErasureRig(t, wire.Level2)
+	r.dir = t.TempDir() // without the copies that have the stamp 0
+	r.restart()
+	must(0, r.payloads.Put(r.items, 40_000))
+	r.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 5}})
+	r.administer(t, withdrawAnn(true))
+	r.passAMinute()
+	r.restart()
+	r.NoteCaughtUp()
+	r.passAMinute()
+	r.awaitErasure(t)
 }
 
 func TestAnErasureReachesShardsThatWereHandedOver(t *testing.T) {
@@ -145,6 +153,14 @@ func (r *erasureRig) administer(t *testing.T, a exchange.AdminOp) {
 	if refusal := r.apply(exchange.Command{AdminOp: &a}).Refusal; refusal != nil {
 		t.Fatal(refusal)
 	}
+}
+
+func (r *erasureRig) restart() {
+	must(0, r.payloads.Close())
+	r.payloads = must(payload.Open(vfs.Default, r.dir, payload.Options{Log: slog.New(slog.DiscardHandler)}))
+	r.uses.counting.Wait()
+	r.uses.payloads = r.payloads
+	r.restoreOwnSnapshot()
 }
 
 func (r *erasureRig) passAMinute() {

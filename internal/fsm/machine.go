@@ -320,8 +320,8 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 		panic(err) // the ledger has just encoded it
 	}
 	m.uses.add(usesAt{uses: uses, first: first, last: mark.Index, cutoffMs: st.CutoffMs(), erasedBeforeMs: erasedBeforeMs}, st, members)
-	if m.hasCaughtUp.Swap(false) && st.Incarnation != 0 && m.uses.payloads.LowerStamps(st.ClockMs) {
-		m.uses.recount(st, mark.Index, members)
+	if m.hasCaughtUp.Swap(false) && st.Incarnation != 0 {
+		m.uses.adoptClock(st, mark.Index, members)
 	}
 	if unsaved > maxUnsaved+int(m.savingExpired.Load())/expiredPerUnsaved {
 		_ = m.Saved(func(*state.Store) error { return nil }) // as in Run

@@ -140,6 +140,17 @@ func (q *uses) erase(beforeMs uint64) {
 	q.payloads.Erase(beforeMs)
 }
 
+// adoptClock is for a state that is current, in a cluster whose clock an override may have put back.
+func (q *uses) adoptClock(st *exchange.State, index uint64, members *ledger.Membership) {
+	q.counting.Wait()
+	isNew := q.payloads.NoteIncarnation(st.Incarnation, st.ClockMs)
+	if q.payloads.LowerStamps(st.ClockMs) {
+		q.recount(st, index, members)
+	} else if beforeMs := st.ErasedBeforeMs(); isNew && beforeMs != 0 {
+		q.erase(beforeMs)
+	}
+}
+
 // whole says whether the entries up to index have been counted, and every payload that they need is here.
 // It is for the goroutine that applies.
 func (q *uses) whole(index uint64) bool {

@@ -18,10 +18,11 @@ const (
 // Erase has the files cleared of every payload with a stamp below before that has no reference now, once a cutoff
 // has passed that time. It must follow each Recount, and is for the same goroutine. It does no I/O.
 func (s *Store) Erase(before uint64) {
-	s.erasedBefore.Store(before)
 	if before == 0 {
+		s.erasedBefore.Store(0)
 		return
 	}
+	s.erasedBefore.Store(max(before, s.joined.atMs))
 	for _, g := range s.segments.all() {
 		g.suspicions.Add(1)
 	}

@@ -129,3 +129,43 @@ func TestAnErasedPayloadIsNotCopiedWithItsLoweredStamp(t *testing.T) {
 		t.Error("the erased payload is still in a file")
 	}
 }
+
+func TestAnErasureReachesWhatAnEarlierIncarnationStampedThoughTheStoreRestarts(t *testing.T) {
+	for _, joinedAtMs := range []uint64{30, 50} {
+		fs, items := vfs.NewMem(), newItems(20, 1000)
+		s := openStill(t, fs)
+		must(t, s.Put(items, 40))
+		s = restartInIncarnation(t, restartInIncarnation(t, s, 40, joinedAtMs), 40, 100)
+		eraseAllBut(s, items[1:])
+		requireHas(t, s, true, items[1:]...)
+		if isInAFile(t, fs, items[0]) {
+			t.Errorf("a store that joined at %d still has the erased payload", joinedAtMs)
+		}
+	}
+}
+
+func TestARestartRewritesNoFileThatThePresentIncarnationStampedAfterAnErasure(t *testing.T) {
+	s, items := restartInIncarnation(t, openStill(t, vfs.NewMem()), 0, 10), newItems(20, 1000)
+	must(t, s.Put(items, 40))
+	s = restartInIncarnation(t, s, 40, 100)
+	eraseAllBut(s, items[1:])
+	if s.Stats().CompactedBytes != 0 {
+		t.Error("the file was rewritten")
+	}
+}
+
+func restartInIncarnation(t *testing.T, s *Store, newestStamp, nowMs uint64) *Store {
+	must(t, s.Close())
+	s = openStill(t, s.fs)
+	s.newestAtOpen = newestStamp
+	s.NoteIncarnation(5, nowMs)
+	s.LowerStamps(nowMs)
+	return s
+}
+
+func eraseAllBut(s *Store, kept []Item) {
+	recount(s, 100, kept...)
+	s.Erase(5)
+	s.Collect(200)
+	s.finishErasure()
+}
