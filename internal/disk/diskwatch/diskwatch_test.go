@@ -91,6 +91,28 @@ func TestAFailedProbeIsTroubleUnlessTheDiskIsOnlyFull(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsCutShortIsFoundThoughAWriteGivesItItsSizeBack(t *testing.T) {
+	for name, write := range map[string]func(f vfs.File, at int64) (int, error){
+		"Write":   func(f vfs.File, _ int64) (int, error) { return f.Write([]byte{1}) },
+		"WriteAt": func(f vfs.File, at int64) (int, error) { return f.WriteAt([]byte{1}, at) },
+	} {
+		dir := t.TempDir()
+		w, path := New(vfs.Default, dir), filepath.Join(dir, "log")
+		f, err := w.Create(path, vfs.WriteCategoryUnspecified)
+		must(t, err)
+		_, err = write(f, 0)
+		must(t, err)
+		must(t, w.files.checkSome())
+		must(t, os.Truncate(path, 0))
+		_, err = write(f, 1)
+		must(t, err)
+		must(t, f.Close())
+		if err := w.files.checkSome(); err == nil || !strings.Contains(err.Error(), path) {
+			t.Errorf("after %s the watcher says %v", name, err)
+		}
+	}
+}
+
 func TestFilesThatOthersChangeAreFound(t *testing.T) {
 	for name, meddle := range map[string]func(path string) error{
 		"deleted":             os.Remove,

@@ -41,7 +41,8 @@ type files struct {
 type identity struct {
 	inode uint64
 	// size is the largest that has been seen. A node never truncates a file, but copying an older one over it does.
-	size int64
+	size        int64
+	wasCutShort bool
 }
 
 func identityOf(info vfs.FileInfo) *identity {
@@ -77,6 +78,14 @@ func (f *files) remember(path string) {
 	}
 	if info, err := f.fs.Stat(path); err == nil && !info.IsDir() {
 		f.known[path] = identityOf(info)
+	}
+}
+
+func (f *files) noteCutShort(path string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if known := f.known[filepath.Clean(path)]; known != nil {
+		known.wasCutShort = true
 	}
 }
 
@@ -141,7 +150,7 @@ func (f *files) check(path string) error {
 		return nil // a disk that cannot be read is no evidence that a file has gone
 	}
 	is := identityOf(info)
-	if is.inode != was.inode || is.size < was.size {
+	if is.inode != was.inode || is.size < was.size || was.wasCutShort {
 		return fmt.Errorf("%s has been replaced or cut short while the node was using it", path)
 	}
 	was.size = is.size

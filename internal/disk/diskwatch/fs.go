@@ -1,6 +1,10 @@
 package diskwatch
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // Unwrap implements vfs.FS.
 func (w *Watcher) Unwrap() vfs.FS { return w.FS }
@@ -80,7 +84,7 @@ func (w *Watcher) opened(name string, f vfs.File, err error) (vfs.File, error) {
 		return nil, err
 	}
 	w.files.remember(name)
-	return &timedFile{File: f, name: name, timer: &w.timer, reads: &w.reads, slowReads: &w.slowReads}, nil
+	return &timedFile{File: f, name: name, timer: &w.timer, reads: &w.reads, slowReads: &w.slowReads, files: &w.files}, nil
 }
 
 // timedFile times reads, writes and syncs. A read can hang on one bad sector while the probe still passes.
@@ -90,6 +94,22 @@ type timedFile struct {
 	timer     *timer
 	reads     *timer
 	slowReads *slowReads
+	files     *files
+	// size is one that the file has had.
+	size atomic.Int64
+}
+
+// checkSize comes before and after each write, since a write gives a file that was cut short its size back, with a hole.
+func (f *timedFile) checkSize() {
+	was := f.size.Load()
+	info, err := f.File.Stat()
+	if err != nil {
+		return
+	}
+	if info.Size() < was {
+		f.files.noteCutShort(f.name)
+	}
+	f.size.Store(info.Size())
 }
 
 func (f *timedFile) Read(b []byte) (int, error) {
@@ -105,11 +125,15 @@ func (f *timedFile) ReadAt(b []byte, offset int64) (int, error) {
 
 func (f *timedFile) Write(b []byte) (int, error) {
 	defer f.timer.begin("write", f.name)()
+	f.checkSize()
+	defer f.checkSize()
 	return f.File.Write(b)
 }
 
 func (f *timedFile) WriteAt(b []byte, offset int64) (int, error) {
 	defer f.timer.begin("write", f.name)()
+	f.checkSize()
+	defer f.checkSize()
 	return f.File.WriteAt(b, offset)
 }
 
