@@ -1,6 +1,6 @@
 # L-9. Exchanges and models from level 0 are not tied to their cluster, items or ban
 
-State: open.
+State: open. No fix is possible that keeps the clients of release 0.1 working.
 
 **Found by** a reading of the journal.
 
@@ -11,5 +11,9 @@ State: open.
 **Why it stays.** At level 0, nodes of release 0.1 take uploads and apply the same log, and they ignore what an upload was made for. A refusal by the newer nodes alone could not be final, since a retry at an older one would count. Finalizing the upgrade ends this part.
 
 An identity can be given only at the upgrade, and a restore from an earlier backup must come to the same one. The only secret that both have is the administrator's token, which may be replaced in between. The restored exchange would then finally refuse all of its own sites' work. A model from before the upgrade names no identity in any case, so it looks the same in either cluster. Neither way was built.
+
+**Why no fix is possible.** An upload of a model from level 0, or of any client of release 0.1, names neither its cluster nor its items. The right one and the wrong one can be the same bytes, under the same token.
+So a rule either counts both or refuses both. To refuse uploads that name nothing, as an audit proposed, would shut out every program that follows the guide of 0.1, and every plain HTTP client.
+To do so only under the ban on fixed models would still refuse those clients' learning models. As a setting that is off by default, it would fix nothing.
 
 **Test.** `TestAnExchangeFromLevel0RefusesWhatWasMadeForSomethingElse` is expected to fail. It does not cover the erased upload that returns at level 0 (SITE-100).
