@@ -813,6 +813,7 @@ An independent reading of the diff from 34895c40 to 98af3917 finds that test str
 | `TestAMachineThatCannotCatchUpFreesAnErasedPayload`, an expected failure | replaced by `TestANodeThatCannotCatchUpFreesAnErasedPayloadAndKeepsOneThatIsUsedAgain` | The old one had no peer, so it could pass only if its neighbour failed. The new one wants both results at once, of a node with peers. |
 | `TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill`, an expected failure | replaced by `TestPayloadsOpenAfterAKillAmongFailingWritesWhereverTheMarkerIs` | The same scene must pass, with the options that the server gives the store. |
 | `TestMoreConnectionsGainATokenNoMoreOfALink` | its body is shared with a new expected failure | It runs as before. |
+| `TestAnErasureReachesPayloadsFromBeforeAnOverridePutTheClockBack` | its restart is shared with a new test | It runs as before. |
 | the harness of `internal/node` | can hold up the state's reads, and set the payloads' options | Neither happens unless a test asks. |
 
 ## Tests that could fail by chance

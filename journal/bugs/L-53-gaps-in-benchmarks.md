@@ -1,4 +1,4 @@
-# L-53. Long gaps in benchmarks, with L-31, L-52, L-54 and L-55
+# L-53. Long gaps in benchmarks, with L-31, L-52 and L-54
 
 State: open.
 
@@ -13,7 +13,5 @@ By inference, that is the time for the bytes of TLS's handshake at 1,000 a secon
 **L-31,** a light site's wait under overload, still shows. At three times the capacity of disks of 20 MB/s, light sites' uploads had a p99 of 2.2 s until they were readable. [Its trace](../light-sites-in-a-flood.md) stands.
 
 **L-54,** 6.3 s on separate machines, needs those machines and was not run again.
-
-**L-55,** 5.1 s for the expiry of 40 million receipts on four cores, was not run again. One step of the clock ends them all, and it already uses every core. Dividing it among several entries would change the rules.
 
 **Test.** None yet.
