@@ -104,7 +104,7 @@ func (e *Exchange) warnOfAuditLabels(q *wire.Quality) {
 	}
 	if len(names) > 0 {
 		warn(q, wire.WarnAuditFitsNobody, "The audit's labels of %s fit no site's uploads, so its rows or columns are probably out of order. "+
-			"Correct the table, run \"logitx exchange audit clear\", and load it again. Meanwhile the audit mutes nobody there, and protects nothing. "+
+			"Correct the table, run \"logitx exchange audit clear\", and load it again. Meanwhile the audit mutes only crude liars there, and protects nothing. "+
 			"If the table is right, the uploads of the sites that teach those classes are wrong.", listed(names))
 	}
 }

@@ -409,7 +409,11 @@ func (a *audit) failing(e *exchange.Exchange, misfits []uint16, byClass []testim
 			} else if !t.hasScoredWitness && site.sums[class].hasUnscored() {
 				allowed = shared[class]
 			}
-			if balance > limit-int64(sharedLossAllowed*allowed*float64(site.counted)) || live == 0 || slices.Contains(misfits, uint16(class)) {
+			if balance > limit-int64(sharedLossAllowed*allowed*float64(site.counted)) || live == 0 {
+				continue
+			}
+			// A verdict against the labels may be mistaken, so it excuses only what wrong labels can cause.
+			if slices.Contains(misfits, uint16(class)) && !(a.isCrude(id, class) && a.isUnlikeItsModel(e, id, class)) {
 				continue
 			}
 			// The loss of a model that knows next to nothing carries no verdict, but wrong labels can cause it all the same.

@@ -215,3 +215,35 @@ func TestAnAuditColumnWithZeroAndOneSwappedDoesNotMuteALoneSite(t *testing.T) {
 		}
 	}
 }
+
+func TestAVerdictAgainstTheLabelsSheltersNoCrudeLiar(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	n.publishHonest(3, 0)
+	n.administer(exchange.AdminOp{Audit: firstColumnARowOff(n.Audit(80))})
+	n.wantMuted()
+	n.publish("h-liar", n.crude(n.Honest(9, 0.5)))
+	n.wantMuted("h-liar/class0")
+	n.wantProtected(false, true, true)
+}
+
+// With so few validation cases, no score shows that the hospitals are blind.
+func TestBlindHospitalsDoNotDiscreditRightLabelsOfAClassWithFewValidationCases(t *testing.T) {
+	if knownbug.Expect(t, "L-61", "right labels are said to fit nobody") {
+		return
+	}
+	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 40, Items: 100, ValidationItems: 1000, Spread: 3})
+	withFewCases := func(labels []byte, items int) []byte { // which no model knows of
+		const every = 250
+		copy(labels, slices.Repeat(append([]byte{1}, make([]byte, every-1)...), items/every))
+		return labels
+	}
+	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "few", Labels: withFewCases(n.Labels(), n.ValidationItems)}})
+	n.publishHonest(3, 0)
+	audit := n.Audit(n.Items)
+	withFewCases(audit.Labels, len(audit.Items))
+	n.administer(exchange.AdminOp{Audit: audit})
+	n.wait(promised)
+	if len(n.exchange().AuditVerdict().Misfits) > 0 {
+		t.Error("right labels are said to fit nobody")
+	}
+}
