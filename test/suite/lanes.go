@@ -61,8 +61,8 @@ var lanes = []*lane{
 	{name: "narrow-links", cores: 7, noRace: true, tests: regexp.MustCompile(
 		` (TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrow|TestAFollowerWhoseLargePacketsMissTheLeader)`)},
 
-	// This one overloads its nodes' disks, and is timed like the other open stalls.
-	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfAFailureUnderOverload`)},
+	// These overload their nodes' disks, and are timed like the other open stalls.
+	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStallOfAFailureUnderOverload|TestOverload)`)},
 
 	// Each of these has a time limit that it would miss beside other tests.
 	{name: "held-up", cores: 8, tests: regexp.MustCompile(

@@ -1,0 +1,92 @@
+package torture
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/test/knownbug"
+	"github.com/lanternway/logitx/test/lab/bench"
+	"github.com/lanternway/logitx/test/lab/load"
+	"github.com/lanternway/logitx/test/lab/workload"
+)
+
+// These tests show the open waits in overload. Their modelled disks are so slow that they set the pace on any machine,
+// and leave its processors nearly idle.
+
+// runOverloaded plays eight seconds of a workload. However long the waits, no promise of safety may break, and receipts must go on.
+func runOverloaded(t *testing.T, file string, scale float64, change func(*workload.Workload)) *bench.Result {
+	const leastPerS = 50 // a tenth of what the slowest of these disks takes
+	w, err := workload.Load(filepath.Join("..", "..", "..", "workloads", file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Duration, w.Drain = 8*time.Second, 4*time.Second
+	change(w)
+	r, err := bench.Run(t.Context(), w, bench.Options{Scale: scale})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range r.Violations {
+		t.Error(v)
+	}
+	if float64(r.Counted) < leastPerS*w.Duration.Seconds() {
+		t.Errorf("only %d uploads were counted", r.Counted)
+	}
+	t.Logf("%d uploads were counted, and the longest gap was %.2f s", r.Counted, r.LongestGapS)
+	return r
+}
+
+// floodSlowDisks keeps only the flood and the light sites of overload.toml.
+func floodSlowDisks(w *workload.Workload) {
+	w.Cluster.DiskMBPerS = 5
+	w.Exchange.Prefill = 0
+	w.Sites = w.Sites[:2]
+	w.Sites[1].Rate *= 10 // which the scale of 0.05 takes back to one upload in four seconds
+	w.Readers = nil
+}
+
+var killOfTheLeader = []workload.Event{{At: 3 * time.Second, For: 3 * time.Second, Do: workload.Kill, Target: workload.Leader}}
+
+func TestOverloadHoldsUpNoLightSite(t *testing.T) {
+	skipIfShort(t)
+	if knownbug.Expect(t, "L-31", "light sites waited") {
+		return
+	}
+	r := runOverloaded(t, "overload.toml", 0.05, floodSlowDisks)
+	if p99 := r.Groups["light"].P99Ms; p99 > bench.Figure(load.Target.Milliseconds()) {
+		t.Errorf("light sites waited for a p99 of %.0f ms", p99)
+	}
+}
+
+func TestOverloadAndAKillHoldUpNoSite(t *testing.T) {
+	skipIfShort(t)
+	if knownbug.Expect(t, "KNOWN-A10", "waited for a receipt") {
+		return
+	}
+	r := runOverloaded(t, "overload.toml", 0.05, func(w *workload.Workload) {
+		floodSlowDisks(w)
+		w.Events = killOfTheLeader
+	})
+	if float64(r.LongestGapS) > gapLimit.Seconds() {
+		t.Errorf("%s waited for a receipt for %.2f s", r.LongestGapSite, r.LongestGapS)
+	}
+}
+
+func TestOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader(t *testing.T) {
+	skipIfShort(t)
+	if knownbug.Expect(t, "L-32", "readers waited") {
+		return
+	}
+	r := runOverloaded(t, "small-full.toml", 0.2, func(w *workload.Workload) {
+		w.Cluster.DiskMBPerS, w.Cluster.DiskOperationsPerS = 26, 600
+		w.Exchange.Shards, w.Cluster.CacheMB = 8, 10
+		w.Exchange.ValidationItems = 0
+		w.Readers = w.Readers[:1]
+		w.Readers[0].Rate = 25
+		w.Events = killOfTheLeader
+	})
+	if r.ReadP99Ms > bench.Figure(load.Target.Milliseconds()) {
+		t.Errorf("readers waited for a p99 of %.0f ms", r.ReadP99Ms)
+	}
+}
