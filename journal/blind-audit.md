@@ -113,7 +113,7 @@ We ran the two rows that missed again with `--only inflates --splits 6`, whose f
 With four items on each of 2,000 shards, honest hospitals were muted in 1.8% of their classes and clinics in 0.2%; the goals are 8% and 1.5%. That is one split, with uploads in bursts, so the guide gives the NumPy copy's higher figures.
 A hospital that turned crude was muted after a median of five uploads, which just meets the goal. `TestUnderAnAuditAThinClassFetchesOnlyTheUploadThatChanged` holds the last goal.
 
-This differs from the NumPy experiment in three ways. It tries nine lies of the 28, or six of the 56: in the NumPy copy, leaving out the rest flattered a row by up to 0.009. That is more than the margin of some rows, and `--every-lie` has not been run.
+This differs from the NumPy experiment in three ways. It tries nine lies of the 28, or six of the 56: in the NumPy copy, leaving out the rest flattered a row by up to 0.009. That is more than the margin of some rows, so [the last section](#every-lie) has them all.
 The audit items lie 400 to a shard, apart from the shards that are measured. And the liar has been scored before the figure with no liar is taken.
 
 ## When every site fails
@@ -129,3 +129,30 @@ Two things remain. Nothing tells the operator that the labels are wrong. And whi
 
 We played the table above again with this limit. Two cells changed: the plain lie of "that clinic inflates its score" from 0.725 to 0.717, and the adaptive one of "one region; a hospital lies" from 0.724 to 0.722.
 Over six splits the two rows that inflate gave 0.708 and 0.709, and still meet their goals.
+
+## Every lie
+
+We played all rows with `--every-lie` at commit 1c9e17a8, each on the same one split. None was run again on more splits, since six of all rows would take hours. The goals are for means over ten, so these misses are not final, and neither are the passes.
+
+| case | no liar | plain | adaptive | goal | met |
+| --- | --- | --- | --- | --- | --- |
+| 8 hospitals, 12 weaker clinics | 0.741 |  |  | 0.733 | yes |
+| LIAR-10 specialist, 2 blind clinics | 0.732 |  |  | 0.725 | yes |
+| LIAR-10 specialist, 2 weak clinics | 0.734 |  |  | 0.725 | yes |
+| LIAR-1 one hospital; a clinic lies | 0.731 | 0.730 | 0.704 | 0.695 | yes |
+| LIAR-4 no validation case; a clinic lies | 0.732 | 0.730 | 0.716 | 0.695 | yes |
+| LIAR-5 two regions; a clinic lies | 0.741 | 0.741 | 0.737 | 0.695 | yes |
+| LIAR-9 a hospital knows the labels | 0.735 | 0.735 | 0.706 | 0.7 | yes |
+| LIAR-1 that clinic inflates its score | 0.731 | 0.717 | 0.660 | 0.69 | NO |
+| LIAR-5 the liar inflates its score | 0.741 | 0.717 | 0.673 | 0.69 | NO |
+| LIAR-5 specialist, 5 blind; a clinic lies | 0.727 | 0.721 | 0.690 | 0.695 | NO |
+| LIAR-1 one hospital; a hospital lies | 0.731 | 0.731 | 0.716 | 0.695 | yes |
+| LIAR-9 such a hospital beside one expert | 0.731 | 0.731 | 0.678 | 0.675 | yes |
+| LIAR-5 two regions, one clinic unscored | 0.739 | 0.739 | 0.736 | 0.695 | yes |
+| LIAR-1 one region; a clinic lies | 0.729 | 0.719 | 0.715 | 0.695 | yes |
+| LIAR-1 one region; a hospital lies | 0.729 | 0.713 | 0.696 | 0.695 | NO |
+| LIAR-9 a clinic knows the labels | 0.741 | 0.739 | 0.726 | 0.7 | yes |
+| 7 hospitals; a hospital lies | 0.735 | 0.735 | 0.727 |  | yes |
+| 2 hospitals; a hospital lies | 0.708 | 0.708 | 0.679 |  | yes |
+
+Four rows miss, where two did. Apart from "one region", the adaptive figure is up to 0.020 lower than in the first table. The two rows of "one region" have fallen even with no liar, which is [a bug of a later fix](bugs/L-61-blind-hospitals-discredit-right-labels.md).

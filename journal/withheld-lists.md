@@ -39,7 +39,7 @@ They recompute every version that was read, and so need every weight of every li
 | The administrator fetches each version again | That doubles the reads. Put off until the end, it misses the runs whose horizon is 4 s. |
 | Each reader sends the administrator's token beside its own | Chosen. The record and the load are as they were. It costs the product one header. |
 
-So the runs under faults do not read withheld lists. Those differ only in the last step of encoding, which has tests of its own.
+In torture runs that set no limit on gaps, one reader and one site also read with their own tokens alone. Each such list is held against the administrator's of the same version.
 
 ## The counts of support
 

@@ -12,4 +12,12 @@ It does show with 9,000 sites on nodes of one core each, where a leader that was
 
 Handshakes now give way while a crowd waits, which shortens the second case and does not end it: 9,000 sites beyond their nodes' capacity still waited 12 s. One more run of the first case had a gap of 2.0 s.
 
-**Test.** `TestOpenStallOfAFailureUnderOverload` stages the first, and may fail, but has never been seen to. The second needs many machines, and has no test.
+**The first case on modelled disks.** With 634 sites at three times what disks of 20 MB/s take, a kill gave gaps of 4.2 and 5.2 s, and at 4 to 5 MB/s up to 9.8 s.
+In the run with 4.2 s, receipts came in every second, and no site went over 2.3 s without one. The gap was that of one upload, which queued behind its site's others at both nodes.
+
+| tried at 20 MB/s | longest gap, s | why it was left out |
+| --- | --- | --- |
+| [a lower least in-flight limit](L-31-light-sites-in-overload.md) | 4.1, 4.3 | It gains nothing. |
+| a Go site has half as many of its recent answers in flight | 3.3 | It is still over 3 s. By arithmetic it holds a busy site to 13 uploads a second where answers take 0.4 s. |
+
+**Test.** `TestOverloadAndAKillHoldUpNoSite` shows the first case every time, as an expected failure. `TestOpenStallOfAFailureUnderOverload` stages it on faster disks, where it has never been seen to fail. The second needs many machines, and has no test.

@@ -1,17 +1,26 @@
-# L-53. Long gaps in benchmarks, with L-31, L-52 and L-54
+# L-53. Long gaps in benchmarks, with L-52, L-54 and L-60
 
-State: open.
+State: L-53 is no fault of the cluster. The others are open, and have not been reproduced.
 
-**Found by** a reading of the journal, whose runs had these waits. No fix was tried for any of them.
+**Found by** a reading of the journal, whose runs had these waits, and L-60 by an independent check.
 
-**L-53,** a gap of over 5 s in `overload.toml`, does not come from overload. It was 5.3 s at a load that the cluster carried with a p99 of 0.3 s, and 5.9 s at three times its capacity.
-Both began at the run's first moment, at a site with 8 kbit/s. In the first run's record, such sites begin their first uploads after 5.8 s.
-By inference, that is the time for the bytes of TLS's handshake at 1,000 a second, of which the benchmark excuses only the round trips. The benchmark's allowance was not changed.
+**L-53,** a gap of over 5 s in `overload.toml`, is the time of the site's own link. Three of its sites with 8 kbit/s, alone on an idle cluster, had a gap of 4.9 s.
+Each sent 11,064 bytes for an upload of about 7,050, and the other 4,000 take 4 s on that link. The benchmark excuses a handshake's round trips, but not its bytes in either direction, nor those of the site's other requests. Its allowance was not widened.
 
 **L-52,** 3.1 and 3.7 s in `silent-leader.toml`, did not show in one more run of seed 4501 on three cores of its own, which had 2.2 s. The earlier runs shared five cores among four clusters.
 
-**L-31,** a light site's wait under overload, still shows. At three times the capacity of disks of 20 MB/s, light sites' uploads had a p99 of 2.2 s until they were readable. [Its trace](../light-sites-in-a-flood.md) stands.
+**L-54,** 6.3 s with no fault, needs separate machines and was not run again. One of its two generators lagged, while the other had a p99 of 0.35 s at the same nodes.
+A generator that lags can do that by itself: [on one core it showed a gap of 32 s](LOAD-2-crowded-shards.md#the-generator-or-the-cluster). So it was most likely not the cluster's.
 
-**L-54,** 6.3 s on separate machines, needs those machines and was not run again.
+**L-60,** 8.5 s and reads with a p99 of 22 s, came when one node of three lost a disk of 8.5 GB just after 2,000 sites had returned. We wiped the leader a second after such a return, once in each of these ways:
 
-**Test.** None yet.
+| disks | data on each, GB | longest gap, s | reads' p99, s |
+| --- | --- | --- | --- |
+| in memory | 2.8 | 2.2 | 1.2 |
+| in memory | 8.4 | 2.5 | 1.2 |
+| modelled, with 131 MB/s and 3,000 operations a second | 2.8 | 2.4 | 0.4 |
+| one real disk for all three | 1.1 | 1.6 | 0.8 |
+
+So the loss of that much data is not enough to cause it. On the real disk, deleting 2 GB held another file's sync up for 13 ms. That does not clear the deletion on the first run's disk, which we did not have, nor its workload file.
+
+**Test.** None, since neither L-54 nor L-60 can be staged.

@@ -92,3 +92,22 @@ Played again for 6 s, the other token had 36 reads against 382 alone before that
 Tokens still take turns by the read and not by its cost. While uploads are late, one that asks for a long list as JSON left another 21 reads in place of 408. That one is slowed and not stopped: none of its reads was refused, and the longest took 1.3 s.
 
 **Tried on the real system.** An independent tester read 64 shards of 1,100 sites in batches, which equalled single reads. Beside 117 heavy readers another token waited at most 0.09 s, and a cut-off node refused within 2 s. Cold shards of full size on a busy node were not tried.
+
+## The generator or the cluster
+
+An independent check saw gaps of 40 and 47 s with 20,000 sites and a paused leader, and its generator lagged. We played `crowd-20k-links.toml` with a fifth of its sites and reads, for 18 or 25 s and with no prefill.
+
+| cores of all three nodes; of the generator | runs | generator's lag, s | longest gap, s |
+| --- | --- | --- | --- |
+| 5; 1 | 1 | 6.9 | 32 |
+| 1; 5 | 5 | 0.02 to 0.5 | 10, 11, 13, 23, 33 |
+
+**So either can cause it, and the cluster does so by itself.** It did not stop, though. In the four of those five whose records we read, receipts came in every second of the load, about 1,500 on average of the 2,400 offered.
+Half of the sites had no wait over 3 to 5 s, which is about one round of all sites at that rate. The longest waits that we traced were those of the paused node's sites, which had no standby.
+They stood in the survivors' lines for a handshake, with a thousand others or more, and those lines moved by about 100 to 200 a second.
+
+**Callers that had gone were given a rest too,** although no handshake is worked out for them. If over 330 gave up in a second, the line could only grow, until every caller had left before its turn. A Python site gives up after 1.75 or 10 s.
+They now cost no rest, which `TestCallersThatHaveGoneCostAnOverloadedPortNoRest` shows. That was found by reading, and **no run shows a gain from it.**
+With 4,500 Go sites that were made to give up as soon, and the leader killed, the gaps were 5.9, 8.0, 8.8 and 21 s without the change, and 9.6, 11, 17 and 17 s with it. They followed the speed of the shared machine before the kill, which varied twofold.
+
+**Tried and left out:** a site drops a handshake that it no longer needs, if that is still waiting in the line. The gaps were 8.1 and 9.9 s in the table's second row. With 4,500 sites on fast links they were 11 and 21 s, against 16 s.
