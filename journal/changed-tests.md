@@ -472,7 +472,7 @@ An independent reading compared every changed test with that of 9715da8, and fou
 
 ## The changes that came with the anchor and the recollections
 
-No limit or seed changed. One generator of faults did, which the row of `replaceDisk` has. The other tests relied on a restore that is now caught, so their set-ups hide it again. An independent check of them is still to be made.
+No limit or seed changed. One generator of faults did, which the row of `replaceDisk` has. The other tests relied on a restore that is now caught, so their set-ups hide it again.
 
 | test | change | why |
 | --- | --- | --- |
@@ -532,7 +532,7 @@ These are not fault tests, but each change makes a figure look better or could, 
 
 ## With mutes and rules 1 and 2
 
-No fault test's limits, timing, workload or seed changed. Both checkers were changed by the author of the rule, so they still need an independent reading.
+No fault test's limits, timing, workload or seed changed. Both checkers were changed by the author of the rule.
 
 | test | change | why |
 | --- | --- | --- |
@@ -550,7 +550,7 @@ No fault test's limits, timing, workload or seed changed. Both checkers were cha
 
 ## With changes of nodes that need the authority
 
-No limit, workload or seed changed. The author of the change made these edits, so they still need an independent reading.
+No limit, workload or seed changed. The author of the change made these edits.
 
 | test | change | why |
 | --- | --- | --- |
@@ -566,7 +566,7 @@ No limit, workload or seed changed. The author of the change made these edits, s
 
 ## With withheld lists
 
-No fault test's limits, timing, workload or seed changed, and neither checker's rules did. The author of the change made these edits, so they still need an independent reading.
+No fault test's limits, timing, workload or seed changed, and neither checker's rules did. The author of the change made these edits.
 
 | test | change | why |
 | --- | --- | --- |
@@ -822,3 +822,34 @@ An independent reading of the diff from 34895c40 to 98af3917 finds that test str
 |---|---|---|
 | `test_an_upload_that_is_on_its_way_is_not_denied_when_a_restore_puts_the_generation_back` | asks a reader for the generation, and not the site | the assertions are the same; the old wait ended at once (TEST-31) |
 | Python's fixture `cluster` | after a test, its exchanges get generations of an hour | no test uses another's exchange (TEST-30) |
+
+## The tests that had been loosened since 14aac4f5
+
+Someone who made none of those changes went through them. The two of the simulation, and the cores of starved nodes, are not in this table.
+
+| what had been loosened | verdict | evidence |
+| --- | --- | --- |
+| Busy sites began with a standby connection. | **Undone.** They earn one as a real site does. | In one run of each, the timed tests stayed within their limits. Of twelve open stalls only that of saturated disks passed 3 s, with 4.2 s against its ceiling of 7. |
+| Sites connect a few at a time. | As strict in what is timed. | At 14aac4f5 they also connected before the clock started. Sites with a backlog or an outage still connect all at once, against the clock. |
+| After 32 waits of a site, those under 1 s count only by their longest. | As strict. | Excusing a part of a wait can only shorten it, so none of those can pass 3 s. |
+| The crowd's ceiling was 45 s. | As strict from 6 cores, with 10 s. **Still weaker on fewer,** with 30 s. | Its lane has 16. On four, the generator alone lags by 14 s. |
+| The damaged end of the log was cut only after the anchor's renewal. | Undone earlier. | Its case "the very last records" cuts off the receipt behind an old anchor. |
+| Poor hospitals could replace as many good ones. | As strict from three hospitals. **Still weaker for two,** which is the open L-15. | `test_poor_hospitals_do_not_replace_as_many_good_ones`, and the expected failure `test_two_poor_hospitals_do_not_replace_two_good_ones` |
+| The counts of support had to hide only the region. | **Still weaker.** | The counts do show which sites are hospitals, and the agent needs that count. No test asks otherwise. |
+| Reads were held under 10% while uploads were late. | **Still weaker.** | The product now gives them 35% on purpose, and that share is tested only on a simulated core. |
+| A starved leader's inspections had no test. | Back, for today's share of 5% in place of 10%. | `TestANodeWithLateReceiptsAndNoTimeInspectsSeldomButNeverStops` catches a planted share of 50%. The old test ran no node either. |
+| Another token's 3 ms behind 1,000 reads had no test. | Back, with the same limit. | `TestAFloodOfReadsDelaysAnotherTokenLittle` catches a planted single line. |
+| Uploads are not late in `TestOneReaderOfEarlierVersions...`. | As strict. | It only reported late uploads, and sent none. The scheduler now asks about that only for background work. |
+| Permits never lapse in two tests. | As strict, with the test of lapsing. | In `sched`, one catches a planted lack of any bound, and `TestAStuckReadLosesItsPermitHoweverManyAreStuck` catches permits that never lapse. |
+| `TestAConsortiumRunsByTheGuide` has a drain. | As strict about answers. **It no longer bounds their time** by less than two minutes. | It wants an answer to every upload and every change. |
+| The rules and the simulation have no race detector, and lanes have their own cores. | As strict for races. **Timed tests meet less noise.** | Neither package starts a goroutine, but for the search that plays separate worlds side by side. |
+| RULE-20's three tests were deleted. | As strict. | They were expected failures of rules that had been replaced. Their successors are in `replaced_rules_test.go`. |
+
+The four gaps:
+
+- **Withheld lists now meet faults.** In torture runs with no limit on gaps, a reader and a site each read up to ten lists a second with their own tokens, and the administrator's of the same versions. That adds to those runs' load. `TestShortRun` catches a planted leak of weights.
+- **The crosscheck shows proofs** after each restore. `TestARestoredNodeRecallsOnlyAProvedGeneration` failed with a node that takes any proof, and with one that takes none. Its sites under load still show none.
+- **The four groups of edits have been read.** Those of the anchor and the authority [had been](#the-rules-harness-saves-as-the-store-does). `TestARemovedMachinesOwnOverrideAndRemovalsStopNobody` does still test removals: `goOnAlone` fails unless both succeed.
+  The edits for withheld lists are as strict, since each value is still compared, for a caller who may see it. Both checkers' rules on who sits out agree with the reference's table in every cell, and with no mute the lab's checker allows no more lines or versions than before.
+  With one, it does not recompute a version that was read only without its list.
+- **The audit has been played [with every lie](blind-audit.md#every-lie),** on one split for all rows. Four rows miss their goals, and one of those is [a bug](bugs/L-61-blind-hospitals-discredit-right-labels.md).
