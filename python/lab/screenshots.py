@@ -81,7 +81,7 @@ def main(out: Path) -> None:
         cluster = stack.enter_context(contextlib.closing(Cluster(directory / "cluster", 3)))
         members = make_members()
         network = Network(
-            cluster, directory, members, CLASSES.split(), "--generation", "5s", shards=SHARDS, name="xray"
+            cluster, directory, members, CLASSES.split(), "--generation", "5s", shards=SHARDS, name="xray", timeout_s=0
         )
         program = shutil.which(os.environ.get("CHROMIUM", "chromium"))
         browser = stack.enter_context(sync_playwright()).chromium.launch(executable_path=program)

@@ -11,6 +11,7 @@ import json
 import secrets
 import ssl
 import struct
+import time
 import zlib
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -26,6 +27,7 @@ from lab.cluster import Cluster
 VALIDATION_ITEMS = 1000
 NOTHING_DECLARED = 11
 SENDERS = 8
+NOT_NOW = (httpx.codes.TOO_MANY_REQUESTS, httpx.codes.SERVICE_UNAVAILABLE)
 
 Floats = NDArray[np.float64]
 
@@ -61,7 +63,9 @@ class Network:
         shards: int,
         items: int = 100,
         name: str = "",
+        timeout_s: float = 120,
     ) -> None:
+        self._timeout_s = timeout_s
         self.members = members
         self.addresses = list(cluster.credentials["addresses"])
         random = np.random.default_rng(1)
@@ -121,20 +125,35 @@ class Network:
         truths = self._reference.take(member.shards, axis=0, mode="wrap")
         if member.misreads:
             truths = truths[:, :, ::-1]
-        uploads = b"".join(frame(s, truth, member.lies) for s, truth in zip(member.shards, truths, strict=True))
-        self._request(member, "POST", "uploads", uploads)
+        waiting = {s: frame(s, truth, member.lies) for s, truth in zip(member.shards, truths, strict=True)}
+        began = time.monotonic()
+        while True:
+            for line in self._request(member, "POST", "uploads", b"".join(waiting.values())).iter_lines():
+                answer = json.loads(line)
+                if "receipt" in answer or answer["refusal"]["status"] not in NOT_NOW:
+                    del waiting[answer["shard"]]
+            if not waiting:
+                return
+            self._back_off(member, began)
 
     def _request(self, member: Member, method: str, path: str, body: bytes = b"") -> httpx.Response:
         """Each site prefers a node of its own, and goes on to the others if that fails."""
         headers = {"Authorization": f"Bearer {member.token}", "Content-Type": "application/vnd.logitx.uploads"}
         first = zlib.crc32(member.name.encode()) % len(self.addresses)
-        for address in self.addresses[first:] + self.addresses[:first]:
-            url = f"{address}/v1/exchanges/{self.name}/{path}"
-            with contextlib.suppress(httpx.TransportError):
-                response = self._http.request(method, url, headers=headers, content=body)
-                if response.status_code != httpx.codes.SERVICE_UNAVAILABLE:
-                    return response.raise_for_status()
-        raise ConnectionError(f"no node served {member.name}")
+        began = time.monotonic()
+        while True:
+            for address in self.addresses[first:] + self.addresses[:first]:
+                url = f"{address}/v1/exchanges/{self.name}/{path}"
+                with contextlib.suppress(httpx.TransportError):
+                    response = self._http.request(method, url, headers=headers, content=body)
+                    if response.status_code not in NOT_NOW:
+                        return response.raise_for_status()
+            self._back_off(member, began)
+
+    def _back_off(self, member: Member, began: float) -> None:
+        if time.monotonic() - began >= self._timeout_s:
+            raise ConnectionError(f"no node served {member.name}")
+        time.sleep(0.2)
 
 
 def _frame(shard: int, revision: int, generation: int, logits: Floats) -> bytes:

@@ -12,6 +12,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -167,6 +168,7 @@ def test_the_address_names_the_exchange_that_is_shown(page: Page, cluster: Clust
 def test_an_address_that_named_no_exchange_gets_the_one_that_is_shown(page: Page, cluster: Cluster) -> None:
     made = {cluster.exchange(), cluster.exchange()}
     log_in(page, cluster)
+    expect(page.locator("#exchange")).not_to_have_value("")
     first = page.input_value("#exchange")
     page.evaluate("location.hash = 'sites'")
     page.select_option("#exchange", min(made - {first}))
@@ -584,9 +586,15 @@ def test_a_frozen_node_is_blamed_and_the_others_are_offered(page: Page, tmp_path
 
 def receipts_by_second(page: Page) -> dict[int, float]:
     """What the chart is drawn from at the page's next refresh, without the seconds in which nothing happened."""
-    with page.expect_response(re.compile("/v1/activity")) as answer:
-        pass
-    activity = answer.value.json()
+    activity: dict[str, Any] = {}
+
+    def has_points() -> bool:
+        with page.expect_response(re.compile("/v1/activity")) as answer:
+            pass
+        activity.update(answer.value.json())
+        return bool(activity["points"])  # a node that had lost its past would give zeros
+
+    wait_for("the node to confirm the token with a majority", has_points)
     end = int(datetime.fromisoformat(activity["end"].replace("Z", "+00:00")).timestamp())
     points = enumerate(reversed(activity["points"]))
     return {end - age: point["receipts_per_s"] for age, point in points if point["receipts_per_s"]}
