@@ -87,3 +87,26 @@ These are the worst figures in the logs of two whole runs on 32 cores, at 8c4b08
 `test_sites_with_no_code_end_up_with_better_models` once ran out of its 240 s of kills, on three overloaded cores. Timed by itself, that step took 126 s twice at 8c4b08c9, and 126 s at 16fe8aef.
 Most of that was the test's own sleeps. The killed agent lives 3 to 12 s at a time, of which starting over a satellite link takes about five, and it predicted nothing until it had all eight shards or a cut broke off the fetching.
 An agent that was killed now first uploads the shards that it has. In one run each, the second receipt came about 65 s after the first start, in place of about 105 s.
+
+## Looking for failures by chance
+
+Plain repeats find few of them, so the tests were run on five crowded cores with these disturbances. The timed lanes were left out, and the table above was not measured again.
+
+| disturbance | tests | what it found |
+| --- | --- | --- |
+| Nodes paused for up to 3.5 s, every 5 s | nearly all of Python's | [LIB-60](bugs/LIB-60-full-link-taken-for-idle.md) |
+| The same for up to 5 s, every 2 s | most of the client's, and the dashboard's | [TEST-32](bugs/TEST-32-dashboard-tests-assume-a-majority.md), and four rows below |
+| Each sync up to 20 ms slower, and all stalled for up to 5 s in every 15 | nearly all of Python's | LIB-60 |
+| The same with stalls of up to 2 s | `cmd/logitx`, `test/compat`, `node`, `server`, `api`, `ledger`, `payload`, `replicate` | nothing |
+| The ledger's clock steps only every 0.6 s | 73 with short generations | [TEST-31](bugs/TEST-31-wait-for-a-generation-already-believed.md) |
+| Up to 0.4 s added to requests and to the start of threads, in pytest's own process | about 850 of Python's | nothing |
+
+These tests are unchanged, and can still fail if a node stands still for seconds at the wrong moment.
+
+| test | usual | limit | what breaks it |
+| --- | --- | --- | --- |
+| `test_large_predictions_cross_a_slow_link_once[10000-64]` | 113 kB | 140 kB | By reading: a commit of about 2 s, after which the body rightly goes again |
+| `test_a_list_is_rebuilt_from_its_changes_even_across_a_restore` | 0.7 kB | 6 kB | Pauses gave 16 kB. A delay of 1.1 s passes |
+| `test_a_client_with_one_address_gets_past_its_dead_connections[8]` | not timed | 8 s | Pauses of up to 5 s |
+| `test_a_late_answer_of_a_node_that_was_overtaken_is_not_blamed_on_the_link` | | every read succeeds | Pauses, probably by making one read fail |
+| Those that call `Cluster.replace` | | the other nodes are healthy | A paused node makes the replacement unsafe |

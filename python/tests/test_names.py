@@ -1,14 +1,15 @@
 """Classes by name, DataFrames, probabilities for the validation set, unreadable rows and coarse labels."""
 
-from contextlib import closing
 from pathlib import Path
 
+import httpx
 import numpy as np
 import pandas as pd
 import pytest
 
 import logitx
-from lab.cluster import Cluster, Link
+from lab.cluster import Cluster
+from lab.proxy import Forward, Proxy
 
 RNG = np.random.default_rng(0)
 P = RNG.uniform(0.1, 0.9, (20, 3))
@@ -63,7 +64,9 @@ def test_the_validation_set_takes_probabilities_but_not_as_logits(cluster: Clust
         assert all(weight.quality_weight > 0 for weight in site.standing().weights)
 
 
-def test_coarse_labels_take_two_bits_fewer_and_are_not_given_to_a_fine_reader(cluster: Cluster, tmp_path: Path) -> None:
+def test_coarse_labels_take_two_bits_fewer_and_are_not_given_to_a_fine_reader(
+    cluster: Cluster, tmp_path: Path, proxy: Proxy
+) -> None:
     exchange = cluster.exchange(shards=4, items=2000, classes=14)
     with logitx.Site(cluster.enrol(exchange, tmp_path / "site.json")) as site:
         model = site.new_model(1)
@@ -72,13 +75,22 @@ def test_coarse_labels_take_two_bits_fewer_and_are_not_given_to_a_fine_reader(cl
         site.flush()
     file = cluster.enrol(exchange, tmp_path / "reader.json", "reader")
     logits, received = [], []
-    with closing(Link(file)) as link:
-        for step in (logitx.COARSE, logitx.FINE):
-            before = link.bytes()[1]
-            with logitx.Reader(file, step=step) as reader:
-                p = reader.labels().astype(float)
-            logits.append(np.log(p / (1 - p)))
-            received.append(link.bytes()[1] - before)
+    # The link's bytes would include handshakes, of which each reader makes as many as its threads happen to need.
+    sizes: dict[tuple[httpx.URL, bytes], int] = {}
+
+    def measure(request: httpx.Request, forward: Forward) -> httpx.Response:
+        response = forward()
+        if request.url.path.endswith("/labels"):
+            sizes[request.url.copy_with(port=None), request.content] = response.num_bytes_downloaded
+        return response
+
+    proxy.meddle = measure
+    for step in (logitx.COARSE, logitx.FINE):
+        before = sum(sizes.values())
+        with logitx.Reader(file, step=step) as reader:
+            p = reader.labels().astype(float)
+        logits.append(np.log(p / (1 - p)))
+        received.append(sum(sizes.values()) - before)
     assert 8 * (received[1] - received[0]) / logits[0].size > 1.8
     assert 0.24 < np.abs(logits[0] - logits[1]).max() < 0.26
 
