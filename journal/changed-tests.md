@@ -822,6 +822,10 @@ An independent reading of the diff from 34895c40 to 98af3917 finds that test str
 |---|---|---|
 | `test_an_upload_that_is_on_its_way_is_not_denied_when_a_restore_puts_the_generation_back` | asks a reader for the generation, and not the site | the assertions are the same; the old wait ended at once (TEST-31) |
 | Python's fixture `cluster` | after a test, its exchanges get generations of an hour | no test uses another's exchange (TEST-30) |
+| the simulated sites of `test_dashboard.py` | send again what gets 429 or 503, for up to 120 s | they dropped such uploads unseen. They no longer fail when all nodes refuse once, which no test of the page was about (TEST-32) |
+| `test_an_address_that_named_no_exchange_gets_the_one_that_is_shown` | waits until an exchange is shown | the assertions are the same (TEST-32) |
+| `test_charts_keep_their_past_when_a_node_dies` | passes over answers whose points are withheld | a lost past gives points of zero, and still fails (TEST-32) |
+| `test_coarse_labels_take_two_bits_fewer_and_are_not_given_to_a_fine_reader` | counts the bodies of labels, and not all bytes of the link | the same limit, and the same usual figure of 1.97 bits (TEST-33) |
 
 ## The tests that had been loosened since 14aac4f5
 
