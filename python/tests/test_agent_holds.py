@@ -363,19 +363,23 @@ def test_a_commands_model_can_be_rolled_back(cluster: Cluster, tmp_path: Path) -
     network.command("rollback")
 
 
-def test_forty_cases_give_no_worse_model_than_none() -> None:
+def losses_by_forty_cases(offset: float) -> list[float]:
     exchange, losses = logitx.Exchange("x", ("a",), 1, 1), []
     for seed in range(20):
         rng = np.random.default_rng(seed)
         labels, truth = (rng.random((n, 1)) < 0.45 for n in (40, 1500))
         own, items = ((rng.normal(size=(len(y), 64)) + 2.2 * y @ np.eye(1, 64)).astype("f") for y in (labels, truth))
         consensus = head.Consensus(np.ones((1, 1), bool), 64, single_label=False)
-        consensus.add(0, items, 1 / (1 + np.exp(2.6 - 2.2 * items[:, :1])))
+        consensus.add(0, items, 1 / (1 + np.exp(offset - 2.2 * items[:, :1])))
         lesson, _ = learner.learn(own, labels.astype(float), np.arange(40) % 4 == 3, consensus, exchange)
         heads = learner.from_consensus_alone(items, consensus, exchange), lesson.triage
         with_none, with_cases = (roc_auc_score(truth, model.logits(items)) for model in heads)
         losses.append(with_none - with_cases)
-    assert max(losses) < 0.03, "worse than with no cases"
+    return losses
+
+
+def test_forty_cases_give_no_worse_model_than_none() -> None:
+    assert max(losses_by_forty_cases(offset=2.6)) < 0.03, "worse than with no cases"
 
 
 @pytest.mark.parametrize("fault", ["noise", "echo", "shift"])
@@ -552,9 +556,6 @@ def test_overconfident_weak_labels_end_no_hold_on_release_0_1(
     assert loss < 0.01, f"the model has lost {loss:.2f} of AUROC"
 
 
-@known_bug(
-    "AGENT-35: a poor model looks like that of a poor backbone", symptom=r"^the held model has an AUROC of 0\.[5-8]"
-)
 def test_a_poor_model_from_misread_items_is_not_held(cluster: Cluster, tmp_path: Path) -> None:
     network, load = Network(cluster, tmp_path, validated=False), agent_items.load
     without_cases(network, "own.json")
@@ -568,3 +569,10 @@ def test_a_poor_model_from_misread_items_is_not_held(cluster: Cluster, tmp_path:
     network.teach(HOSPITALS[:2], away=True)
     turn_with_a_cut(tmp_path)
     assert network.aurocs()[2] > 0.9, f"the held model has an AUROC of {network.aurocs()[2]:.2f}"
+
+
+@known_bug("L-49: forty cases do not bear out a shifted consensus", symptom=r"^1[0-9] of 20 clinics do worse")
+def test_forty_cases_give_no_worse_model_than_none_from_a_shifted_consensus() -> None:
+    losses = losses_by_forty_cases(offset=-0.4)
+    harmed = sum(loss > 0.03 for loss in losses)
+    assert not harmed, f"{harmed} of 20 clinics do worse, by up to {max(losses):.2f} of AUROC"

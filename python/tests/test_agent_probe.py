@@ -14,6 +14,7 @@ import pytest
 from test_agent import SHARDS, Clinic, make_clinic
 
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx._agent import agent, settings
 from logitx._agent.probe import Probe
 from logitx._reference import File, Item
@@ -70,6 +71,20 @@ def test_unnamed_weights_that_move_only_an_untried_item_are_noticed(cluster: Clu
     assert logit_after_a_turn() == 2
     weigh(clinic, -3)
     assert (logit := logit_after_a_turn()) == -3, f"the old weights' {logit} still counts"
+
+
+@known_bug("AGENT-1: a turn may have no time to meet the item that has moved", symptom="^the old weights still count")
+def test_such_weights_are_noticed_at_once_however_slow_the_function(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clinic = with_function(cluster, tmp_path, AT_IMPORT.replace("BIAS] for _", "BIAS * (p.stem == '071')] for p"))
+    clinic.once()
+    weigh(clinic, -3)
+    monkeypatch.setattr("logitx._agent.recheck._TURNS_SHARE_S", -1)  # the first batch takes all the time
+    monkeypatch.setattr("logitx._agent.recheck.random", SimpleNamespace(sample=lambda some, _: sorted(some, key=str)))
+    assert agent.run_once(settings.load(tmp_path / "site.toml"))
+    p = np.concatenate([clinic.version(shard).probabilities[:, 0] for shard in range(SHARDS)])[71]
+    assert p < 0.5, "the old weights still count"
 
 
 def test_unnamed_weights_that_change_during_a_pass_are_not_mixed(cluster: Cluster, tmp_path: Path) -> None:

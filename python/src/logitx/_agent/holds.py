@@ -26,6 +26,7 @@ class Holds:
         before: Mapping[str, Any],
         unjudged: NDArray[np.bool_],
         head: Head | None,
+        learnt: Head | None,
     ) -> None:
         """`before` has the model's notes. `unjudged` are the classes that it has from the consensus, untested."""
         record, self._classes = context.record, context.exchange.classes
@@ -44,7 +45,7 @@ class Holds:
         self._uncounted_since = None if teaching.is_measured else record.lesson.get("uncounted_since")
         if not teaching.is_measured and not context.gives_support:
             self._uncounted_since = self._uncounted_since or time.time()
-        misfits = teaching.misfits(self._taught, head) if head else set()
+        misfits = teaching.misfits(self._taught, head, learnt) if head and learnt else set()
         verdicts = [
             teaching.verdict(
                 self._taught,

@@ -186,7 +186,8 @@ def choose(
     labels_before = stated if old_logits is not None else {}
     noted_marks = record.lesson.get("withdrawals", notes.get("withdrawals", {}))
     unjudged = old_borrowed | old_known & ~lesson.has_cases
-    holds = Holds(context, teaching, {**labels_before, "withdrawals": noted_marks}, unjudged, heads.get("triage"))
+    before = {**labels_before, "withdrawals": noted_marks}
+    holds = Holds(context, teaching, before, unjudged, heads.get("triage"), lesson.triage)
     weaker = old_known & holds.held
     # Even a minority's withdrawal renews a class that no case can test, if the new labels are about as strong.
     discredited = holds.discredited | holds.orphaned & unjudged & ~weaker

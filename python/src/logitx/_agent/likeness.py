@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from .._values import Floats
+from .._values import Doubles, Floats
 from .head import Head
 from .labels import DAMAGE, RoundLabels
 
@@ -31,6 +31,7 @@ _SHIFTED = 3.0
 _NEARLY_THE_SAME = 0.85
 _ERRORS = 2.5
 _FEWEST_TO_REFIT = 30
+_BETTER_FIT = 0.15
 _TINY = 1e-12
 
 
@@ -122,12 +123,22 @@ class Sample(NamedTuple):
     features: Floats
 
 
-def misfits(head: Head, sample: Sample, kept: Path, present: RoundLabels) -> set[str]:
-    """The classes in which a head no longer rises with the labels that taught it, as after items were misread."""
+def misfits(head: Head, learnt: Head, sample: Sample, kept: Path, present: RoundLabels) -> set[str]:
+    """The classes in which a head does not give what it was taught, as after items were misread.
+
+    It falls as those labels rise, or the newly `learnt` head follows them clearly better.
+    """
     with suppress(*DAMAGE):
         for shard, labels in present.read_saved(kept):
             if shard == sample.shard and len(sample.rows) >= _FEWEST_TO_REFIT:
                 p = labels[sample.rows].astype(float).clip(1e-3, 1 - 1e-3)
-                taught, given = (of - of.mean(axis=0) for of in (np.log(p / (1 - p)), head.logits(sample.features)))
-                return set(np.compress((taught * given).mean(axis=0) < -_TINY, present.exchange.classes).tolist())
+                old, new = (_correlations(np.log(p / (1 - p)), of.logits(sample.features)) for of in (head, learnt))
+                margin = max(_BETTER_FIT, _ERRORS / math.sqrt(len(sample.rows)))
+                return set(np.compress((old < -_TINY) | (new > old + margin), present.exchange.classes).tolist())
     return set()
+
+
+def _correlations(first: Doubles, second: Doubles) -> Doubles:
+    """Those of each pair of columns. That of a constant one is 0."""
+    covariances = ((first - first.mean(axis=0)) * (second - second.mean(axis=0))).mean(axis=0)
+    return np.asarray(covariances * (np.abs(covariances) > _TINY) / (first.std(axis=0) * second.std(axis=0) + _TINY))

@@ -383,12 +383,12 @@ class Teaching:
             self._compared[digest] = compare(self.labels, file_of_labels(self._kept, digest))
         return self._compared[digest].get(name)
 
-    def misfits(self, taught: Taught, head: Head) -> set[str]:
+    def misfits(self, taught: Taught, head: Head, learnt: Head) -> set[str]:
         """The classes in which the head does not give what it was taught."""
         found: set[str] = set()
         if self.sample and self._kept:
             for digest in {noted["labels"] for noted in taught.values()}:
-                names = misfits(head, self.sample, file_of_labels(self._kept, digest), self.labels)
+                names = misfits(head, learnt, self.sample, file_of_labels(self._kept, digest), self.labels)
                 found.update(name for name in names if taught.get(name, {}).get("labels") == digest)
         return found
 

@@ -158,9 +158,8 @@ def learn(
 
         def choose(old: keeper.Exported) -> keeper.Choice:
             before = {} if old.logits is None else {**context.record.lesson, **old.notes}
-            renewal = _Renewal(
-                context, teaching, before, old.heads.get("triage"), by_class=bool(old.heads) and not x.single_label
-            )
+            by_class = bool(old.heads) and not x.single_label
+            renewal = _Renewal(context, teaching, before, old.heads.get("triage"), learnt["triage"], by_class=by_class)
             heads = learnt if renewal.taken.all() else keeper.with_classes(old.heads, learnt, renewal.taken)
             notes = {**renewal.notes, export.ECHO: True} if renewal.taken.any() or old.has_failed else None
             return keeper.Choice(heads, notes, renewal.notes | renewal.facts)
@@ -181,6 +180,7 @@ class _Renewal:
         teaching: Teaching,
         before: Mapping[str, Any],
         head: Head | None = None,
+        learnt: Head | None = None,
         *,
         by_class: bool,
         never_held: Sequence[str] = (),
@@ -189,7 +189,7 @@ class _Renewal:
         labelled = np.asarray(teaching.labels.labelled.any(axis=0))
         was_known = np.isin(classes, before.get("known_classes", []))
         was_borrowed, from_cases = keeper.are_borrowed(before, classes), keeper.from_cases(before, classes)
-        holds = Holds(context, teaching, before, was_borrowed | was_known & ~from_cases, head)
+        holds = Holds(context, teaching, before, was_borrowed | was_known & ~from_cases, head, learnt)
         discredited = holds.discredited
         # With the cases gone, nothing can show that the consensus alone teaches a class as well as they did.
         held = was_known & (holds.held | ~labelled | from_cases) & ~discredited & ~np.isin(classes, never_held)
