@@ -213,11 +213,11 @@ def test_a_jpeg_is_refused_wherever_it_is_cut(tmp_path: Path, options: dict[str,
             items.load(path, Preprocess())
 
 
-@pytest.mark.parametrize("bits", [8, 12, 16])
-def test_a_cut_lossless_jpeg_is_refused(tmp_path: Path, bits: int) -> None:
+@pytest.mark.parametrize(("bits", "in_stream"), [(8, 8), (12, 12), (12, 16), (16, 16)])
+def test_a_cut_lossless_jpeg_is_refused(tmp_path: Path, bits: int, in_stream: int) -> None:
     pixels = np.random.default_rng(0).integers(2**bits, size=(64, 64)).astype(np.uint8 if bits == 8 else np.uint16)
     pixels[-8:] = 2 ** (bits - 1)
-    path, whole = tmp_path / "a.dcm", bytes(imagecodecs.jpeg8_encode(pixels, lossless=True, bitspersample=bits))
+    path, whole = tmp_path / "a.dcm", bytes(imagecodecs.jpeg8_encode(pixels, lossless=True, bitspersample=in_stream))
 
     def load(stream: bytes) -> Any:
         tags: Any = {"BitsAllocated": 8 * pixels.itemsize, "BitsStored": bits, "HighBit": bits - 1}
@@ -231,6 +231,19 @@ def test_a_cut_lossless_jpeg_is_refused(tmp_path: Path, bits: int) -> None:
     load(whole)
     with pytest.raises(UnreadableError, match="cut short"):
         load(whole[: len(whole) // 2] + b"\xff\xd9")
+
+
+def test_a_preview_does_not_hide_that_a_jpeg_is_cut(tmp_path: Path) -> None:
+    preview = saved(tmp_path / "preview.jpg", GREY * 255, np.uint8).read_bytes()
+    pixels = np.random.default_rng(0).integers(256, size=(128, 128))
+    pixels[-16:] = 128
+    path = saved(tmp_path / "a.jpg", pixels, np.uint8, comment=preview)
+    whole = path.read_bytes()
+    path.write_bytes(whole + preview)
+    items.load(path, Preprocess())
+    path.write_bytes(whole[: len(whole) // 2] + b"\xff\xd9" + preview)
+    with pytest.raises(UnreadableError, match="cut short"):
+        items.load(path, Preprocess())
 
 
 def assert_is_right_or_refused(path: Path, grey: Any, **steps: Any) -> None:

@@ -111,6 +111,17 @@ def test_a_step_that_a_later_file_leaves_out_is_not_applied(cluster: Cluster, tm
     clinic.once()
     load(tmp_path, {"preprocess": {"size": 4}}, Preprocess())
     assert "no longer states mean" in agents.command(tmp_path, "check", ok=False)
+    load(tmp_path, {"preprocess": {"size": 4, "mean": None}}, Preprocess())
     assert "no longer states mean" in clinic.once(ok=False)
     clinic.edit("site.toml", "mean = 0.5", "")
     clinic.once()
+
+
+def test_a_model_grows_older_while_the_agent_refuses_it(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path, "--generation", "1ms", "--staleness-bound", 8)
+    clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "a.onnx"\ngives = "logits"')
+    load(tmp_path, {"preprocess": {"mean": 0.5}}, Preprocess(mean=(0.5,)))
+    assert "states mean" in clinic.once(ok=False)
+    clinic.pass_generations(12)
+    clinic.edit("site.toml", "[model]", "[preprocess]\nmean = 0.5\n[model]")
+    assert "is stale" in clinic.once(ok=False)

@@ -12,9 +12,10 @@ from typing import Any
 
 import numpy as np
 import pytest
-from test_agent import Clinic
+from test_agent import Clinic, make_clinic
 from test_agent_probe import AGEING, AT_IMPORT, TRAINING, with_function
 from test_agent_rollback import full_disk
+from test_agent_stated import load
 from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, without_cases
 
 import logitx
@@ -258,14 +259,40 @@ def test_a_command_is_given_held_labels_only_for_their_own_items(cluster: Cluste
     assert labels_given(network) == pytest.approx(held if change == "none" else 1 - held, abs=0.02)
 
 
-def test_a_command_is_given_a_held_softmax_whole(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("left", [["c0", "c2"], ["c0", "c1"]])
+def test_a_command_is_given_a_held_softmax_whole(cluster: Cluster, tmp_path: Path, left: list[str]) -> None:
+    """Its model lacks c2, so nothing is held for that."""
     network = Network(cluster, tmp_path, validated=False, single_label=True)
     network.teach(HOSPITALS[:1])
     held = labels_given(network)
     with logitx.Site(tmp_path / f"others/{HOSPITALS[0]}.json") as site:
-        site.submit(site.new_model(site.generation(), classes=["c0", "c1"]), 0, logits=network.reference[:, :2])
+        site.submit(site.new_model(site.generation(), classes=left), 0, logits=network.reference[:, :2])
         site.flush()
-    np.testing.assert_array_equal(labels_given(network), held)
+    given = labels_given(network)
+    assert np.nansum(given, axis=1) == pytest.approx(1, abs=0.01)
+    assert np.array_equal(given, held) == ("c1" not in left)
+
+
+def test_a_model_that_is_put_back_while_the_site_is_refused_keeps_its_date(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse(*_: object) -> None:
+        raise logitx.SetupError("the token is revoked")
+
+    monkeypatch.setattr("logitx._agent.trainers._DATES_KEPT", 1)
+    clinic = make_clinic(cluster, tmp_path, *AGEING)
+    clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "m.onnx"\ngives = "logits"')
+    clinic.set('learn.command = ["cp", "a.onnx", "m.onnx"]')
+    top = settings.load(tmp_path / "site.toml")
+    for number in range(2):
+        clinic.pass_generations(12)
+        load(tmp_path, {"round": number}, settings.Preprocess())
+        assert agent.run_once(top)
+    agents.command(tmp_path, "rollback")
+    with monkeypatch.context() as patch:
+        patch.setattr(logitx.Reader, "_describe", refuse)
+        assert not agent.run_once(top)
+    assert "is stale" in clinic.once(ok=False)
 
 
 def test_only_the_present_models_copy_has_the_data_that_a_function_names(trainer: Trainer) -> None:
@@ -280,6 +307,22 @@ def test_only_the_present_models_copy_has_the_data_that_a_function_names(trainer
     assert (names.count("c2"), names.count("cases.npz")) == (3, 1)
     trainer.roll_back(1)
     assert trainer.lesson() == 1
+
+
+@pytest.mark.parametrize("last", ["echo new >cases.npz", ": >clinic.json.models/written.json"])
+def test_shedding_data_costs_no_earlier_model(cluster: Cluster, tmp_path: Path, last: str) -> None:
+    source = "CASES = 'cases.npz'\ndef predict(paths): return [[0, float(open('weights.npy').read())] for _ in paths]"
+    clinic = with_function(cluster, tmp_path, source)
+    clinic.set('learn.command = ["sh", "train.sh"]')
+    (tmp_path / "cases.npz").write_text("patients")
+    (tmp_path / "weights.npy").write_text("2")
+    for step in ("echo 3 >weights.npy", f"echo 4 >weights.npy; {last}"):
+        (tmp_path / "train.sh").write_text(step)
+        clinic.once()
+    (tmp_path / "train.sh").write_text("echo 4 >weights.npy; false")
+    clinic.once(ok=False)
+    agents.command(tmp_path, "rollback", "--to", 1)
+    assert (tmp_path / "weights.npy").read_text() == "2"
 
 
 def test_copies_leave_room_for_the_training(trainer: Trainer, monkeypatch: pytest.MonkeyPatch) -> None:

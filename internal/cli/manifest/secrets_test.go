@@ -150,6 +150,9 @@ func checkDICOMs(t *testing.T, description string) error {
 	if _, err := BuildValidation(root, "spring", items); err != nil {
 		t.Fatal(err)
 	}
+	if err := CheckUnlabelled(root, "spring", []string{"mass"}, nil); err != nil {
+		t.Fatalf("with no labels, a word in a tag shows nothing: %v", err)
+	}
 	return CheckUnlabelled(root, "spring", []string{"nodule"}, secret)
 }
 

@@ -43,7 +43,7 @@ func CheckUnlabelled(root, set string, classes []string, secret []byte) error {
 		return err
 	}
 	items := appendItems(nil, part)
-	itemsWith := wordsOf(root, part)
+	itemsWith := wordsOf(root, part, secret != nil) // in a tag, the name of a class such as "normal" can mean anything
 	for _, word := range slices.Sorted(maps.Keys(itemsWith)) {
 		with := itemsWith[word]
 		if min(len(with), len(items)-len(with)) < fewestToTell {
@@ -61,13 +61,16 @@ func CheckUnlabelled(root, set string, classes []string, secret []byte) error {
 }
 
 // wordsOf gives the numbers of the items that have each word in a path, in DICOM tags, in a line that begins with "#", or in a further file of text.
-func wordsOf(root string, part []line) map[string][]int {
+func wordsOf(root string, part []line, withTags bool) map[string][]int {
 	itemsWith, item := map[string][]int{}, -1
 	for _, file := range part {
 		if !file.further {
 			item++
 		}
-		text := []string{file.path, dicomTags(filepath.Join(root, file.path))}
+		text := []string{file.path}
+		if withTags {
+			text = append(text, dicomTags(filepath.Join(root, file.path)))
+		}
 		isNote := file.further && !slices.Contains([]string{".csv", ".hea"}, strings.ToLower(path.Ext(file.path)))
 		for l := range strings.Lines(labels.FirstText(filepath.Join(root, file.path))) {
 			if isNote || strings.HasPrefix(strings.TrimSpace(l), "#") {

@@ -47,9 +47,10 @@ def read(path: Path, preprocess: Preprocess) -> Doubles:
     if int(dataset.get("NumberOfFrames") or 1) > 1:
         raise ValueError("it has several frames")
     stored = dataset.pixel_array
-    if dataset.file_meta.TransferSyntaxUID in jpeg.CLASSIC and jpeg.may_be_cut(stored, dataset.BitsStored):
+    if dataset.file_meta.TransferSyntaxUID in jpeg.CLASSIC:
         frame = need("pydicom.encaps", "dicom", f"Reading {path}").get_frame(dataset.PixelData, 0, number_of_frames=1)
-        jpeg.check_is_whole(frame, need("imagecodecs", "dicom", f"Reading {path}").jpeg8_decode)
+        if jpeg.may_be_cut(stored, dataset.BitsStored) or jpeg.has_other_depth(frame, dataset.BitsStored):
+            jpeg.check_is_whole(frame, need("imagecodecs", "dicom", f"Reading {path}").jpeg8_decode)
     if dataset.get("BitsStored", np.inf) <= (dataset.get("HighBit") or 0) < dataset.BitsAllocated:
         raise ValueError("its HighBit is not BitsStored - 1")  # pydicom would drop the highest bits
     if dataset.PhotometricInterpretation == "PALETTE COLOR":

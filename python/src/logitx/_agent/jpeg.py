@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -14,6 +15,8 @@ _LOSSLESS = ("1.2.840.10008.1.2.4.57", "1.2.840.10008.1.2.4.70")
 _LS = ("1.2.840.10008.1.2.4.80", "1.2.840.10008.1.2.4.81")
 _EXTENDED = "1.2.840.10008.1.2.4.51"
 CLASSIC = ("1.2.840.10008.1.2.4.50", _EXTENDED, *_LOSSLESS)
+_MARKER = re.compile(b"\xff[\xc0-\xfe]")
+_FRAME_MARKERS = (b"\xff\xc0", b"\xff\xc1", b"\xff\xc2", b"\xff\xc3")
 _SCAN_MARKER = b"\xff\xda"
 _END_MARKER = b"\xff\xd9"
 _MORE_DATA = b"".join(bytes([*range(90, 122), 0xFF, restart]) for restart in [*range(0xD0, 0xD8), 0xD0])
@@ -39,9 +42,24 @@ def may_be_cut(pixels: Any, bits: int) -> bool:
     return bool((np.abs(pixels[-1, -1].astype(int)) == 2 ** (bits - 1)).any())
 
 
+def _segments(stream: bytes) -> dict[bytes, int]:
+    """Where each marker is, up to the first scan. A preview's markers, in a segment or after the end, do not count."""
+    found: dict[bytes, int] = {}
+    at = 2
+    while _SCAN_MARKER not in found and (marker := _MARKER.search(stream, at)):
+        found[marker[0]] = marker.end()
+        at = marker.end() + int.from_bytes(stream[marker.end() : marker.end() + 2], "big")
+    return found
+
+
+def has_other_depth(stream: bytes, bits: int) -> bool:
+    """Its middle grey is then not the one that `may_be_cut` looks for."""
+    return any(stream[at + 2] != bits for marker, at in _segments(stream).items() if marker in _FRAME_MARKERS)
+
+
 def check_is_whole(stream: bytes, decode: Callable[[bytes], Any]) -> None:
     """A decoder passes over data that follows a whole image, and takes it for the rest of one that is cut."""
-    if (end := stream.find(_END_MARKER, stream.rfind(_SCAN_MARKER))) < 0:
+    if (end := stream.find(_END_MARKER, _segments(stream).get(_SCAN_MARKER, len(stream)))) < 0:
         return
     if not np.array_equal(decode(stream), decode(stream[:end].rstrip(b"\xff") + _MORE_DATA + _END_MARKER)):
         raise ValueError("its JPEG data is cut short")

@@ -80,12 +80,12 @@ def check_dropped_steps(
     if not isinstance(steps, dict):
         return
     for key in _STEPS:
-        if key in last and key not in steps and np.any(np.array(getattr(preprocess, key)) != getattr(plain, key)):
+        if key in last and steps.get(key) is None and np.any(np.array(getattr(preprocess, key)) != getattr(plain, key)):
             raise ProblemError(
                 f"{model.file} no longer states {key} among its steps, as the model before it did. Remove {key} under "
                 "[preprocess]. If the model still needs that step, ask its author for one with the right metadata."
             )
-    last[:] = [key for key in _STEPS if key in steps]
+    last[:] = [key for key in _STEPS if steps.get(key) is not None]
 
 
 def _parsed(metadata: Mapping[str, str], key: str) -> Any:

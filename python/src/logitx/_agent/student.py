@@ -226,8 +226,10 @@ class CommandNotes:
         if before is None:
             before = context.record.lesson
         by_class = not settings.command_may_wait and not context.exchange.single_label
-        lost = [] if settings.command_may_wait else teaching.unrepeatable(before.get("taught", {}))
-        self._renewal = _Renewal(context, teaching, before, by_class=by_class, never_held=lost)
+        never_held = [] if settings.command_may_wait else teaching.unrepeatable(before.get("taught", {}))
+        if context.exchange.single_label and not settings.command_may_wait:  # these must not hold the model's own back
+            never_held += [name for name in context.exchange.classes if name not in settings.model.classes]
+        self._renewal = _Renewal(context, teaching, before, by_class=by_class, never_held=never_held)
         self._edition = edition
         still = before.get("discredited_classes", []) if before.get("discredited_edition") == edition else []
         self._discredited = list(dict.fromkeys([*still, *self._renewal.discredited]))
