@@ -857,3 +857,14 @@ The four gaps:
   The edits for withheld lists are as strict, since each value is still compared, for a caller who may see it. Both checkers' rules on who sits out agree with the reference's table in every cell, and with no mute the lab's checker allows no more lines or versions than before.
   With one, it does not recompute a version that was read only without its list.
 - **The audit has been played [with every lie](blind-audit.md#every-lie),** on one split for all rows. Four rows miss their goals, and one of those is [a bug](bugs/L-61-blind-hospitals-discredit-right-labels.md).
+
+## The agent's holds and training commands
+
+These await an independent reading.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill` | The last clinic is poorer, and the model may lose under 0.01 of AUROC. It is still expected to fail. | The labels of its first form did not change, so no sound agent could pass it. |
+| `test_a_hold_against_poor_teachers_outlasts_a_fall_of_their_mean` | It must pass. `holds_of` carries `borne_out` from round to round, as the record does. | The rounds and assertions are the same, and a new test shows it with the real record. |
+| `test_a_command_that_gives_the_same_for_held_labels_stays_fresh` | The hospital goes on teaching c1 in place of c0, so the model's own class is the held one. | It demanded AGENT-65. Its old scene is now `test_a_hold_of_another_class_keeps_no_model_fresh`. |
+| `test_a_commands_model_is_reported_while_it_has_only_a_withdrawn_teacher` | The warning must outlast two trainings that change nothing, and end with one that does. | It demanded AGENT-70. |

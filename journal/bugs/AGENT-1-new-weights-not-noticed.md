@@ -1,6 +1,6 @@
 # AGENT-1. New weights are not noticed, and the old model's predictions are uploaded as fresh
 
-State: fixed.
+State: partly fixed.
 
 **Found by** an independent check of the site agent.
 
@@ -16,3 +16,5 @@ It gives no new date, since a function that depends on its batch could cause it 
 **Cost.** Those five seconds. A function is loaded once a turn, and predicts up to 24 more items for each turn and shard. Its saved outputs are computed again once after the update.
 
 **Test.** Those of `python/tests/test_agent_probe.py`.
+
+**What stays open.** `test_such_weights_are_noticed_at_once_however_slow_the_function` is expected to fail. Only predicting every item in every turn would end that delay.

@@ -1,6 +1,6 @@
 # AGENT-35. A hold keeps a model that was learnt from misread items
 
-State: partly fixed.
+State: fixed.
 
 **Found by** an independent check of the site agent.
 
@@ -8,8 +8,7 @@ State: partly fixed.
 
 **Cause.** A hold judged the labels, and never the model.
 
-**Fix.** A class is not held if the model now falls as the labels that taught it rise, on the first shard. A model that was harmed less than that is still held, so move it aside.
+**Fix.** A class is not held if the model now falls as the labels that taught it rise, on the first shard. That left a model held at an AUROC of 0.73.
+So the hold also ends if the newly learnt model follows those same kept labels clearly better: by 0.15 of correlation, or more on a small shard. No other margin was tried.
 
-**Test.** `test_a_model_that_was_learnt_from_misread_items_is_not_held`.
-
-**What stays open.** `test_a_poor_model_from_misread_items_is_not_held` is expected to fail: the model is held at an AUROC of 0.73. No stricter test of the fit has been tried.
+**Test.** `test_a_model_that_was_learnt_from_misread_items_is_not_held` and `test_a_poor_model_from_misread_items_is_not_held`.

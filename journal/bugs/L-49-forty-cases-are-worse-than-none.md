@@ -1,6 +1,6 @@
 # L-49. A clinic with 40 cases can get a worse model than one with none
 
-State: fixed.
+State: partly fixed.
 
 **Found by** a reading of the journal and the known issues.
 
@@ -34,3 +34,5 @@ With the good consensus, 5 clinics of 40 lost over 0.03 against one with no case
 **Cost.** The small losses in the table. The rule leaves a softmax as it was. It does not help against a consensus that is shifted, or is no better than 0.8: with one class, 6 of 40 clinics still do worse than that.
 
 **Test.** `test_forty_cases_give_no_worse_model_than_none`, and `test_forty_cases_do_not_bear_out_a_poor_consensus`.
+
+**What stays open.** With logits that are all 3 too high, 15 of 20 simulated clinics rank their patients worse than one with no cases, by up to 0.27 of AUROC. `test_forty_cases_give_no_worse_model_than_none_from_a_shifted_consensus` is expected to fail.

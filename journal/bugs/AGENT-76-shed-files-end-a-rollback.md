@@ -1,0 +1,15 @@
+# AGENT-76. Shedding data made earlier models useless
+
+State: fixed.
+
+**Found by** an independent check of the fixes for sites.
+
+**How it showed.** A site renewed its cases during a training, and no model before the last could be put back. With `written.json` damaged, the earlier weights were shed too.
+
+**Cause.** The fix of AGENT-91 trusted that list, and demanded every file on it.
+
+**Fix.** A file is shed only if the present model's copy has the very same one. A rollback leaves a shed file alone, and its trial of the function decides.
+
+**Cost.** Data that differs from model to model stays in each copy.
+
+**Test.** `test_shedding_data_costs_no_earlier_model`.
