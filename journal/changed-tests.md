@@ -833,7 +833,7 @@ Someone who made none of those changes went through them. The two of the simulat
 
 | what had been loosened | verdict | evidence |
 | --- | --- | --- |
-| Busy sites began with a standby connection. | **Undone.** They earn one as a real site does. | In one run of each, the timed tests stayed within their limits. Of twelve open stalls only that of saturated disks passed 3 s, with 4.2 s against its ceiling of 7. |
+| Busy sites began with a standby connection. | **Undone.** They earn one as a real site does. | In one run of each, the timed tests stayed within their limits. Of thirteen open stalls only that of saturated disks passed 3 s, with 4.2 s against its ceiling of 7. |
 | Sites connect a few at a time. | As strict in what is timed. | At 14aac4f5 they also connected before the clock started. Sites with a backlog or an outage still connect all at once, against the clock. |
 | After 32 waits of a site, those under 1 s count only by their longest. | As strict. | Excusing a part of a wait can only shorten it, so none of those can pass 3 s. |
 | The crowd's ceiling was 45 s. | As strict from 6 cores, with 10 s. **Still weaker on fewer,** with 30 s. | Its lane has 16. On four, the generator alone lags by 14 s. |
