@@ -48,6 +48,7 @@ A failure's schedule, record and logs are kept. The exit status is 1 if there is
 	flags.DurationVar(&options.MaxGap, "max-gap", 3*time.Second, "the longest wait for a receipt while a majority should be sound; 0 on a machine too busy to tell")
 	asJSON := flags.Bool("json", false, "print a line of JSON for each schedule")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options.WithheldLists = options.MaxGap == 0
 		if !flags.Changed("seed") {
 			*first = torture.FirstChanging + rand.Uint64N(torture.FirstZoned*0.99)
 		}

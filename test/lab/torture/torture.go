@@ -27,6 +27,8 @@ type Options struct {
 	KeepDir string
 	// MaxGap is the longest that a site may wait for a receipt while a majority should be healthy; 0 for no limit.
 	MaxGap time.Duration
+	// WithheldLists is as in load.Options. A run that is timed leaves it off, to keep the load with which its seed was found.
+	WithheldLists bool
 	// Configure may change the cluster's options.
 	Configure func(*cluster.Options)
 }
@@ -103,7 +105,7 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 	_, err := bench.Run(ctx, schedule.Workload, bench.Options{
 		Load: load.Options{
 			Exchange: loadExchange, WithdrawAt: schedule.WithdrawAt, MuteAt: schedule.MuteAt, Changes: schedule.Changes,
-			WithheldLists: options.MaxGap == 0, // a run that is timed keeps the load with which its seed was found
+			WithheldLists: options.WithheldLists,
 		},
 		Configure: p.configure, Faults: p.faults,
 		Finally: func(c *cluster.Cluster, result *bench.Result) {
