@@ -868,3 +868,15 @@ These await an independent reading.
 | `test_a_hold_against_poor_teachers_outlasts_a_fall_of_their_mean` | It must pass. `holds_of` carries `borne_out` from round to round, as the record does. | The rounds and assertions are the same, and a new test shows it with the real record. |
 | `test_a_command_that_gives_the_same_for_held_labels_stays_fresh` | The hospital goes on teaching c1 in place of c0, so the model's own class is the held one. | It demanded AGENT-65. Its old scene is now `test_a_hold_of_another_class_keeps_no_model_fresh`. |
 | `test_a_commands_model_is_reported_while_it_has_only_a_withdrawn_teacher` | The warning must outlast two trainings that change nothing, and end with one that does. | It demanded AGENT-70. |
+
+## With the fixes of STALL-9 and STALL-30 to STALL-34
+
+No limit, timing, workload or seed changed. `TestOnlyAStreamThatWaitsAtANodeWithAMajorityGetsPulses` says that its node is not slow. The simulation can hold a way's appends back, which only a new test asks for.
+
+Three earlier changes were measured, by someone who did not make them.
+
+| change | evidence | verdict |
+| --- | --- | --- |
+| `repairsInTurn` in `TestALeaderWhoseSnapshotsFailLetsAnotherTryInTime` | Of 100 seeds, none fails with it and 18 without. Without it, a simulated node asks for payloads after a random wait of half a second on average, and a third of the time asks itself. A real one looks every 50 ms, and goes to the next peer within a second. | Easier than before, but no easier than the real repair, which the old model did not follow. The limit of 3 s is the same. |
+| The simulation's `replaceDisk` | The suite's random runs replace a disk 2,074 times. The exception for a marker that was put back decided none of them. | As strict for those seeds. |
+| `GOMAXPROCS` of nodes that are starved from the start | It applies only to a workload file that starves all nodes at 0 s, and the suite plays none. Torture's starved nodes are told of all their cores, up to eight. | No test is affected. The benchmarks of small machines are. |

@@ -20,3 +20,5 @@ On a long path the Python client looks elsewhere half a second sooner, and the G
 That is before a busy node's first pulse is due. What it costs a crowd of such sites was not measured.
 
 **Test.** `test_on_a_long_path_an_overdue_upload_goes_to_another_node_without_a_lookup`. `python -m lab.beside --nodes 5` times two freezes in a row. `TestOpenStallOfASatelliteSiteThroughTwoFreezes` is expected to fail at times.
+
+**Two later runs,** with three clusters on six cores, had gaps of 3.0 s at a satellite site. No further change was tried.

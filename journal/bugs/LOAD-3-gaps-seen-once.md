@@ -11,12 +11,14 @@ State: open.
 
 One more came at a5a4e64, in the run five of [the ninth check](../ninth-check.md#the-repeat-after-the-last-fixes). Eleven shards waited 4.64 s just after two nodes of five had been resumed from a pause of 14 s.
 
-**Cause.** None has been traced. The 125 s came at a load average of over 600. A repair that waits for one slow batch, as in [OUT-9](OUT-9-late-return-beside-a-starved-node.md), might explain the 23 s, but nothing shows that.
+**Cause.** None of those runs has been traced. The 125 s came at a load average of over 600. A repair that waits for one slow batch, as in [OUT-9](OUT-9-late-return-beside-a-starved-node.md), might explain the 23 s, but nothing shows that.
 
-**Fix.** None has been tried.
-
-**Test.** No run is known that shows them again, so two tests stage the cases of the longest. They are allowed to fail, but have not been seen to.
+**Test.** No run is known that shows them again, so two tests stage the cases of the longest. They are allowed to fail.
 `TestOpenStallOfDisksThatAreAllSaturated` wipes the leader while every disk is slow and writes at most 4 MB/s. Its first two runs had gaps of 2.2 and 2.1 s.
 `TestOpenStallOfANodeWhoseNarrowLinkHasHealed` holds a node to 1 Mbit/s for 10 s. In its first two runs the node was sound 0.3 and 0.8 s after that ended.
 
 **After the second fix of [STALL-3](STALL-3-reads-on-a-narrow-link.md).** With up to three runs on four cores, saturated disks gave gaps of 2.2 and 2.1 s. The node whose link had healed was healthy after 0.8 s in both runs.
+
+**Two causes have since been found.** [STALL-32](STALL-32-log-sent-again-for-each-rejection.md) kept a node catching up for up to 30 s after its link had healed. It fits the 23 s, but nothing shows that it was their cause. The test's node has since been healthy after 0.2 s.
+Saturated disks now break the limit in every run, with gaps of 3.9 to 4.5 s. The fix of [STALL-34](STALL-34-split-votes-on-slow-disks.md) took 0.6 s off the election, and two runs still had 3.9 and 4.2 s.
+In the second, the upload had waited 0.8 s when the leader died, the election took 0.85 s, the first commit and the site's lookup 0.8 s, and the upload 1.7 s. Each write of the log takes two syncs of 120 ms.

@@ -26,3 +26,6 @@ Each passed five more runs of five. They stay marked only because of the arithme
 **Independent check.** It found nothing, and saw the tests fail with the fix taken out.
 
 **After the second fix of [STALL-3](STALL-3-reads-on-a-narrow-link.md).** With up to three runs on four cores, the stuttering leader gave gaps of 1.3 and 2.0 s. Repeated pauses gave 2.1 s, and **3.4 s** beside a build.
+
+**A trace after the second fix of [STALL-9](STALL-9-two-faults-in-a-row.md).** The stuttering leader called itself slow after two pauses and 0.9 s, and stepped down after a third, at 1.4 s. The election took 0.3 s, and the site's wait for late answers 0.3 s more.
+In another run a site sent to the old leader again, and lost a second there. Four runs had gaps of 1.6 to 2.3 s, and two with repeated pauses 1.1 and 1.5 s. No further change was tried, since no run broke the limit.

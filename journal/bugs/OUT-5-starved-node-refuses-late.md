@@ -26,3 +26,5 @@ Nor can a node refuse more callers than it has time to shake hands with. The che
 
 **Independent check** of the first fix. It found nothing, and saw the tests fail with the fix taken out.
 Another sent about 9,500 refused requests whose bodies were themselves requests, cut at random. No kept connection took a body for a request, or got stuck.
+
+**After the second fix of [STALL-9](STALL-9-two-faults-in-a-row.md).** On one thread a node overdraws less. With up to three clusters on six cores, 10 runs of 11 refused in time, and the other after 5.3 s. The node needs about half a second of running to find that it is starved, and can still overdraw before that.

@@ -39,3 +39,5 @@ that seed also passed its ten runs before the fixes, and had 3.5 s once before t
 **Independent check.** It found no fault in these fixes, and asked that the changed test and the client's part be stated as above.
 
 **After the second fix of [STALL-3](STALL-3-reads-on-a-narrow-link.md).** With up to three runs on four cores, 940041 had gaps of 1.4, 1.5 and 2.1 s, and **3.2 s** beside other tests. 6100170 had 1.6 and 1.7 s.
+
+**After the fixes of [STALL-9](STALL-9-two-faults-in-a-row.md) and [STALL-32](STALL-32-log-sent-again-for-each-rejection.md).** With three clusters on six cores, 940041 had gaps of 2.7 and 1.7 s, and 6100170 of 1.9 and 1.7 s. The fourth cause did not show, and still has no attempt.

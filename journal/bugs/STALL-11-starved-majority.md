@@ -39,3 +39,5 @@ and limited their reads to 180 to 1,300 kB/s, and once to 71. The later the rece
 `TestAStarvedLeaderInspectsSeldomButNeverStops` changed with the rests: it now tells the leader how long each round took. It has its old limit of five or six rounds a minute for rounds of a second, and has a new case for rounds of 10 ms.
 
 **Independent check.** It pointed out the cost to the warnings, which docs/guides/quality.md now states, and that the node itself is unchanged against readers.
+
+**After the second fix of [STALL-9](STALL-9-two-faults-in-a-row.md),** which is aimed at the steps of 0.1 s. With three clusters on six cores, 550100018 had gaps of 2.3 and 2.9 s, and 7400110 of 2.3 and 2.0 s. That is too few runs, and too little slack, to close this.

@@ -25,3 +25,5 @@ A follower that does need a snapshot still keeps its requests for up to 3 s befo
 **Tried on the real system.** An independent tester ran the seed four times after the change to `overfull`, with everything on four cores, and once saw a gap of 3.01 s, which was not traced. With a state folder that hung or was full, no receipt was lost. It noted that `overfull` can now scan many entries on a node that is far behind.
 
 **After the second fix of [STALL-3](STALL-3-reads-on-a-narrow-link.md).** With up to three runs on four cores, the seed had gaps of 2.8 and 2.7 s.
+
+**After the fix of [STALL-32](STALL-32-log-sent-again-for-each-rejection.md).** With three clusters on six cores, two runs had gaps of 2.0 s. They were not traced.

@@ -65,8 +65,9 @@ Three clusters shared six cores of a very busy machine. The load was cut to 12 s
 | the same, with sites that have no standby connection | 12 | 1.4 to 2.3 | 2.0 |
 
 Our first guess, that the late advice and the false congestion were all, was wrong. The third change was then confined to nodes on one thread, so that it cannot touch one that is only busy.
+The test itself then had gaps of 1.8 to 2.7 s in 14 runs, three at once on six cores. The whole seed had 2.1 and 2.2 s.
 
-**What stays open.** A node that busy neighbours starve keeps all its threads, since each wins it a share. And 2.4 s leaves little slack on a busier machine, so the two tests stay marked, with their ceilings.
+**What stays open.** A node that busy neighbours starve keeps all its threads, since each wins it a share. And 2.7 s leaves little slack on a busier machine, so the two tests stay marked, with their ceilings.
 
 **Cost.** A site that waits at a busy node asks it three more small questions. A site that can reach only a slow node connects to it a second later.
 A node whose quota is lifted stays on one thread until that is three quarters busy, or for 3 s. A narrow link is called congested up to 3 s later after a starvation. Reads wait longer on a node under a small quota.
