@@ -13,3 +13,5 @@ State: fixed.
 **Cost and limits.** A true proof is cut down too, if the clock was far behind at the restore. Its site's uploads are then set aside until the generation arrives. [REST-17](REST-17-true-proof-cut-down.md) has the case of a shorter period. A forger can still use up the lost time, once.
 
 **Test.** `TestAProofGoesNoFurtherThanTheLostTimeAllows`, `TestTheGenerationNeverWraps` and `TestAnExchangesKeyDoesNotFollowFromTheAdministratorsToken`.
+
+A reading of the design had suspected the same, as L-43.

@@ -35,3 +35,6 @@ Once no surplus connection is idle, a busy one still gives way, as the API's gui
 | the same, two runs side by side | 1,500 | gaps of 6.48 and 4.54 s, as the load began |
 
 **Tried on the real system.** An independent tester saw protected and busy connections, and newcomers, survive three kinds of flood. One token's flood closed all 30 of another's idle surplus connections.
+
+**A later attempt to reproduce it** played the whole command once more, and then `hung-then-cut` four times among three of `trap-wipe`, on three cores with the real limits and the same seed.
+No answer broke off, among 230,595 receipts. The second run broke no rule, and its slowest refusal took 1.9 s. The first had refusals of up to 8.0 s, and those that it printed were in `starved-then-cut` (OUT-5).

@@ -1,6 +1,6 @@
 # REC-9. A site waited 22 s at a node whose disk hung only in reads
 
-State: fixed.
+State: partly fixed. No fix was tried for backups and exports.
 
 **How it showed.** In an independent check with a faulty file system, a retry waited in a read of its payload, and the node's pulses kept the site there.
 

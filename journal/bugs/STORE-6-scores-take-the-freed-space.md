@@ -15,6 +15,7 @@ The seed has since passed 24 runs of 24, but so did 12 of 12 just before the cha
 
 **What stays open.** Scores still take room while uploads have some, as they must, since a site uploads nothing until its model is scored. The schedule frees only about 3 MB a node.
 It has not failed since the second fix, but those runs are too few to show that a failure of one in 18 has gone.
+At 1c9e17a8 the seed passed 17 more runs of 17, on three cores that were also building and testing. A failure of one in 18 would let all 41 pass one time in ten, so its test may still fail. With no failing run to trace, no further fix was tried.
 
 **Cost.** The state's format has rows for the samples. A score still writes one more than it did at e81d01a. While uploads have no room, a node asks the others twice a second, and scores resume up to about a second after uploads could.
 

@@ -19,7 +19,7 @@ Backlogs of 3 to 15 MB recovered, but for one run on a link that stayed slow. Wi
 **Fix.** While such a node cannot write its log, it asks the others about the payloads that look dead to it, and frees those that they do not use either.
 A peer answers only between two read barriers, and only for its own partitions, so with zones the answers must cover them all. The node heeds no answer until the ledger's clock is 10 s past the first, since a record may rely for that long on what its earlier process said.
 
-The scene was played again on three processes, with 41 MB of log, 430 MB of erased uploads, and 2 MB left of a tmpfs of 1 GB. The code before the fix had freed nothing after 45 s. With it, the node freed them after 12 s, and served within 15 s. Each is one run. Zones were not tried.
+The scene was played again on three processes, with 41 MB of log, 430 MB of erased uploads, and 2 MB left of a tmpfs of 1 GB. The code before the fix had freed nothing after 45 s. With it, the node freed them after 12 s, and served within 15 s. So did one of six nodes in three zones. Each is one run.
 
 **Cost.** A new service between the nodes, `payloads/needs/1`. It needs no level: a node of an earlier release gives no answer.
 
