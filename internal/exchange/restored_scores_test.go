@@ -62,3 +62,15 @@ func TestFrozenScoresOutlastAListThatIsSavedWhileTheirSetIsAwaited(t *testing.T)
 		}
 	}
 }
+
+func TestAnExchangeThatAwaitsItsSetIsSilentThoughItKnowsOfNoReceipt(t *testing.T) {
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	lost.must("y", creating("y"), enrolling(wire.RoleSite, "late", "late"))
+	c := lost.restore(backup, lost.list())
+	waiting := c.state.Exchanges[1].Silence().Whole
+	c.create("y")
+	if given := c.state.Exchanges[1].Silence().Whole; !waiting || given {
+		t.Errorf("silent while the set is awaited: %t; once it is given: %t", waiting, given)
+	}
+}

@@ -36,7 +36,7 @@ func (e *Exchange) Silence() Silence {
 		}
 	}
 	if len(lastOfRegionS) == 0 {
-		return Silence{}
+		return Silence{Whole: e.Awaited != nil} // a restore has undone the receipts, and they cannot return yet
 	}
 	since := func(atS uint32) time.Duration { return time.Duration(e.state.secondsSince(atS)) * time.Second }
 	periods := func(n uint32) time.Duration {

@@ -15,6 +15,9 @@ const oldestBackup = 36 * time.Hour
 func attentionNotes(s *exchange.State, now time.Time) (notes []string) {
 	for _, e := range s.Existing() {
 		switch silence := e.Silence(); {
+		case e.Awaited != nil:
+			notes = append(notes, fmt.Sprintf(`A restore has undone the validation set %s of exchange %s, and its models' uploads wait. `+
+				`Give it again with "logitx exchange replace-validation %[2]s --set %[1]s".`, e.Awaited.Name, e.Name))
 		case silence.Whole:
 			notes = append(notes, fmt.Sprintf("Exchange %s is silent: no site has uploaded for %s. Have a site run `logitx doctor`.", e.Name, silence.Idle))
 		case len(silence.Regions) > 0:

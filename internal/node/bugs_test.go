@@ -16,3 +16,6 @@ func (n *Node) CountWithABug() {
 	go latest.renew(&Node{Parts: Parts{Panics: n.Panics}}, exchangeKey{})
 	<-counted
 }
+
+// HasLeftReadsBehind is true while any of them may still use the state's files.
+func (n *Node) HasLeftReadsBehind() bool { return n.reads.hung.leftBehind.Load() > 0 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/logitx/internal/base/panics"
 	"github.com/lanternway/logitx/internal/disk/diskwatch"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // A read that hangs cannot be interrupted. So a request has another goroutine read the state's files, and leaves that one behind
@@ -33,7 +34,11 @@ func (n *Node) shouldLeaveReads() bool {
 }
 
 // unlessReadHangs may return while work is still running. So work must change nothing of its caller's, and take its own permits.
-func unlessReadHangs[T any](h *hungReads, work func() (T, error)) (none T, _ error) {
+func unlessReadHangs[T any](h *hungReads, work func() (T, error)) (T, error) {
+	return unlessLateOrReadHangs(h, nil, work)
+}
+
+func unlessLateOrReadHangs[T any](h *hungReads, late <-chan time.Time, work func() (T, error)) (none T, _ error) {
 	if h.leftBehind.Load() > 0 && h.shouldLeave() { // each would take another thread
 		return none, errReadHangs
 	}
@@ -42,23 +47,34 @@ func unlessReadHangs[T any](h *hungReads, work func() (T, error)) (none T, _ err
 	done := make(chan *panics.Error, 1)
 	go func() { done <- panics.Catch(func() { result, err = work() }) }()
 	for {
+		var why error
 		select {
 		case panicked := <-done:
 			if panicked != nil {
 				panic(panicked)
 			}
 			return result, err
+		case <-late:
+			why = errors.New("its disk is full, or does not answer")
 		case <-time.After(hungReadPoll):
+			if h.shouldLeave() {
+				why = errReadHangs
+			}
 		}
-		if h.shouldLeave() {
+		if why != nil {
 			h.leftBehind.Add(1)
 			go func() {
 				<-done
 				h.leftBehind.Add(-1)
 			}()
-			return none, errReadHangs
+			return none, why
 		}
 	}
+}
+
+// auditEntries also has a time limit, since the machine first saves its state, and that waits for as long as the disk is full.
+func (n *Node) auditEntries() ([]wire.AuditEntry, error) {
+	return unlessLateOrReadHangs(&n.reads.hung, time.After(requestTimeout), n.Machine.AuditEntries)
 }
 
 // A promptArchive fails where the machine's would wait for a disk that hangs.

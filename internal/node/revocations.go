@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -23,18 +22,12 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 			return read(s)
 		})
 	})
-	// The lower levels have noted some things only in the audit log.
-	lacksAncestors, hasWithdrawals := !list.Follows(wire.AuditPoint{}), false
-	n.Machine.View(func(s *exchange.State) {
-		hasWithdrawals = list.Level >= wire.Level2 && slices.ContainsFunc(s.Existing(), func(e *exchange.Exchange) bool { return e.WithdrawalMarks != nil })
-	})
+	// Some things are noted only in the audit log.
+	lacksAncestors := !list.Follows(wire.AuditPoint{})
 	if err != nil || !lacksAncestors && list.Level < wire.Level2 {
 		return list, err
 	}
-	log, err := unlessReadHangs(&n.reads.hung, n.Machine.AuditEntries)
-	if err != nil && !lacksAncestors && !hasWithdrawals {
-		return list, nil // which can do without LastActAt
-	}
+	log, err := n.auditEntries()
 	log = log[:min(uint64(len(log)), list.AuditEntries)]
 	if list.Level >= wire.Level2 && len(log) > 0 {
 		list.LastActAt = log[len(log)-1].Time
@@ -50,10 +43,6 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 func (n *Node) restoreNotes() (lines []string) {
 	n.Machine.View(func(s *exchange.State) {
 		for _, e := range s.Existing() {
-			if e.Awaited != nil {
-				lines = append(lines, fmt.Sprintf(`A restore has undone the validation set %s of exchange %s, and its models' uploads wait. `+
-					`Give it again with "logitx exchange replace-validation %[2]s --set %[1]s".`, e.Awaited.Name, e.Name))
-			}
 			if highest := e.MayReturnTo(); highest != 0 {
 				lines = append(lines, fmt.Sprintf(`A restore has put exchange %s back to generation %d, and it may have reached %d. Uploads that would be stale by then wait, `+
 					`for at most 11 minutes from the first site's call. If you know that it got no further, run "logitx exchange set %[1]s --settle-generation".`,

@@ -10,6 +10,6 @@ State: fixed at level 2.
 
 **Fix.** The list names the line of the audit log that last removed them. A restore or override from before that line removes them again.
 
-**Limit.** Labels that were loaded since must be loaded again. A node that cannot read its audit log may write a list without the line.
+**Limit.** Labels that were loaded since must be loaded again. A node that cannot read its audit log now refuses a list, and the command asks another.
 
 **Test.** `TestAuditLabelsThatWereRemovedStayRemoved` and `TestAListNamesTheRemovalOfAuditLabels`.

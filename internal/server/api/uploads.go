@@ -120,8 +120,9 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	if wantsPulses {
 		w.Header().Set(wire.PulseHeader, "1")
 	}
-	if w.Header().Get(wire.SlowHeader) != "" {
-		_ = http.NewResponseController(w).Flush() // the first answer may be long in coming
+	// The first answer may be long in coming. But a client that gets the headers in place of "100 Continue" sends nothing.
+	if w.Header().Get(wire.SlowHeader) != "" && r.Header.Get("Expect") == "" {
+		_ = http.NewResponseController(w).Flush()
 	}
 
 	s := &uploadStream{
