@@ -2,8 +2,10 @@ package exchange
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -22,20 +24,33 @@ func (e *Exchange) weighsByScores() bool {
 	return e.hasValidationSet() || e.Awaited != nil && e.Awaited.Weighs
 }
 
-// noteFullWeights comes just before a validation set. If that is the first, the uploads so far keep their full weight, and must return with it after a restore.
-func (e *Exchange) noteFullWeights() {
-	if e.state.Level < wire.Level2 || e.weighsByScores() {
-		return
-	}
-	for id, site := range e.Sites {
-		if site.Live > 0 {
-			e.changeSite(uint32(id), func(s *Site) { s.FullWeightThrough = s.HighestRevision })
+// fullyWeighted gives a site's Profile.FullyWeighted for a list of revocations.
+func (e *Exchange) fullyWeighted(id uint32) UploadSet {
+	found := map[uint32]uint64{}
+	if e.Validation.AddedLater && e.Sites[id].Live > 0 {
+		for shard, seat := range e.seatsOf(id) {
+			sh := &e.shards[shard]
+			if r := sh.receipt(seat); sh.seats[seat].liveGeneration != 0 && r.Calibration == wire.Identity && areFull(e.allWeights(sh, seat)) {
+				found[shard] = r.Revision
+			}
 		}
 	}
+	return e.Sites[id].FullyWeighted.with(maps.All(found))
+}
+
+// areFull says whether a row's weights have the full quality in each class from which it does not abstain.
+func areFull(weights []byte) bool {
+	positives, quality := weights[:len(weights)/2], weights[len(weights)/2:]
+	for class := range positives {
+		if positives[class] != 0 && quality[class] != scoring.FullQuality {
+			return false
+		}
+	}
+	return slices.Contains(quality, scoring.FullQuality)
 }
 
 func (e *Exchange) hadFullWeight(u *Upload) bool {
-	return e.hadReceiptBelow(u, e.state.versionFloor()) && u.Revision <= e.testedSite(u.Site).FullWeightThrough
+	return e.hadReceiptBelow(u, e.state.versionFloor()) && e.testedSite(u.Site).FullyWeighted.has(u.Shard, u.Revision)
 }
 
 // endWaitFor follows the arrival of a validation set. The caller must save the progress.

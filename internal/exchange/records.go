@@ -36,7 +36,7 @@ type siteRecord struct {
 	WithdrawnBelowVersion uint64        `json:",omitempty"`
 	FirstNumbered         FirstNumbered `json:",omitzero"`
 	WasHospital           bool          `json:",omitempty"`
-	FullWeightThrough     uint64        `json:",omitempty"`
+	FullyWeighted         UploadSet     `json:",omitempty"`
 	// LastHeirs has each Score.LastHeir, by the score's revision.
 	LastHeirs map[uint64]uint64 `json:",omitempty"`
 	// InMarks says that the site is withdrawn and the withdrawal marks show it, which they do not of a correction.
@@ -103,7 +103,7 @@ func (s *Site) record() siteRecord {
 		Place: Place{s.pool, s.group}, PositivesCap: s.PositivesCap, OwnQuotaBytes: s.OwnQuotaBytes,
 		Mutes: s.Mutes, DroppedClasses: s.DroppedClasses, WithdrawnUploads: s.WithdrawnUploads, InMarks: s.Withdrawn,
 		WithdrawnBelowVersion: s.WithdrawnBelowVersion, FirstNumbered: s.FirstNumbered, WasHospital: s.WasHospital, PerhapsErased: s.PerhapsErased,
-		FullWeightThrough: s.FullWeightThrough,
+		FullyWeighted: s.FullyWeighted,
 	}
 }
 
@@ -113,7 +113,7 @@ func (r siteRecord) keptIn(p Profile) Profile {
 	p.FirstNumbered = r.FirstNumbered
 	p.WasHospital = r.WasHospital
 	p.PerhapsErased = r.PerhapsErased
-	p.FullWeightThrough = r.FullWeightThrough
+	p.FullyWeighted = r.FullyWeighted
 	p.PositivesCap, p.OwnQuotaBytes = r.PositivesCap, r.OwnQuotaBytes
 	p.Mutes, p.DroppedClasses, p.WithdrawnUploads = r.Mutes, r.DroppedClasses, r.WithdrawnUploads
 	return p
@@ -124,6 +124,7 @@ func (r siteRecord) keptIn(p Profile) Profile {
 func (e *Exchange) listedRecordOf(id uint32) siteRecord {
 	r := e.testedSite(id).record()
 	r.LastHeirs = e.lastHeirs(id)
+	r.FullyWeighted = e.fullyWeighted(id)
 	for _, score := range e.Sites[id].Scores {
 		if !score.frozen() || e.hasLapsed(&score) && r.LastHeirs[score.Revision] == 0 {
 			continue

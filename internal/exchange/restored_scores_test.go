@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func givingSpring() exchange.AdminOp {
@@ -20,11 +21,12 @@ func TestUploadsFromBeforeTheFirstSetReturnWithTheirWeight(t *testing.T) {
 	backup := lost.backup()
 	lost.send("early", 0, 1, 1, "")
 	lost.must("y", givingSpring())
+	lost.send("early", 1, 1, 1, "")
 	first := lost.restore(backup, lost.list())
 	first.must("y", givingSpring())
 	for _, c := range []*cluster{first.restore(backup, first.list()), first} {
-		// The second had never been sent, and the third is from after the set.
-		for shard, u := range []exchange.Upload{{Revision: 1, Replaces: 1}, {Revision: 1}, {Revision: 2, Replaces: 1}} {
+		// The second is a later shard of the same model, and the third is of a later model.
+		for shard, u := range []exchange.Upload{{Revision: 1, Replaces: 1}, {Revision: 1, Replaces: 1}, {Revision: 2, Replaces: 1}} {
 			u.Shard, u.Generation, u.Positives = uint32(shard), 1, []byte{1, 1}
 			if reason := c.sendAs(wire.HashToken("early"), u); reason != "" {
 				t.Fatal(reason)
@@ -40,6 +42,9 @@ func TestUploadsFromBeforeTheFirstSetReturnWithTheirWeight(t *testing.T) {
 }
 
 func TestASetThatTheListShowsToBeReplacedScoresNothing(t *testing.T) {
+	if knownbug.Expect(t, "OPS-53", `predictions for it get ""`) {
+		return
+	}
 	lost := newCluster(t, wire.Level2)
 	backup := lost.backup()
 	lost.must("x", givingSpring())

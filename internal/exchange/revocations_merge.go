@@ -364,7 +364,7 @@ func (e *Exchange) mergeLimits(id uint32, r siteRecord) (done []string) {
 	for _, class := range r.DroppedClasses {
 		e.noteDroppedClass(id, class)
 	}
-	site.FullWeightThrough = max(site.FullWeightThrough, r.FullWeightThrough)
+	site.FullyWeighted = site.FullyWeighted.with(r.FullyWeighted.all())
 	site.WasHospital = site.WasHospital || r.WasHospital
 	if site.PositivesCap != r.PositivesCap {
 		site.PositivesCap = r.PositivesCap

@@ -43,8 +43,8 @@ type Profile struct {
 	PositivesCap uint32
 	// Scores holds the validation results of its latest models, by rising revision.
 	Scores []Score
-	// FullWeightThrough, from level 2, is its highest revision when the exchange got its first validation set.
-	FullWeightThrough uint64 `json:",omitempty"`
+	// FullyWeighted are the uploads from before the first validation set, which return with their weight. Only a list of revocations sets it.
+	FullyWeighted UploadSet `json:",omitempty"`
 	// FormerLosses are those of its newest score on the FormerSet.
 	FormerLosses []uint32 `json:",omitempty"`
 	// ScoredCount is how many of its models were scored in the generation LastScoredIn, on the current validation set.

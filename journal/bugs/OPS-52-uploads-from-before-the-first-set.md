@@ -8,8 +8,8 @@ State: fixed at level 2.
 
 **Cause.** An upload was weighed as at the moment of its return.
 
-**Fix.** The first set notes each site's highest revision, and the list carries that. An undone upload up to it gets the full weight and no calibration.
+**Fix.** In an exchange that got its set later, the list names the live uploads that have the full weight and no calibration. They return so. One revision for each site [was too coarse](REST-40-later-shards-gain-the-full-weight.md).
 
-**Limits.** That includes the later shards of a model which was in mid-pass at that moment. It takes a list, and a set that was given at level 2.
+**Cost and limit.** To save a list, a node looks through all the uploads of such an exchange. It takes a list from level 2.
 
 **Test.** `TestUploadsFromBeforeTheFirstSetReturnWithTheirWeight`.

@@ -10,4 +10,6 @@ State: fixed at level 2.
 
 **Fix.** While a set is awaited, the list's frozen scores take the place of the backup's.
 
+**Limit.** A score that is made again on the old set meanwhile ([OPS-53](OPS-53-a-replaced-set-scores-again.md)) is not frozen.
+
 **Test.** `TestFrozenScoresOutlastAListThatIsSavedWhileTheirSetIsAwaited`.
