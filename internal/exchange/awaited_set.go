@@ -26,13 +26,14 @@ func (e *Exchange) weighsByScores() bool {
 
 // fullyWeighted gives a site's Profile.FullyWeighted for a list of revocations.
 func (e *Exchange) fullyWeighted(id uint32) UploadSet {
+	if !e.Validation.AddedLater || e.Sites[id].Live == 0 {
+		return e.Sites[id].FullyWeighted
+	}
 	found := map[uint32]uint64{}
-	if e.Validation.AddedLater && e.Sites[id].Live > 0 {
-		for shard, seat := range e.seatsOf(id) {
-			sh := &e.shards[shard]
-			if r := sh.receipt(seat); sh.seats[seat].liveGeneration != 0 && r.Calibration == wire.Identity && areFull(e.allWeights(sh, seat)) {
-				found[shard] = r.Revision
-			}
+	for shard, seat := range e.seatsOf(id) {
+		sh := &e.shards[shard]
+		if r := sh.receipt(seat); sh.seats[seat].liveGeneration != 0 && r.Calibration == wire.Identity && areFull(e.allWeights(sh, seat)) {
+			found[shard] = r.Revision
 		}
 	}
 	return e.Sites[id].FullyWeighted.with(maps.All(found))
