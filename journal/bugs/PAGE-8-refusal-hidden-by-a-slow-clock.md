@@ -7,9 +7,9 @@ State: fixed. Found by CI, where `test_a_site_whose_fixed_model_is_forbidden_is_
 **Cause.** The overview compared the age of the refusal, in real time, with the age of the last receipt, by the ledger's clock. That clock loses the time that each of its steps takes to commit, and nearly all of an outage.
 Once it had lost the 3 s, which a busy disk soon brings about, the receipt looked the newer for good. Of two nodes' refusals within one second, either could also be taken for the last.
 
-**Fix.** Each node's log of activity notes when it gave a site a receipt, beside when it refused it. The two are compared before they are rounded. The ledger's clock is used only if no node remembers a receipt.
+**Fix.** Each node's log of activity notes when it gave a site a receipt, beside when it refused it. The two are compared before they are rounded. The ledger's clock is used only if no node remembers a receipt, and until an upgrade is finalized ([REST-43](REST-43-refusal-outlasts-an-earlier-nodes-receipt.md)). There the warning can still go too soon.
 
-**Cost.** One more number for each site in what the nodes tell each other every second. If the only receipt since a refusal came from a node of release 0.2, or from one that died within a second, the warning can stay until the next receipt, or until the refusal is too old to show.
+**Cost.** One more number for each site in what the nodes tell each other every second. If the only receipt since a refusal came from a node that died within a second, the warning can stay until the next receipt, or until the refusal is too old to show.
 Clocks that differ by under 2 s are not corrected, so answers of two nodes that are closer than that difference can be put in the wrong order.
 
 **Test.** `test_a_refused_site_stays_listed_though_the_ledgers_clock_has_lost_time`, `TestAnswersOfSeveralNodesWithinASecondKeepTheirOrder` and `TestTheLedgersClockDoesNotDecideWhetherARefusalWasMended`.

@@ -78,9 +78,9 @@ func (s *site) mutedBy(who string) bool {
 }
 
 // mendedSince says whether the site has had a receipt since a refusal.
-func (s *site) mendedSince(r *wire.LastRefusal) bool {
-	if r.AfterLastReceipt != nil {
-		return !*r.AfterLastReceipt
+func (s *site) mendedSince(r *wire.LastRefusal, mayMissReceipts bool) bool {
+	if after := r.AfterLastReceipt; after != nil && (!*after || !mayMissReceipts) {
+		return !*after
 	}
 	// This is only a guess: IdleS is by the ledger's clock, which loses time at each step and in each outage.
 	return s.IdleS != nil && *s.IdleS <= r.AgoS
@@ -141,7 +141,7 @@ func (from *Sources) describe(enrolled wire.Site, quality *wire.SiteQuality) *si
 	silentAfterS := from.silentAfterS()
 	if contact, ok := from.Contacts[s.Name]; ok {
 		s.AgoS, s.Refusals = least(s.AgoS, &contact.AgoS), contact.Refusals
-		if r := contact.LastRefusal; r != nil && slices.Contains(lastingRefusals, r.Reason) && r.AgoS < silentAfterS && !s.mendedSince(r) {
+		if r := contact.LastRefusal; r != nil && slices.Contains(lastingRefusals, r.Reason) && r.AgoS < silentAfterS && !s.mendedSince(r, from.MayHaveEarlierNodes) {
 			s.RefusedFor = r.Reason
 		}
 	}
