@@ -13,3 +13,4 @@ State: fixed.
 **Cost.** [L-14](L-14-unscored-shifted-models-are-muted.md) stays open for classes with fewer. With more, a model whose AUROC is under about 0.57 can still sit out.
 
 **Test.** `TestSoundModelsDoNotSitOutOfAHardClassWithFewCases`.
+`TestWeakModelsDoNotSitOutOfAClassWithManyCases` shows the cost, and is expected to fail.

@@ -1,6 +1,6 @@
 # L-53. Long gaps in benchmarks, with L-52, L-54 and L-60
 
-State: L-53 is no fault of the cluster. The others are open, and have not been reproduced.
+State: open. L-53 itself is no fault of the cluster. L-54 and L-60 have not been reproduced.
 
 **Found by** a reading of the journal, whose runs had these waits, and L-60 by an independent check.
 

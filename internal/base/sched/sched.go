@@ -313,9 +313,9 @@ func (s *Scheduler) limit(c *class) int {
 	return min(s.cores-s.cores/4, s.ceiling(c))
 }
 
-// keepsToShare is true while a class may not have the cores that look idle.
+// keepsToShare is true while a class may not have the cores that look idle. Repairs always may, since receipts have too few copies meanwhile.
 func (s *Scheduler) keepsToShare(c *class) bool {
-	return c != &s.classes[Receipts] && s.Starved != nil && s.Starved()
+	return c != &s.classes[Receipts] && c != &s.classes[Repair] && s.Starved != nil && s.Starved()
 }
 
 // ceiling is how many permits a class may have even if they cost no processor time.

@@ -40,3 +40,18 @@ func TestReadsKeepToTheirShareOfAStarvedNode(t *testing.T) {
 		time.Sleep(2 * tick)
 	})
 }
+
+func TestRepairsMayHaveTheIdleCoreOfAStarvedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, c := simulate(false, true)
+		s.Starved = func() bool { return true }
+		began := time.Now()
+		for range 300 {
+			c.finish(take(s, Repair, Caller{}), time.Millisecond)
+		}
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("300 ms of repairs took %v", took)
+		}
+		time.Sleep(2 * tick)
+	})
+}

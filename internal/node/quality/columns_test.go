@@ -118,6 +118,19 @@ func TestSoundModelsDoNotSitOutOfAHardClassWithFewCases(t *testing.T) {
 	}
 }
 
+func TestWeakModelsDoNotSitOutOfAClassWithManyCases(t *testing.T) {
+	if knownbug.Expect(t, "CORE-33", "a sound model sits out") {
+		return
+	}
+	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 1, Items: 10, ValidationItems: 600, Spread: 3})
+	for i := range uint64(8) {
+		n.publish(fmt.Sprint("c", i), n.InFirstClass(n.Honest(i, 6), n.Honest(i, 0.5)))
+		if n.exchange().NewestScore(uint32(i)).Losses[0] >= scoring.GuessLoss {
+			t.Fatal("a sound model sits out")
+		}
+	}
+}
+
 func playBlindHospitalsFirst(t *testing.T, validationItems int) {
 	task := auditedTask(0)
 	task.ValidationItems = validationItems

@@ -59,13 +59,13 @@ func (s *scene) brokenLink(zone []int, challenge func(time.Duration)) {
 // hung freezes the file systems of a zone, so that every write and sync waits.
 func (s *scene) hung(zone []int, challenge func(time.Duration)) {
 	for _, n := range zone {
-		s.keep(run("fsfreeze", "--freeze", s.path(n, "")))
+		s.keep(s.fsfreeze(n, "--freeze"))
 	}
 	s.hold(record.Fault{Down: zone}, noticed)
 	challenge(time.Second)
 	s.hold(record.Fault{Name: ": still hung", Down: s.all()}, short)
 	for _, n := range zone {
-		s.keep(run("fsfreeze", "--unfreeze", s.path(n, "")))
+		s.keep(s.fsfreeze(n, "--unfreeze"))
 	}
 }
 

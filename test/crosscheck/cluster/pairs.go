@@ -118,11 +118,11 @@ func (s *scene) heldBackThenCut(holdBack slowness) {
 
 func (s *scene) frozen(nodes []int, do func()) {
 	for _, n := range nodes {
-		s.keep(run("fsfreeze", "--freeze", s.path(n, "")))
+		s.keep(s.fsfreeze(n, "--freeze"))
 	}
 	do()
 	for _, n := range nodes {
-		s.keep(run("fsfreeze", "--unfreeze", s.path(n, "")))
+		s.keep(s.fsfreeze(n, "--unfreeze"))
 	}
 }
 

@@ -26,7 +26,7 @@ var powerScenes = map[string]func(*scene){
 func (c *Cluster) cutPower(nodes []int) {
 	c.kill(nodes) // first, or a node may see its disk fail
 	for _, n := range nodes {
-		c.keep(abandon(c.path(n, "")))
+		c.keep(c.onOwnDisk(n, abandon))
 	}
 	for _, n := range nodes {
 		c.keep(syscall.Unmount(c.path(n, ""), 0))

@@ -210,7 +210,7 @@ func (s *scene) saturated(wait time.Duration) slowness {
 		each := func(flag string) {
 			var work sync.WaitGroup
 			for _, n := range nodes {
-				work.Go(func() { s.keep(run("fsfreeze", flag, s.path(n, ""))) })
+				work.Go(func() { s.keep(s.fsfreeze(n, flag)) })
 			}
 			work.Wait()
 		}

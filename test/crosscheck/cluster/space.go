@@ -35,6 +35,18 @@ func (c *Cluster) mount(node int, size string) {
 	c.keep(run("mount", "-o", "loop,discard", c.path(node, ".disk"), c.path(node, "")))
 }
 
+// onOwnDisk guards a fault that strikes a whole file system, which would otherwise be the machine's.
+func (c *Cluster) onOwnDisk(node int, strike func(mount string) error) error {
+	if err := run("mountpoint", "-q", c.path(node, "")); err != nil {
+		return errors.New("this scene needs -disk")
+	}
+	return strike(c.path(node, ""))
+}
+
+func (c *Cluster) fsfreeze(node int, flag string) error {
+	return c.onOwnDisk(node, func(mount string) error { return run("fsfreeze", flag, mount) })
+}
+
 // fill takes all but some bytes of the nodes' disks.
 func (c *Cluster) fill(nodes []int, left int64) {
 	for _, n := range nodes {
