@@ -11,7 +11,7 @@ Someone who changed none of them read those differences, the longest only in par
 
 **Verdict.** It found no raised time limit, no replaced seed, and no passing test that is now expected to fail. These are weaker or easier, and the sections below have the details:
 
-- The generator's sites that never rest begin with a standby connection, which flatters an early failover.
+- The generator's sites that never rest begin with a standby connection, which flatters an early failover. This has since been undone.
 - A crowded shard's reads may take 35% while uploads are late, not 10%.
 - The tests of `exchange` and the simulation run without the race detector.
 - API-5's half on a site's kind, and RULE-20's three tests, are gone. All were expected to fail.
@@ -811,7 +811,7 @@ An independent reading of the diff from 34895c40 to 98af3917 finds that test str
 | test | change | why it is as strict |
 | --- | --- | --- |
 | `TestAMachineThatCannotCatchUpFreesAnErasedPayload`, an expected failure | replaced by `TestANodeThatCannotCatchUpFreesAnErasedPayloadAndKeepsOneThatIsUsedAgain` | The old one had no peer, so it could pass only if its neighbour failed. The new one wants both results at once, of a node with peers. |
-| `TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill`, an expected failure | replaced by `TestPayloadsOpenAfterAKillAmongFailingWritesWhereverTheMarkerIs` | The same scene must pass, with the options that the server gives the store. |
+| `TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill`, an expected failure | replaced by `TestPayloadsOpenAfterAKillAmongFailingWritesWhereverTheMarkerIs` | As strict for a node that has a directory in memory, wherever its marker is. The old test stays, as an expected failure, for one that cannot make any. |
 | `TestMoreConnectionsGainATokenNoMoreOfALink` | its body is shared with a new expected failure | It runs as before. |
 | `TestAnErasureReachesPayloadsFromBeforeAnOverridePutTheClockBack` | its restart is shared with a new test | It runs as before. |
 | the harness of `internal/node` | can hold up the state's reads, and set the payloads' options | Neither happens unless a test asks. |
@@ -860,7 +860,7 @@ The four gaps:
 
 ## The agent's holds and training commands
 
-These await an independent reading.
+An independent reading finds the second as strict. The first is still an expected failure, and now judges the model in place of the warning. The last two each reverse an assertion that demanded a bug, and their old scenes are still played.
 
 | test | change | why it is as strict |
 | --- | --- | --- |
@@ -880,3 +880,15 @@ Three earlier changes were measured, by someone who did not make them.
 | `repairsInTurn` in `TestALeaderWhoseSnapshotsFailLetsAnotherTryInTime` | Of 100 seeds, none fails with it and 18 without. Without it, a simulated node asks for payloads after a random wait of half a second on average, and a third of the time asks itself. A real one looks every 50 ms, and goes to the next peer within a second. | Easier than before, but no easier than the real repair, which the old model did not follow. The limit of 3 s is the same. |
 | The simulation's `replaceDisk` | The suite's random runs replace a disk 2,074 times. The exception for a marker that was put back decided none of them. | As strict for those seeds. |
 | `GOMAXPROCS` of nodes that are starved from the start | It applies only to a workload file that starves all nodes at 0 s, and the suite plays none. Torture's starved nodes are told of all their cores, up to eight. | No test is affected. The benchmarks of small machines are. |
+
+## Smaller changes since 1c9e17a8
+
+An independent reading of all the changes from that commit to a66fb235 found no limit raised and no seed replaced. It added these.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestAnUploadThatWasErasedAndReplacedBeforeTheUpgradeStaysOut` | It must pass, also after a second restore and after an override. | Stricter. |
+| the restore tests' `list` | It calls `AddActsIn` in place of `AddWithdrawalsIn`, as a node does. | As strict. |
+| `test_forty_cases_give_no_worse_model_than_none` | Its body is shared with a new expected failure. | The same seeds and limit. |
+| all Python tests | One that passes removes its folder. | No assertion changed. |
+| the harness of `internal/node` | It can hold up the manifest's writes. Every node is told how long its state's reads take, and clean-up waits for reads that were left behind. | As strict. |

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lanternway/logitx/internal/disk/integrity"
+	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/memdisk"
 )
 
@@ -145,5 +146,14 @@ func TestARebootCuresTheBytesOfAFailedSyncThatHaveLeftTheCache(t *testing.T) {
 	fs, synced, _ := afterFailedSync(t)
 	fs.Evict()
 	must(t, fs.Reboot())
+	requireHas(t, openStill(t, fs), true, synced)
+}
+
+func TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill(t *testing.T) {
+	if knownbug.Expect(t, "LEDGER-20", "a file cannot be read") {
+		return
+	}
+	fs, synced, _ := afterFailedSync(t)
+	evictAfterAKill(t, fs)
 	requireHas(t, openStill(t, fs), true, synced)
 }

@@ -1,6 +1,6 @@
 # LEDGER-20. After a failed sync of payloads, a node could not start until its disk was mounted again
 
-State: fixed.
+State: partly fixed.
 
 **How it showed.** Found by an independent tester of the ledger, on ext4 over thin images whose pool was full for 2 s. Two nodes of three stopped, as they should, and then failed to start every 30 s, although their disks were well again. Nothing was lost.
 
@@ -31,3 +31,5 @@ Pebble's manifest is safe because each start writes a new one. That was tried on
 `TestAStoreOpensOnceTheBytesOfAFailedSyncHaveLeftTheCache`, `TestAStoreOpensAfterAWriteHasFailedThatItWasAbandonedIn` and `TestALogOpensWithoutATailThatWasNeverAcknowledged` cover the evicted pages, on a model of the cache and not on ext4.
 
 **Tried on the real system.** An independent tester saw the first case give a receipt after 0.5 s. A node that restarted while the error lasted still could not start, which led to the second fix. With that, 22 of 23 rounds of restarts during the error recovered, and 3 of 4 with rapid kills. The other two looked like ext4's own failure, and a new mount cured both. None of 5,418 sampled receipts was missing.
+
+`TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill` shows what remains for a node that can make no directory in memory, and is expected to fail.
