@@ -8,8 +8,8 @@ State: fixed.
 
 **Cause.** The fix of AGENT-91 trusted that list, and demanded every file on it.
 
-**Fix.** A file is shed only if the present model's copy has the very same one. A rollback leaves a shed file alone, and its trial of the function decides.
+**Fix.** That fix has been taken back.
 
-**Cost.** Data that differs from model to model stays in each copy.
+**Cost.** Each copy has the data.
 
 **Test.** `test_shedding_data_costs_no_earlier_model`.

@@ -1,6 +1,6 @@
 # AGENT-91. Every kept model had a copy of the site's data
 
-State: fixed.
+State: open.
 
 **Found by** a reading of the fix.
 
@@ -8,10 +8,8 @@ State: fixed.
 
 **Cause.** The fix of L-16 keeps every file that may be weights.
 
-**Fix.** An earlier model's copy sheds the files that no training has written, if the present model's has the same. That one keeps them, since the next training may be the first to write one.
+**What was tried.** An earlier model's copy shed the files that no training had written. That lost earlier models in two ways ([AGENT-76](AGENT-76-shed-files-end-a-rollback.md)). After a repair, an independent check found a third: weights that a later training was the first to write. So it was taken back, since copies cost only space.
 
 The same reading found that the copies do not count towards `disk`. The manual has said so since release 0.2, and they give way when the disk is nearly full, so that stays.
 
-**Cost.** One copy of each version of the data remains, and such a model is copied once more in each round.
-
-**Test.** `test_only_the_present_models_copy_has_the_data_that_a_function_names`.
+**Test.** `test_only_the_present_models_copy_has_the_data_that_a_function_names` is expected to fail. `test_a_rollback_puts_back_weights_that_only_a_late_training_wrote` has the third way.

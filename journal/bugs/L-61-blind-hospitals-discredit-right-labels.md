@@ -9,7 +9,7 @@ The class's AUROC was 0.615, and 0.399 under one hospital's crude lie. Release 0
 
 **Cause.** The losses of blind models do not count against the labels, but with so few cases no score shows that a model is blind. No clinic has enough audit cases to bear the labels out alone. And the audit muted nobody in a class whose labels fit nobody.
 
-**Fix.** It now mutes a scored site there that loses more than wrong labels can cost, if its values are also unlike its own validation predictions. A lying clinic's worst lie then gives 0.608 in place of 0.481.
+**Fix.** It now mutes a scored site there that loses more than wrong labels can cost, if its values are also spread more widely than its own validation predictions. A lying clinic's worst lie then gives 0.608 in place of 0.481.
 
 **What stays open.** The verdict is still wrong, and a hospital's tuned lie still gives 0.467. `exchange quality` says that the class is not protected.
 We tried muting for unlike values alone. That caught one more lie and left the worst at 0.467, so it was not worth muting honest sites whose items have drifted.

@@ -11,7 +11,7 @@ from test_agent import SHARDS, make_clinic
 
 from lab import agents, files
 from lab.cluster import Cluster
-from logitx._agent import models
+from logitx._agent import agent, models, settings
 from logitx._agent.problems import ProblemError
 from logitx._agent.settings import ModelSettings, Preprocess
 from logitx._agent.stated import check, check_names
@@ -124,4 +124,20 @@ def test_a_model_grows_older_while_the_agent_refuses_it(cluster: Cluster, tmp_pa
     assert "states mean" in clinic.once(ok=False)
     clinic.pass_generations(12)
     clinic.edit("site.toml", "[model]", "[preprocess]\nmean = 0.5\n[model]")
+    assert "is stale" in clinic.once(ok=False)
+
+
+def test_a_file_that_is_being_copied_pushes_no_date_out(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("logitx._agent.trainers._DATES_KEPT", 1)
+    clinic = make_clinic(cluster, tmp_path, "--generation", "1ms", "--staleness-bound", 8)
+    clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "a.onnx"\ngives = "logits"')
+    load(tmp_path, {}, Preprocess())
+    clinic.once()
+    clinic.pass_generations(12)
+    whole = (tmp_path / "a.onnx").read_bytes()
+    (tmp_path / "a.onnx").write_bytes(whole[:100])
+    assert not agent.run_once(settings.load(tmp_path / "site.toml"))
+    (tmp_path / "a.onnx").write_bytes(whole)
     assert "is stale" in clinic.once(ok=False)

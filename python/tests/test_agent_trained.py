@@ -21,6 +21,7 @@ from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, without_cases
 import logitx
 from lab import agents
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx._agent import agent, rollback, settings, status
 from logitx._agent.problems import ProblemError
 
@@ -295,6 +296,7 @@ def test_a_model_that_is_put_back_while_the_site_is_refused_keeps_its_date(
     assert "is stale" in clinic.once(ok=False)
 
 
+@known_bug("AGENT-91: any file that a function names may be weights", symptom="each copy has the data")
 def test_only_the_present_models_copy_has_the_data_that_a_function_names(trainer: Trainer) -> None:
     (trainer.folder / "model.py").write_text(f"{MODEL}\nCASES = 'cases.npz'")
     (trainer.folder / "cases.npz").write_text("patients")
@@ -304,7 +306,7 @@ def test_only_the_present_models_copy_has_the_data_that_a_function_names(trainer
     for file in trainer.folder.glob("own.json.models/*.zip"):
         with zipfile.ZipFile(file) as archive:
             names += [Path(name).name for name in archive.namelist()]
-    assert (names.count("c2"), names.count("cases.npz")) == (3, 1)
+    assert (names.count("c2"), names.count("cases.npz")) == (3, 1), "each copy has the data"
     trainer.roll_back(1)
     assert trainer.lesson() == 1
 
@@ -323,6 +325,19 @@ def test_shedding_data_costs_no_earlier_model(cluster: Cluster, tmp_path: Path, 
     clinic.once(ok=False)
     agents.command(tmp_path, "rollback", "--to", 1)
     assert (tmp_path / "weights.npy").read_text() == "2"
+
+
+def test_a_rollback_puts_back_weights_that_only_a_late_training_wrote(cluster: Cluster, tmp_path: Path) -> None:
+    source = "def predict(paths): return [[float(open(f).read()) for f in ('body.npy', 'head.npy')] for _ in paths]"
+    clinic = with_function(cluster, tmp_path, source)
+    clinic.set('learn.command = ["sh", "train.sh"]')
+    for name in ("body.npy", "head.npy"):
+        (tmp_path / name).write_text("2")
+    for step in ("echo 3 >head.npy", "echo 5 >body.npy"):
+        (tmp_path / "train.sh").write_text(step)
+        clinic.once()
+    agents.command(tmp_path, "rollback", "--to", 1)
+    assert (tmp_path / "body.npy").read_text() == "2"
 
 
 def test_copies_leave_room_for_the_training(trainer: Trainer, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -413,7 +413,7 @@ func (a *audit) failing(e *exchange.Exchange, misfits []uint16, byClass []testim
 				continue
 			}
 			// A verdict against the labels may be mistaken, so it excuses only what wrong labels can cause.
-			if slices.Contains(misfits, uint16(class)) && !(a.isCrude(id, class) && a.isUnlikeItsModel(e, id, class)) {
+			if slices.Contains(misfits, uint16(class)) && !(a.isCrude(id, class) && a.departureOf(e, id, class).isWider) {
 				continue
 			}
 			// The loss of a model that knows next to nothing carries no verdict, but wrong labels can cause it all the same.

@@ -37,23 +37,25 @@ func (a *audit) wrongLabelsExplain(e *exchange.Exchange, id, class int, byClass 
 	if len(cards) == 0 || sums.hasUnscored() {
 		return byClass[class].witnesses == 0 || byClass[class].ofWitnesses <= -supportingBalance
 	}
-	return !a.isUnlikeItsModel(e, id, class)
+	return a.departureOf(e, id, class) == departure{}
 }
 
-// isUnlikeItsModel says whether a site's values lack the mean or the spread of its validation predictions. That takes no labels.
-// It is false of a site with no score.
-func (a *audit) isUnlikeItsModel(e *exchange.Exchange, id, class int) bool {
+// A departure is how a site's values differ from its validation predictions. Another prevalence moves an honest site's mean too.
+type departure struct{ isWider, hasMoved bool }
+
+// departureOf takes no labels. A site with no score has none.
+func (a *audit) departureOf(e *exchange.Exchange, id, class int) departure {
 	sums := a.sites[id].sums[class]
 	cards := e.AppendScorecards(nil, exchange.Stretch{From: id, To: id + 1})
 	if len(cards) == 0 || sums.hasUnscored() {
-		return false
+		return departure{}
 	}
 	scale, offset := cards[0].Calibration.Class(class)
 	predicted := momentsOf(matrix{cards[0].Predictions.Values, a.shape.Classes}.row(class))
 	factor := float64(scale) / wire.IdentityScale
 	mean, spread := factor*predicted.mean+float64(offset), factor*predicted.spread
 	uploaded, chance := sums.moments(), clearErrors*spread/math.Sqrt(float64(sums.items))
-	return uploaded.spread > mostSpread*spread+chance || math.Abs(uploaded.mean-mean) > mostMoved+chance
+	return departure{isWider: uploaded.spread > mostSpread*spread+chance, hasMoved: math.Abs(uploaded.mean-mean) > mostMoved+chance}
 }
 
 // fitsAnotherColumn says whether a site's values for a class go with the labels of another, which no site bears out.

@@ -226,6 +226,25 @@ func TestAVerdictAgainstTheLabelsSheltersNoCrudeLiar(t *testing.T) {
 	n.wantProtected(false, true, true)
 }
 
+func TestAReversedColumnMutesNoSoundSiteWhoseMeanHasMoved(t *testing.T) {
+	task := auditedTask(0)
+	task.Spread = 6
+	n := newNetwork(t, task)
+	n.publishHonest(3, 0)
+	sound := n.Honest(9, 0.1)
+	n.score("h-best", sound)
+	n.upload("h-best", n.InFirstClass(qualitytest.Shifted(sound, 24), sound), 0, n.Shards)
+	audit := n.Audit(80)
+	for i := range audit.Items {
+		audit.Labels[i] ^= 1
+		if audit.Labels[i] == 1 && i%12 != 0 { // or the prevalence would give it away
+			audit.Labels[i] = wire.NotLabelled
+		}
+	}
+	n.administer(exchange.AdminOp{Audit: audit})
+	n.wantMuted()
+}
+
 // With so few validation cases, no score shows that the hospitals are blind.
 func TestBlindHospitalsDoNotDiscreditRightLabelsOfAClassWithFewValidationCases(t *testing.T) {
 	if knownbug.Expect(t, "L-61", "right labels are said to fit nobody") {

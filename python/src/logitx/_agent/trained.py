@@ -42,12 +42,6 @@ class Contents:
     generation: int
     probe: dict[str, Any]
     """What a function gave with these files. It may also read others, of which the agent does not know."""
-    shed: Sequence[str] = ()
-    """The files that have been dropped from the archive as the site's data."""
-
-    @property
-    def archived(self) -> dict[str, str]:
-        return {name: digest for name, digest in self.files.items() if name not in self.shed}
 
 
 class TrainedModels(KeptModels):
@@ -213,37 +207,9 @@ class TrainedModels(KeptModels):
     def tidy(self) -> None:
         """The training needs the room more than the copy of the present model does."""
         super().tidy()
-        if self._settings.model.function and (present := self.present()) and (kept := self._contents(present)):
-            for entry in self.entries():
-                if entry != present:
-                    self._shed_data(entry, kept.archived)
         if (entries := self.entries()) and not self._has_room(self.file_of(entries[0]).stat().st_size, 0):
             self._delete_all_but([])
             self.lacked_room = True
-
-    def _shed_data(self, entry: Entry, kept: Mapping[str, str]) -> None:
-        """Drops the files that no training has written, if the very same ones are `kept` in another archive."""
-        if not (contents := self._contents(entry)):
-            return
-        own = self._own(contents.files)
-        names = [name for name, of in contents.archived.items() if name not in own and kept.get(name) == of]
-        data = {_CONTENTS, *(_member(n, name) for n, name in enumerate(contents.files) if name in names)}
-
-        def fill(unfinished: Path) -> None:
-            with (
-                zipfile.ZipFile(self.file_of(entry)) as old,
-                _writing(unfinished) as out,
-                zipfile.ZipFile(out, "w") as new,
-            ):
-                new.writestr(_CONTENTS, json.dumps(asdict(contents) | {"shed": [*contents.shed, *names]}))
-                for member in old.infolist():
-                    if member.filename not in data:
-                        with old.open(member) as source, new.open(member, "w") as target:
-                            shutil.copyfileobj(source, target)
-
-        with suppress(zipfile.BadZipFile, EOFError, RuntimeError):  # a rollback says that it is damaged
-            if names and self._has_room(self.file_of(entry).stat().st_size, 0):
-                disk.replace(self.file_of(entry), b"", fill)
 
     def _has_room(self, size_bytes: int, copies: int) -> bool:
         return shutil.disk_usage(self.folder).free >= (copies + _TRAININGS_COPIES) * size_bytes
@@ -267,7 +233,7 @@ class TrainedModels(KeptModels):
             raise self._refusal(entry, "is damaged")
         if not entry.is_tried:
             raise self._refusal(entry, "may be unfinished, since the agent had not accepted it yet")
-        wanted = {self._path(name).resolve(): digest for name, digest in self._own(contents.archived).items()}
+        wanted = {self._path(name).resolve(): digest for name, digest in self._own(contents.files).items()}
         paths = [path for path, digest in wanted.items() if not path.exists() or export.digest_of(path) != digest]
         for shared in {file.resolve() for other in self._others for file in models.files_of(other)}.intersection(paths):
             raise self._refusal(entry, f"would replace {shared}, which the model of another exchange uses too")
