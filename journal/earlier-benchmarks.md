@@ -332,3 +332,25 @@ No run missed an upload or broke a rule of safety. [The journal](upload-path.md#
 
 A busy node and its sites gather larger batches, which saves processor time and lengthens the wait. Neither release sustains the last two workloads.
 9666c9b1 has not been run on separate machines. On three 8-core VMs, the previous one held 20,300 uploads a second, and not 25,360.
+
+## Release 0.2 against 0.1
+
+Three nodes and the load shared a 32-core VM that ran nothing else. Release 0.2 and release 0.1 (`14aac4f5`) ran in turn, three times for about 20 s, or 60 s for `small.toml`.
+Only the first workload had its data on a disk; the others had it in memory. No run missed an upload or broke a rule of safety.
+
+| workload | figure | release 0.1 | release 0.2 |
+| --- | --- | --- | --- |
+| `headline.toml`, 25,360 a second | processor time for an upload, µs | 603 · 435 · 437 | 343 · 335 · 332 |
+| | median wait, ms | 40 · 27 · 27 | 33 · 32 · 32 |
+| | p99, ms | 421 · 48 · 46 | 51 · 51 · 49 |
+| at 50,700 a second | p99, s | 9.5 · 1.4 · 1.4 | 0.13 · 0.10 · 0.10 |
+| the same, with the leader dead for the middle third | p99, s | 19 · 11 · 15 | 1.5 · 1.9 · 1.1 |
+| | longest gap, s | 1.21 · 0.24 · 0.48 | 0.77 · 0.87 · 0.76 |
+| at 65,900 a second | p99, s | 17 · 12 · 11 | 0.59 · 0.56 · 0.30 |
+| `small.toml` at 15,400 a second, on nodes of two cores | counted a second | 13,000 · 13,200 · 12,500 | 15,300 each time |
+| | p99, s | 17 · 16 · 19 | 0.8 · 2.5 · 2.2 |
+
+So neither release sustains 50,700 a second through a failure, or that load on small nodes. On the one disk that its three nodes share, this machine does not sustain 50,700 either.
+
+On three VMs of eight cores with their own disks, release 0.2 held 35,500 a second for 30 s in two runs of three, and 0.1 25,360 in two of three. Neither held 28,400 through a node's death.
+[Another entry](separate-machines.md) has those runs.

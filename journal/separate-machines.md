@@ -38,5 +38,5 @@ Through a kill the gap is within its aim of 1.2 s, apart from the run whose gene
 
 ## Beside them, on one machine
 
-The table in [the manual](../docs/performance.md#the-latest-figures) has its healthy headline rows from just before that commit, and the others from after the fixes to the clients and the read path.
+[The table](earlier-benchmarks.md#release-02-against-01) has its healthy headline rows from just before that commit, and the others from after the fixes to the clients and the read path.
 For `small.toml`, the lab of 14aac4f5 was also made to tell its nodes that they have two cores. Several runs of both builds waited for their host's processors, most of all 14aac4f5's last.

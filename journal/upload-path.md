@@ -88,7 +88,7 @@ In the last run the sites' backlog was gone after 5 s, and receipts then took 18
 
 ## All the changes together, on a quiet machine
 
-[The guide](../docs/performance.md#the-latest-figures) has the runs of 78ea5f9f (headline) and 8d6432ed (`small.toml`) against 14aac4f5. An upload takes 72% of the processor time, where the aim was a third.
+[The table](earlier-benchmarks.md#release-02-against-01) has the runs of 78ea5f9f (headline) and 8d6432ed (`small.toml`) against 14aac4f5. An upload takes 72% of the processor time, where the aim was a third.
 
 - An earlier sitting, on a host that kept the processors waiting, ran 769f4358 for 30 s. It took 351, 333 and 316 µs, with a p99 of 3.5, 1.8 and 0.26 s. 14aac4f5 took 630, 495 and 488 µs, with 18.6, 4.5 and 1.3 s.
 - On the quiet host the median wait is four times as long. The pauses follow the bytes, and not whether cores are short, so a machine with cores to spare pays for a saving that it does not need.
