@@ -53,14 +53,18 @@ func schedule(lanes []*lane, cores []int, run func(l *lane, cores []int)) {
 		var waiting []*lane
 		for _, l := range lanes {
 			wanted := min(l.cores, len(cores))
-			if wanted > len(free) {
+			held := wanted
+			if l.alone {
+				held = len(cores)
+			}
+			if held > len(free) {
 				waiting = append(waiting, l)
 				continue
 			}
-			taken := slices.Clone(free[:wanted])
-			free = free[wanted:]
+			taken := slices.Clone(free[:held])
+			free = free[held:]
 			go func() {
-				run(l, taken)
+				run(l, taken[:wanted])
 				returned <- taken
 			}()
 		}

@@ -2,11 +2,13 @@ package main
 
 import "regexp"
 
-// A lane is some tests that run on cores of their own. Tests that are timed need quiet cores, but not a quiet machine.
+// A lane is some tests that run on cores of their own. Tests that are timed need quiet cores, and most need no more.
 type lane struct {
 	name string
 	// cores is how many it wants. A smaller machine gives it all that there are.
 	cores int
+	// alone keeps every other lane from running meanwhile, since they all share one disk.
+	alone bool
 	// target is the Makefile's target that a lane runs in place of Go tests.
 	target string
 
@@ -24,6 +26,11 @@ type lane struct {
 
 // lanes start as far as cores are free, in this order, which packs 32 cores best.
 var lanes = []*lane{
+	// These time reads and receipts on bad links, one cluster at a time and with nodes at their real speed.
+	// Slow syncs use up their slack, so they come first, while no other lane has writes on their way to the disk.
+	{name: "narrow-links", cores: 7, alone: true, noRace: true, tests: regexp.MustCompile(
+		` (TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrow|TestAFollowerWhoseLargePacketsMissTheLeader)`)},
+
 	// These show the open breaches of time limits, which the race detector would cause by itself.
 	{name: "open-stalls", cores: 11, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStall`)},
 
@@ -36,7 +43,8 @@ var lanes = []*lane{
 
 	// These only compute, but do so on several goroutines.
 	{name: "computing", cores: 8, processes: 8, split: 8, tests: regexp.MustCompile(
-		`^(internal/consensus/blend|internal/node/quality|internal/fsm|test/lab/check) | TestLabelsThatHaveNotChanged`)},
+		`^(internal/consensus/blend|internal/node/quality|internal/fsm|test/lab/check) | TestLabelsThatHaveNotChanged|` +
+			` TestAnExpiryOnManyProcessors| TestReplicasAgreeHoweverTheyShareSteps`)},
 
 	{name: "lint", cores: 2, target: "lint"},
 
@@ -57,10 +65,6 @@ var lanes = []*lane{
 
 	{name: "packages", cores: 6, processes: 5, parallel: 4},
 
-	// These time reads and receipts on bad links, one cluster at a time and with nodes at their real speed.
-	{name: "narrow-links", cores: 7, noRace: true, tests: regexp.MustCompile(
-		` (TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrow|TestAFollowerWhoseLargePacketsMissTheLeader)`)},
-
 	// These overload their nodes' disks, and are timed like the other open stalls.
 	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStallOfAFailureUnderOverload|TestOverload)`)},
 
@@ -74,8 +78,8 @@ var lanes = []*lane{
 
 	{name: "examples", cores: 3, target: "test-examples"},
 
-	// The rules and the simulated replicas start no goroutine, and the race detector makes them six to nine times slower.
-	// The detector's check of unsafe pointers is kept.
+	// The race detector makes the rules and the simulated replicas six to nine times slower. They start goroutines only for
+	// a large step, and the two tests that share every step are in the lane computing. The check of unsafe pointers is kept.
 	{name: "pure", cores: 4, processes: 4, split: 6, noRace: true, flags: []string{"-gcflags=" + module + "...=-d=checkptr"}, tests: regexp.MustCompile(
 		`^(internal/exchange|test/simulation) `)},
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
@@ -25,6 +26,7 @@ func TestEveryTestHasOneLane(t *testing.T) {
 		"test/lab/torture TestAnything":                  "torture",
 		"test/lab/torture TestOpenStallOfAnything":       "open-stalls",
 		"test/lab/torture TestOpenStallOfCrowdedShards":  "crowd",
+		"internal/exchange TestAnExpiryOnManyProcessors": "computing",
 		"test/simulation TestAnything":                   "pure",
 		"test/simulation/below TestAnything":             "packages",
 		"internal/node TestOneReaderOfEarlierVersionsIs": "held-up",
@@ -123,6 +125,19 @@ func TestLanesNeverShareACoreAndAllRunOnAnyMachine(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNoLaneRunsBesideOneThatMustBeAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		small := func() *lane { return &lane{cores: 1} }
+		schedule([]*lane{small(), {cores: 2, alone: true}, small(), {cores: 2, alone: true}}, []int{0, 1, 2, 3, 4, 5, 6, 7}, func(*lane, []int) {
+			time.Sleep(time.Minute)
+		})
+		if took := time.Since(began); took != 3*time.Minute {
+			t.Errorf("two lanes side by side and two alone took %v, at a minute each", took)
+		}
+	})
 }
 
 func TestACommandIsKeptToItsCores(t *testing.T) {
