@@ -839,14 +839,14 @@ Someone who made none of those changes went through them. The two of the simulat
 | The crowd's ceiling was 45 s. | As strict from 6 cores, with 10 s. **Still weaker on fewer,** with 30 s. | Its lane has 16. On four, the generator alone lags by 14 s. |
 | The damaged end of the log was cut only after the anchor's renewal. | Undone earlier. | Its case "the very last records" cuts off the receipt behind an old anchor. |
 | Poor hospitals could replace as many good ones. | As strict from three hospitals. **Still weaker for two,** which is the open L-15. | `test_poor_hospitals_do_not_replace_as_many_good_ones`, and the expected failure `test_two_poor_hospitals_do_not_replace_two_good_ones` |
-| The counts of support had to hide only the region. | **Still weaker.** | The counts do show which sites are hospitals, and the agent needs that count. No test asks otherwise. |
-| Reads were held under 10% while uploads were late. | **Still weaker.** | The product now gives them 35% on purpose, and that share is tested only on a simulated core. |
+| The counts of support had to hide only the region. | Back, as the expected failure that it was. | `TestSupportDoesNotShowWhichSitesAreHospitals` has the old assertion. |
+| Reads were held under 10% while uploads were late. | **Still weaker.** | The old limit contradicts promise OL2, by which reads keep 35%, so it cannot return even as an expected failure. `TestShares` now holds them to that share while receipts are late too, on a simulated core. |
 | A starved leader's inspections had no test. | Back, for today's share of 5% in place of 10%. | `TestANodeWithLateReceiptsAndNoTimeInspectsSeldomButNeverStops` catches a planted share of 50%. The old test ran no node either. |
 | Another token's 3 ms behind 1,000 reads had no test. | Back, with the same limit. | `TestAFloodOfReadsDelaysAnotherTokenLittle` catches a planted single line. |
 | Uploads are not late in `TestOneReaderOfEarlierVersions...`. | As strict. | It only reported late uploads, and sent none. The scheduler now asks about that only for background work. |
 | Permits never lapse in two tests. | As strict, with the test of lapsing. | In `sched`, one catches a planted lack of any bound, and `TestAStuckReadLosesItsPermitHoweverManyAreStuck` catches permits that never lapse. |
-| `TestAConsortiumRunsByTheGuide` has a drain. | As strict about answers. **It no longer bounds their time** by less than two minutes. | It wants an answer to every upload and every change. |
-| The rules and the simulation have no race detector, and lanes have their own cores. | As strict for races. **Timed tests meet less noise.** | Neither package starts a goroutine, but for the search that plays separate worlds side by side. |
+| `TestAConsortiumRunsByTheGuide` has a drain. | As strict about answers. **It no longer bounds their time** by less than two minutes. | It wants an answer to every upload and every change. The old bound was one second, under the race detector on shared cores, and was missed by chance. |
+| The rules and the simulation have no race detector, and lanes have their own cores. | As strict for races, since [TEST-42](bugs/TEST-42-shared-steps-without-the-race-detector.md). **Timed tests meet less noise,** without which they fail by chance. | The two tests in which the rules start goroutines have the detector again. The simulation starts them only to play separate worlds side by side. |
 | RULE-20's three tests were deleted. | As strict. | They were expected failures of rules that had been replaced. Their successors are in `replaced_rules_test.go`. |
 
 The four gaps:
@@ -892,3 +892,23 @@ An independent reading of all the changes from that commit to a66fb235 found no 
 | `test_forty_cases_give_no_worse_model_than_none` | Its body is shared with a new expected failure. | The same seeds and limit. |
 | all Python tests | One that passes removes its folder. | No assertion changed. |
 | the harness of `internal/node` | It can hold up the manifest's writes. Every node is told how long its state's reads take, and clean-up waits for reads that were left behind. | As strict. |
+
+## From a66fb235 to e5761b12
+
+Someone who made none of these changes read them. The other changes only add tests.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_only_the_present_models_copy_has_the_data_that_a_function_names` | It is expected to fail, since AGENT-91's fix was undone. | **It was weaker:** lost weights gave the same symptom, and the rollback was never reached. Both are now asserted first. |
+| the crosscheck's frozen disks and power cuts | They refuse a directory that is not a file system of its own. | As strict. With `-disk` nothing changes, and without it the scene fails. |
+| `TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill` | It is back, as an expected failure. | Stricter. |
+
+## With TEST-40 to TEST-42
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| the lane `narrow-links` | No other lane runs beside it. | Its tests, limits and seven cores are the same, and so is the disk. It no longer meets other tests' writes. |
+| `test_a_list_is_rebuilt_from_its_changes_even_across_a_restore` | It counts each distinct request with its answer, and not the link's bytes. | The limit is still a third of the first read, which no longer includes a handshake. A reader that is made to forget its list fails it. |
+| `test_large_predictions_cross_a_slow_link_once`, `test_a_client_with_one_address_gets_past_its_dead_connections` | Their three nodes are their own, with data in memory. | They test the client, with the same links, limits and assertions. |
+| `test_a_late_answer_of_a_node_that_was_overtaken_is_not_blamed_on_the_link` | A read that fails also counts as ended. | The same whenever all reads succeed. Otherwise it used to wait for two minutes, and fail. |
+| Python's `Cluster.replace` | It repeats a replacement that is refused because too few nodes are sound. | Its callers test clients after the replacement. Any other error, or two minutes of that one, still fails. |

@@ -30,6 +30,7 @@ Each part was timed by itself on 11 cores or fewer, while other work ran on the 
   gives no verdict. Patterns in the Makefile could show neither that a test had run nor how long it took.
 - **Lanes take free cores in a fixed order,** in place of three fixed lanes. The same rule runs them in turn on four cores. In a model
   with the times above, 32 cores need about 12.5 minutes, and the order changes that by up to a minute.
+- **Only the lane `narrow-links` has the machine to itself** ([TEST-40](bugs/TEST-40-narrow-links-beside-a-busy-disk.md)).
 - **The race detector is off for `exchange` and the simulation only,** of the packages that had it. The simulation took 19 minutes with it, and
   takes 6.3 minutes of processor time without. The plan was to drop it for `blend`, `quality` and `check` too, but they have pools, workers and shared
   tables. Their tests are divided among eight processes instead.
@@ -95,18 +96,10 @@ Plain repeats find few of them, so the tests were run on five crowded cores with
 | disturbance | tests | what it found |
 | --- | --- | --- |
 | Nodes paused for up to 3.5 s, every 5 s | nearly all of Python's | [LIB-60](bugs/LIB-60-full-link-taken-for-idle.md) |
-| The same for up to 5 s, every 2 s | most of the client's, and the dashboard's | [TEST-32](bugs/TEST-32-dashboard-tests-assume-a-majority.md), and four rows below |
+| The same for up to 5 s, every 2 s | most of the client's, and the dashboard's | [TEST-32](bugs/TEST-32-dashboard-tests-assume-a-majority.md), and four tests of TEST-41 |
 | Each sync up to 20 ms slower, and all stalled for up to 5 s in every 15 | nearly all of Python's | LIB-60 |
 | The same with stalls of up to 2 s | `cmd/logitx`, `test/compat`, `node`, `server`, `api`, `ledger`, `payload`, `replicate` | nothing |
 | The ledger's clock steps only every 0.6 s | 73 with short generations | [TEST-31](bugs/TEST-31-wait-for-a-generation-already-believed.md) |
 | Up to 0.4 s added to requests and to the start of threads, in pytest's own process | about 850 of Python's | nothing |
 
-These tests are unchanged, and can still fail if a node stands still for seconds at the wrong moment.
-
-| test | usual | limit | what breaks it |
-| --- | --- | --- | --- |
-| `test_large_predictions_cross_a_slow_link_once[10000-64]` | 113 kB | 140 kB | By reading: a commit of about 2 s, after which the body rightly goes again |
-| `test_a_list_is_rebuilt_from_its_changes_even_across_a_restore` | 0.7 kB | 6 kB | Pauses gave 16 kB. A delay of 1.1 s passes |
-| `test_a_client_with_one_address_gets_past_its_dead_connections[8]` | not timed | 8 s | Pauses of up to 5 s |
-| `test_a_late_answer_of_a_node_that_was_overtaken_is_not_blamed_on_the_link` | | every read succeeds | Pauses, probably by making one read fail |
-| Those that call `Cluster.replace` | | the other nodes are healthy | A paused node makes the replacement unsafe |
+[TEST-41](bugs/TEST-41-python-tests-beside-a-node-that-stands-still.md) has the five tests that these runs, or a reading, showed to depend on nodes that never stand still.

@@ -14,4 +14,4 @@ The vote needs these, but only the administrator can fetch the uploads and so re
 **The counts of support** gave the same away, since consecutive versions differ by one named site. They now depend on no region, and on the clinics' weights only through whether any clinic is skilled.
 `withdrawn` no longer counts clinics. [withheld-lists.md](../withheld-lists.md#the-counts-of-support) shows why the hospitals cannot be hidden too.
 
-**Tests.** Those in `internal/server/api/withheld_test.go`, `TestSupportIsTheSameWhateverAFurtherClinicKnowsAndWhereverItIs`, and the cross-check's probe `withheldLists`.
+**Tests.** Those in `internal/server/api/withheld_test.go`, `TestSupportIsTheSameWhateverAFurtherClinicKnowsAndWhereverItIs`, and the cross-check's probe `withheldLists`. `TestSupportDoesNotShowWhichSitesAreHospitals` is expected to fail.

@@ -82,7 +82,7 @@ Since reads by number got their own turns, reads of crowded shards can take twic
 That made [an old test](TEST-7-crowded-reads-outlast-their-wait.md) fail on a busy machine.
 
 **Test.** `TestHandshakesGiveWayOnlyWhileThePortIsOverloaded`, `TestAfterAStallOnlyAnUploadThatHasHadItsTimeIsGivenLess`, `TestTheLabelsOfManyCrowdedShardsTakeManyTurns`, `TestAReadThatYieldsLetsOthersInAndIsRefusedOnlyOnceItsRequestHasEnded`,
-`TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard`, which `make test` runs alone, `TestReadsOfACrowdedShardGiveWayWhileUploadsAreLate` and `test_a_read_that_is_refused_as_overloaded_is_made_again`. `TestOpenStallOfCrowdedShards` runs the nodes and the generator on whatever cores it finds, so it is still allowed to fail.
+`TestOneReaderOfEarlierVersionsDoesNotHoldUpTheNewestOfACrowdedShard`, which `make test` runs alone, `TestShares` and `test_a_read_that_is_refused_as_overloaded_is_made_again`. `TestOpenStallOfCrowdedShards` runs the nodes and the generator on whatever cores it finds, so it is still allowed to fail.
 
 **An independent attack** found that a rest could be as long as the next read's wait, and that the generator recorded a read as done later than it could. Both are mended.
 A later one found that one token's reads by number left another a 25th of its reads of the newest version, since the two shared their turns. That is mended too.

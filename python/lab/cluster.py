@@ -137,7 +137,17 @@ class Cluster:
         """Gives a node's place to a new one at another address, and waits until that is healthy."""
         self._ports += [hold_free_port(), hold_free_port()]
         host = ",".join(f"127.0.0.1:{port.getsockname()[1]}" for port in self._ports[-2:])
-        self.run("node", "replace", node, host, "--dir", self.directory, "--data-dir", f"{node}-new")
+
+        def is_replaced() -> bool:
+            try:
+                self.run("node", "replace", node, host, "--dir", self.directory, "--data-dir", f"{node}-new")
+            except RuntimeError as error:
+                if "too few of the nodes would be sound" not in str(error):  # as when another has stood still
+                    raise
+                return False
+            return True
+
+        wait_for(f"{node} to be safe to replace", is_replaced)
         self.kill(node)
         self.restart(node)
         self.healthy_leader()

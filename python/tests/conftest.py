@@ -1,3 +1,5 @@
+import shutil
+import tempfile
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
@@ -26,6 +28,18 @@ def cluster(shared_cluster: Cluster) -> Iterator[Cluster]:
     """Shared by the tests that leave its nodes alone; each has an exchange of its own."""
     yield shared_cluster
     shared_cluster.lengthen_generations()
+
+
+@pytest.fixture
+def cluster_in_memory(tmp_path: Path) -> Iterator[Cluster]:
+    """For a test that times the client, and needs nodes that do not wait behind other tests' writes to the disk."""
+    has_room = shutil.disk_usage("/dev/shm").free > 8 << 30
+    with (
+        tempfile.TemporaryDirectory(dir="/dev/shm" if has_room else tmp_path) as folder,
+        closing(Cluster(Path(folder) / "cluster", 3)) as cluster,
+    ):
+        cluster.healthy_leader()
+        yield cluster
 
 
 @pytest.fixture

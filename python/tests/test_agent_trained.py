@@ -306,9 +306,10 @@ def test_only_the_present_models_copy_has_the_data_that_a_function_names(trainer
     for file in trainer.folder.glob("own.json.models/*.zip"):
         with zipfile.ZipFile(file) as archive:
             names += [Path(name).name for name in archive.namelist()]
-    assert (names.count("c2"), names.count("cases.npz")) == (3, 1), "each copy has the data"
     trainer.roll_back(1)
-    assert trainer.lesson() == 1
+    assert (names.count("c2"), trainer.lesson()) == (3, 1)
+    assert names.count("cases.npz") != 3, "each copy has the data"
+    assert names.count("cases.npz") == 1
 
 
 @pytest.mark.parametrize("last", ["echo new >cases.npz", ": >clinic.json.models/written.json"])

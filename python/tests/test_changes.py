@@ -4,11 +4,12 @@ import dataclasses
 from contextlib import closing
 from pathlib import Path
 
+import httpx
 import numpy as np
 import pytest
 
 import logitx
-from lab.cluster import Cluster, Link
+from lab.cluster import Cluster
 
 CROWD = """
 duration = "10ms"
@@ -39,6 +40,21 @@ def newest(reader: logitx.Reader) -> logitx.Version:
     assert version.receipts == whole.receipts
     np.testing.assert_array_equal(version.probabilities, whole.probabilities)
     return version
+
+
+def note_sizes(reader: logitx.Reader) -> dict[bytes, int]:
+    """The bytes of each distinct request and its answer. One that a late node makes go to a second counts once."""
+    sizes: dict[bytes, int] = {}
+
+    def note(response: httpx.Response) -> None:
+        headers = sum(len(name) + len(value) for name, value in response.request.headers.raw + response.headers.raw)
+        asked = response.request.url.raw_path + response.request.content
+        response.read()
+        sizes[asked] = max(sizes.get(asked, 0), len(asked) + headers + response.num_bytes_downloaded)
+
+    for http in (reader._link._http, reader._link._fresh_http):
+        http.event_hooks["response"].append(note)
+    return sizes
 
 
 @pytest.mark.parametrize("sites", [300, 1100], ids=["copied for each read", "followed"])
@@ -73,9 +89,10 @@ def test_a_list_is_rebuilt_from_its_changes_even_across_a_restore(
             assert len(newest(reader).receipts) == crowd + 1
             assert "whole list" in caplog.text
 
-        with closing(Link(file)) as link, logitx.Reader(file) as reader:
+        with logitx.Reader(file) as reader:
+            sizes = note_sizes(reader)
             reader.version(0)
-            whole_bytes = sum(link.bytes())
+            whole_bytes = sum(sizes.values())
             upload(first)
             reader.version(0)
-            assert sum(link.bytes()) - whole_bytes < whole_bytes / 3
+            assert 0 < sum(sizes.values()) - whole_bytes < whole_bytes / 3

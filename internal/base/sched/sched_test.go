@@ -66,23 +66,24 @@ type greedy struct {
 func TestShares(t *testing.T) {
 	const ms, span = time.Millisecond, 20 * time.Second
 	for name, test := range map[string]struct {
-		flooded bool
-		users   []greedy
+		flooded, late bool
+		users         []greedy
 	}{
-		"an idle core goes to whoever wants it": {false, []greedy{{Checks, Caller{}, 1, ms, 100}}},
-		"beside a flood of uploads each class gets its share and no more": {true, []greedy{
+		"an idle core goes to whoever wants it": {false, false, []greedy{{Checks, Caller{}, 1, ms, 100}}},
+		"beside a flood of uploads each class gets its share and no more": {true, false, []greedy{
 			{Reads, Caller{}, 50, 2 * ms, 35}, {Receipts, Caller{}, 5, 10 * ms, 12}, {Checks, Caller{}, 8, ms, 5},
 		}},
-		"more and costlier requests gain a caller nothing": {false, []greedy{
+		"reads keep to their share while receipts are late": {true, true, []greedy{{Reads, Caller{}, 50, 2 * ms, 35}}},
+		"more and costlier requests gain a caller nothing": {false, false, []greedy{
 			{Reads, Caller{ID: 1}, 30, 20 * ms, 50}, {Reads, Caller{ID: 2}, 3, ms, 50},
 		}},
-		"more callers gain an exchange nothing": {false, []greedy{
+		"more callers gain an exchange nothing": {false, false, []greedy{
 			{Reads, Caller{ID: 1}, 9, ms, 25}, {Reads, Caller{ID: 2}, 9, ms, 25}, {Reads, Caller{Exchange: 1}, 3, ms, 50},
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s, c := simulate(test.flooded, false)
+				s, c := simulate(test.flooded, test.late)
 				began := time.Now()
 				got := make([]atomic.Int64, len(test.users))
 				var users sync.WaitGroup
