@@ -77,7 +77,7 @@ fuzz-api: .venv/installed
 	$(VENV)/pip install --quiet --disable-pip-version-check schemathesis==4.32.5
 	SCHEMATHESIS=$(VENV)/schemathesis go test -count=1 -timeout 30m -v -run TestSchemathesis ./cmd/logitx
 
-# Plants each of a list of known bugs in turn, and requires a test to catch it. It takes a few minutes.
+# Plants each of a list of known bugs in turn, and requires a test to catch it. It takes about half an hour of processor time.
 planted-bugs:
 	go run ./test/lab/planted
 

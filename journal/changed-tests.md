@@ -903,7 +903,7 @@ Someone who made none of these changes read them. The other changes only add tes
 | the crosscheck's frozen disks and power cuts | They refuse a directory that is not a file system of its own. | As strict. With `-disk` nothing changes, and without it the scene fails. |
 | `TestAStoreWithNoDirectoryInMemoryOpensAfterSuchAKill` | It is back, as an expected failure. | Stricter. |
 
-## With TEST-40 to TEST-42
+## With TEST-40 to TEST-43
 
 | test | change | why it is as strict |
 | --- | --- | --- |
@@ -912,3 +912,4 @@ Someone who made none of these changes read them. The other changes only add tes
 | `test_large_predictions_cross_a_slow_link_once`, `test_a_client_with_one_address_gets_past_its_dead_connections` | Their three nodes are their own, with data in memory. | They test the client, with the same links, limits and assertions. |
 | `test_a_late_answer_of_a_node_that_was_overtaken_is_not_blamed_on_the_link` | A read that fails also counts as ended. | The same whenever all reads succeed. Otherwise it used to wait for two minutes, and fail. |
 | Python's `Cluster.replace` | It repeats a replacement that is refused because too few nodes are sound. | Its callers test clients after the replacement. Any other error, or two minutes of that one, still fails. |
+| `TestReadsOfSingleShardsWaitForTheirTurn` | It reads as the administrator, and takes only the scheduler's refusal. | Stricter: it catches its planted bug again. |

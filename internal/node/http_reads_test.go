@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,8 +19,12 @@ import (
 
 // get asks for JSON, as the crowd's first site.
 func get(handler http.Handler, path string) *httptest.ResponseRecorder {
+	return getAs(handler, "site0", path)
+}
+
+func getAs(handler http.Handler, token, path string) *httptest.ResponseRecorder {
 	request := httptest.NewRequest(http.MethodGet, "/v1/exchanges/"+crowdExchange+path, nil)
-	request.Header.Set("Authorization", "Bearer site0")
+	request.Header.Set("Authorization", "Bearer "+token)
 	response := httptest.NewRecorder()
 	handler.ServeHTTP(response, request)
 	return response
@@ -41,6 +46,7 @@ func TestJSONHasTheWholeListEvenIfOnlyItsChangesAreAskedFor(t *testing.T) {
 }
 
 // Here no read ever ends, so those that are not admitted in time must be refused.
+// They are the administrator's, since a site would be refused for its number of requests alone.
 func TestReadsOfSingleShardsWaitForTheirTurn(t *testing.T) {
 	for _, suffix := range []string{"", "/versions/1?labels=exact"} {
 		t.Run("shard"+suffix, func(t *testing.T) {
@@ -57,9 +63,9 @@ func TestReadsOfSingleShardsWaitForTheirTurn(t *testing.T) {
 			var refused atomic.Bool
 			for shard := range c.shards {
 				readers.Go(func() {
-					var refusal struct{ Reason wire.Reason }
-					_ = json.Unmarshal(get(handler, fmt.Sprint("/shards/", shard, suffix)).Body.Bytes(), &refusal)
-					if refusal.Reason == wire.Overloaded {
+					var refusal wire.Refusal
+					_ = json.Unmarshal(getAs(handler, adminToken, fmt.Sprint("/shards/", shard, suffix)).Body.Bytes(), &refusal)
+					if refusal.Reason == wire.Overloaded && strings.Contains(refusal.Detail, "more reads than it can serve") {
 						refused.Store(true)
 					}
 				})
