@@ -17,11 +17,14 @@ from PIL import Image
 from torch.nn.functional import binary_cross_entropy_with_logits as loss_of
 
 SIZE = 16
+WHITE_OF_16_BITS = 65535  # or 4095, if the scanner uses only 12 of them
 
 
 def load(path: Path) -> torch.Tensor:
     with Image.open(path) as image:
-        return torch.from_numpy(np.array(image.convert("L").resize((SIZE, SIZE)), np.float32) / 255)[None]
+        white = WHITE_OF_16_BITS if image.mode.startswith("I") else 255
+        grey = np.array(image.convert("F"), np.float32) / white  # "L" would clip 16 bits
+    return torch.from_numpy(np.array(Image.fromarray(grey).resize((SIZE, SIZE))))[None]
 
 
 def load_items(items: list[logitx.Item]) -> tuple[torch.Tensor, list[int]]:

@@ -112,6 +112,8 @@ def test_a_site_that_reads_image_files(cluster: Cluster, tmp_path: Path) -> None
         (tmp_path / folder).mkdir()
         for number in numbers:
             Image.fromarray((digits.images[number] * 15).astype(np.uint8)).save(tmp_path / folder / f"{number:03}.png")
+    Image.fromarray((digits.images[18] * 15 * 257).astype(np.uint16)).save(tmp_path / "reference/019.png")
+    labels[19] = labels[18]  # it is the same image, in 16 bits
     rows = "".join(f"own/{n}.png,{labels[n, 2]},{labels[n, 0]}\n" for n in range(500, 900))
     (tmp_path / "cases.csv").write_text("file,large,odd\n" + rows)
     cluster.create_exchange("images", classes, labels[400:500], shards=4, items_per_shard=100)
@@ -125,6 +127,7 @@ def test_a_site_that_reads_image_files(cluster: Cluster, tmp_path: Path) -> None
     assert "017.png" in python(TORCH_PYTHON, EXAMPLES / "torch_images_site.py", *arguments)
     answered = uploaded(credentials)
     assert np.isnan(answered[:, 1]).all()
+    np.testing.assert_array_equal(answered[19], answered[18])
     assert macro_auroc(answered[:, [0, 2]], labels[:400, [0, 2]]) > 0.9
     with logitx.Site(credentials) as site:
         assert site.standing().scored_revision
