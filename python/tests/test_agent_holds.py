@@ -576,3 +576,18 @@ def test_forty_cases_give_no_worse_model_than_none_from_a_shifted_consensus() ->
     losses = losses_by_forty_cases(offset=-0.4)
     harmed = sum(loss > 0.03 for loss in losses)
     assert not harmed, f"{harmed} of 20 clinics do worse, by up to {max(losses):.2f} of AUROC"
+
+
+def test_a_students_model_that_is_put_back_is_still_held_against_poor_labels(cluster: Cluster, tmp_path: Path) -> None:
+    """Only the labels that taught it can show that the present ones are poor, and not mended."""
+    network = Network(cluster, tmp_path, validated=True)
+    runs = with_command(network)
+    for confusion in (0, 0.1):
+        network.teach(HOSPITALS, confusion=confusion)
+        turn_with_a_cut(tmp_path)
+    network.command("rollback", "--to", 2)
+    network.command("rollback", "--resume")
+    for _ in range(2):
+        network.teach(HOSPITALS, confusion=1.5)
+    assert "holds back" in status_after_a_turn(tmp_path)
+    assert runs.stat().st_size == 2

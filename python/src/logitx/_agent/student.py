@@ -267,8 +267,7 @@ class CommandNotes:
         if is_unmended := bool(self._discredited) and edition == self._edition:
             self._notes |= {"discredited_classes": self._discredited, "discredited_edition": edition}
         folder, digests = settings.labels_folder, {self._labels.digest, *self._notes["versions"]}
-        if not settings.command_may_wait:  # it may be given these again after a rollback
-            digests.update(digest for entry in earlier for digest in entry.labels)
+        digests.update(digest for entry in earlier for digest in entry.labels)  # a rollback needs these again
         self._labels.save(file_of_labels(folder, self._labels.digest))
         disk.replace(settings.notes_file, json.dumps(self._notes).encode())
         for file in set(folder.glob("labels-*.npz")) - {file_of_labels(folder, digest) for digest in digests}:
