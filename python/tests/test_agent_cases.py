@@ -113,3 +113,17 @@ def test_the_same_patients_are_held_out_however_their_thousands_are_marked(tmp_p
         return [case.held_out for case in cases.read(tmp_path / "cases.csv", XRAY, print)]
 
     assert held_out(mark) == held_out("")
+
+
+@pytest.mark.parametrize("mark", [".", ","])
+def test_patients_whom_a_spreadsheet_has_rounded_into_one_are_refused(tmp_path: Path, mark: str) -> None:
+    rows = "".join(f"{n}.png;{123_456_789_000 + n:.5E};1\n".replace("1.2", f"1{mark}2") for n in range(40))
+    with pytest.raises(ProblemError, match=r"40 of the 40 cases of .*cases\.csv have the patient '1.23457E\+11'"):
+        read(tmp_path, f"file;patient;nodule\n{rows}")
+
+
+@pytest.mark.parametrize(("form", "step"), [(".5E", 7_000_000), (".11E", 1), ("d", 0)])
+def test_numbers_that_still_tell_the_patients_apart_stop_no_site(tmp_path: Path, form: str, step: int) -> None:
+    """Each patient has two cases. The last table has one patient, whose number is whole."""
+    rows = "".join(f"{n}.png,{123_456_789_000 + n // 2 * step:{form}},1\n" for n in range(40))
+    assert len(read(tmp_path, f"file,patient,nodule\n{rows}")) == 40

@@ -26,6 +26,7 @@ _LABEL = "label", "labels"
 _MISSPELT = 0.8
 """How like one of the known headings another must be, to be taken for a slip."""
 HELD_OUT_SHARE = 0.25
+_MOST_OF_ONE_PATIENT = 0.1
 
 
 @dataclass(frozen=True)
@@ -55,6 +56,7 @@ def read(file: Path, exchange: Exchange, warn: Callable[[str], None] = lambda _:
     for row in map(table.row, table.lines):
         key = os.path.normcase(os.path.normpath(file.parent / row.path))
         by_file[key] = table.joined(by_file[key], row) if key in by_file else row
+    _refuse_rounded_patients(file, [row.patient for row in by_file.values()])
     namesakes, unsought = Counter(row.path.name for row in by_file.values()), table.unsought([*by_file.values()])
     cases = []
     for row in by_file.values():
@@ -81,6 +83,17 @@ def _patient(cell: str) -> str:
     """A table that is saved again may have 1019 as "1019.0", "1,019", "1.019" or "1 019"."""
     number = re.fullmatch(r"(\d+)[.,]0{1,2}|(\d{1,3}(?:[,.\s]\d{3})+)(?:[.,]0+)?", cell)
     return (number[1] or re.sub(r"\D", "", number[2])) if number else cell
+
+
+def _refuse_rounded_patients(file: Path, patients: list[str]) -> None:
+    """Patients who pass for one are held out together. That skews the test only if they have many of the cases."""
+    for patient, cases in Counter(patients).items():
+        number = re.fullmatch(r"\d(?:[.,](\d+))?[eE]\+(\d{1,3})", patient)
+        if number and len(number[1] or "") < int(number[2]) and cases > max(1, _MOST_OF_ONE_PATIENT * len(patients)):
+            raise ProblemError(
+                f"{cases} of the {len(patients)} cases of {file} have the patient {patient!r}, since a spreadsheet has "
+                "rounded their numbers. Format that column as text, and fill it in again from your records."
+            )
 
 
 def _plain(name: str) -> tuple[str, list[str]]:
