@@ -269,3 +269,22 @@ def test_a_function_need_not_take_a_batch_of_one(cluster: Cluster, tmp_path: Pat
     with_function(
         cluster, tmp_path, "import numpy\ndef predict(paths): return numpy.full((len(paths), 2), 2).squeeze()"
     ).once()
+
+
+@known_bug("AGENT-77: a function is known only by what it gives", symptom="it passes for fresh")
+def test_a_function_grows_older_while_it_cannot_be_loaded(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = with_function(cluster, tmp_path, f"open('licence').close(){AT_IMPORT}", *AGEING)
+    assert "Cannot load the function" in clinic.once(ok=False)
+    clinic.pass_generations(12)
+    (tmp_path / "licence").touch()
+    assert not agent.run_once(settings.load(tmp_path / "site.toml")), "it passes for fresh"
+
+
+def test_a_function_is_no_older_than_weights_that_come_late(cluster: Cluster, tmp_path: Path) -> None:
+    """The agent sees just what it does in the test above."""
+    clinic = with_function(cluster, tmp_path, AT_IMPORT, *AGEING)
+    (tmp_path / "checkpoints/best weights.bin").unlink()
+    assert "Cannot load the function" in clinic.once(ok=False)
+    clinic.pass_generations(12)
+    weigh(clinic, 2)
+    clinic.once()

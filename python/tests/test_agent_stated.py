@@ -127,6 +127,30 @@ def test_a_model_grows_older_while_the_agent_refuses_it(cluster: Cluster, tmp_pa
     assert "is stale" in clinic.once(ok=False)
 
 
+def test_a_model_grows_older_while_it_cannot_be_loaded(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path, "--generation", "1ms", "--staleness-bound", 8)
+    clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "a.onnx"\ngives = "logits"\noutput = "none"')
+    load(tmp_path, {}, Preprocess())
+    assert "has no output" in clinic.once(ok=False)
+    clinic.pass_generations(12)
+    clinic.edit("site.toml", 'output = "none"', "")
+    assert "is stale" in clinic.once(ok=False)
+
+
+def test_an_emptied_model_and_a_lost_record_do_not_renew_its_copy(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path, "--generation", "1ms", "--staleness-bound", 8)
+    clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "a.onnx"\ngives = "logits"')
+    load(tmp_path, {}, Preprocess())
+    clinic.once()
+    clinic.pass_generations(12)
+    whole = (tmp_path / "a.onnx").read_bytes()
+    for file in (tmp_path / "a.onnx", *tmp_path.glob("*.agent/record.json")):
+        file.write_bytes(b"")
+    clinic.once(ok=False)
+    (tmp_path / "a.onnx").write_bytes(whole)
+    assert "is stale" in clinic.once(ok=False)
+
+
 def test_a_file_that_is_being_copied_pushes_no_date_out(
     cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -22,15 +22,11 @@ _MINUS = re.compile(r"^\W*[-\u2212\u2013!~\u00ac]|[-\u2212\u2013]\W*$|[\s(]-ve\b
 _DENIAL = re.compile(rf"{_MINUS.pattern}|\b(?:no[nt]?|without|neg|negative|absent|free)\b", re.IGNORECASE)
 
 
-class ContradictedError(ProblemError):
-    """The file is a whole model, but it states something else than the settings do."""
-
-
 def check(metadata: Mapping[str, str], model: ModelSettings, preprocess: Preprocess) -> None:
     """Other tools use these keys too, so whatever is not in the form that `init` copies is ignored."""
 
     def refuse(table: str, key: str, value: object) -> ProblemError:
-        return ContradictedError(
+        return ProblemError(
             f"{model.file} states {key} = {json.dumps(value):.400}, which is not what the settings say. Correct {key} "
             f"under [{table}]. If the file is wrong, ask its author for one with the right metadata."
         )
@@ -65,7 +61,7 @@ def check_names(metadata: Mapping[str, str], model: ModelSettings, known: Sequen
         if their == our or (fold(their) == fold(our) and their not in known and not is_denial):
             continue
         if is_denial or fold(their) in map(fold, known) or fold(their) != fold(last.get(our, their)):
-            raise ContradictedError(
+            raise ProblemError(
                 f"{model.file} states that one of its outputs is {their!r:.80}, and the settings take that for {our}. "
                 'Correct classes under [model], with "" for an output that is no class of the exchange. Only if both '
                 f"names mean the same, add this line there: stated_classes = {json.dumps(classes):.2000}"
@@ -85,7 +81,7 @@ def check_dropped_steps(
         return
     for key in _STEPS:
         if key in last and steps.get(key) is None and np.any(np.array(getattr(preprocess, key)) != getattr(plain, key)):
-            raise ContradictedError(
+            raise ProblemError(
                 f"{model.file} no longer states {key} among its steps, as the model before it did. Remove {key} under "
                 "[preprocess]. If the model still needs that step, ask its author for one with the right metadata."
             )
