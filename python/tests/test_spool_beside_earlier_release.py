@@ -1,11 +1,13 @@
 """A spool that a program of release 0.1 or 0.2 opens too. Those heed only SQLite's locks."""
 
+import fcntl
 import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 from steps import drain, outcomes, submit
@@ -110,21 +112,43 @@ def test_an_open_site_writes_nothing_to_a_spool_that_has_replaced_its_own(file: 
                 submit(site, 1, [0], model)
 
 
-@known_bug(
-    "LIB-26: a hidden program with no lock looks like a killed one", symptom=r"^the uploads for \[[\d, ]+\] are lost"
+@pytest.mark.parametrize(
+    "user",
+    [
+        "the same",
+        pytest.param(
+            "another",
+            marks=known_bug(
+                "LIB-26: another user's program with no lock looks like a killed one",
+                symptom=r"^the uploads for \[[\d, ]+\] are lost",
+            ),
+        ),
+    ],
 )
 def test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool(
-    file: Path, link: Link, monkeypatch: pytest.MonkeyPatch
+    file: Path, link: Link, monkeypatch: pytest.MonkeyPatch, user: str
 ) -> None:
+    control = fcntl.fcntl
+
+    def without_leases(file: Any, command: int, argument: Any = 0) -> Any:
+        if command == fcntl.F_SETLEASE:
+            raise PermissionError
+        return control(file, command, argument)
+
     monkeypatch.setattr("logitx._locks.is_seen_open", lambda _: False)  # as from another container
+    if user == "another":
+        monkeypatch.setattr(fcntl, "fcntl", without_leases)
     link.do("down")
     with program_of("0.2", file) as earlier, logitx.Site(file) as site:
         model = submit(site, 1, [0])
+        submitted = {0, 1, 3}
         with site._spool.database._lock:  # the sender is not to come between these steps
             earlier.do("open", 1, "quiet", "copy")
-            submit(site, 1, [2], model)
+            with suppress(logitx.SpoolError):
+                submit(site, 1, [2], model)
+                submitted.add(2)
             earlier.do(3)
             earlier.kill()
         link.do("up")
-        lost = sorted({0, 1, 2, 3} - {shard for shard, _ in outcomes(drain(site))})
+        lost = sorted(submitted - {shard for shard, _ in outcomes(drain(site))})
         assert not lost, f"the uploads for {lost} are lost"

@@ -63,8 +63,10 @@ class Durable(Database):
         """An earlier release holds its lock until it ends, unless it has lost it by copying its folder."""
         is_locked = locks.try_to_lock_out_sqlite(file)
         file.seek(_MODE_AT)
-        if file.read(1) == _WRITE_AHEAD_LOG and (not is_locked or locks.is_seen_open(Path(f"{self._path}-wal"))):
-            raise self._shared_error()
+        if file.read(1) == _WRITE_AHEAD_LOG:
+            log = Path(f"{self._path}-wal")
+            if not is_locked or locks.is_open_for_writing(log) or locks.is_seen_open(log):
+                raise self._shared_error()
         return is_locked
 
     def _use_rollback_journal(self) -> None:

@@ -6,6 +6,7 @@ archives or hashes the folder. On Windows they belong to the open file already, 
 
 import errno
 import os
+import signal
 import struct
 import sys
 import time
@@ -89,4 +90,26 @@ def is_seen_open(path: Path) -> bool:
                 with suppress(OSError):  # it has just been closed
                     if Path(descriptor).readlink() == target:
                         return True
+    return False
+
+
+def is_open_for_writing(path: Path) -> bool:
+    """Whether Linux refuses a lease for that reason, as it does in any container. It tells only the file's owner."""
+    if sys.platform != "linux":
+        return False
+    with suppress(OSError), path.open("rb", buffering=0) as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # an open meanwhile would send SIGIO, which ends a program
+        try:
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        except BlockingIOError:
+            return not _is_on_a_network(os.fstat(file.fileno()).st_dev)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)  # a forked child may share the open file
+    return False
+
+
+def _is_on_a_network(device: int) -> bool:
+    """Such a file system refuses every lease that its server has not granted."""
+    for mount in Path("/proc/self/mountinfo").read_bytes().splitlines():
+        if mount.split()[2].decode() == f"{os.major(device)}:{os.minor(device)}":
+            return mount.partition(b" - ")[2].startswith((b"nfs", b"cifs", b"smb"))
     return False
