@@ -1,5 +1,7 @@
 """Rarer forms of images, records and vendors' models are read rightly, or refused with the cause."""
 
+import logging
+import re
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -263,6 +265,27 @@ def test_a_negative_of_14_bits_with_a_black_marker_is_not_misread(tmp_path: Path
     values = 65535 - (1 - GREY) * 16383
     values[0, :3] = 0
     assert_is_right_or_refused(saved(tmp_path / "a.png", values), GREY)
+
+
+def test_an_image_that_can_be_read_in_two_ways_is_named_until_the_site_says(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    monkeypatch.setattr("logitx._agent.depth._first_in_doubt", {})
+    monkeypatch.setattr("logitx._agent.depth.log", logging.getLogger(__name__))  # the agent's may not propagate
+    marked = 65535 - (1 - GREY) * 16383
+    marked[:3, :3] = 0
+    sound = saved(tmp_path / "16.png", GREY * 65535)
+    doubtful = [saved(tmp_path / "15.png", 0.9 * GREY * 32767), saved(tmp_path / "negative.png", marked)]
+    items.load(sound, Preprocess())
+    for path in doubtful:
+        items.load(path, Preprocess(bits=16))
+    assert not caplog.messages
+    for path in 2 * doubtful:
+        items.load(path, Preprocess())
+    of_15, of_negative = caplog.messages
+    assert re.search(r"15\.png .* scanner of 15 bits", of_15)
+    assert re.search(r"negative\.png .* negative of an image of 14 bits", of_negative)
+    assert np.abs(items.load(doubtful[1], Preprocess(bits=14))[0] - GREY)[3:].max() < 0.003
 
 
 @known_bug("L-17: a dark image of 14 bits has the values of a bright one of 12", symptom="^it is off by 0.60")

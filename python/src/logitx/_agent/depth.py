@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import logging
+from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
 
 from .settings import Preprocess
+
+log = logging.getLogger("logitx")
 
 SLIVER = 1 / 4
 """The share of a range that is filled by values of two bits fewer."""
@@ -23,6 +27,15 @@ _SIGN = 2**15
 _WHITES = (_SIGN - 1, 2**16 - 1)
 """Those of 16 bits, with a sign and without."""
 _SAY_BITS = "say how many under [preprocess], as in bits = 12"
+DARK_OR_OF_15 = (
+    "keeps to one half of its 16 bits. It is read as it is, since other images beside it use both halves. If it is "
+    "from a scanner of 15 bits, that is wrong: save such images with 16. Otherwise write bits = 16 under [preprocess]"
+)
+_PAPER_OR_NEGATIVE = (
+    "lies in the top quarter of its 16 bits, but for a few dark pixels. It is read as it is, like a scan of paper. If "
+    "it is the negative of an image of 14 bits, that is wrong: write bits = 14 under [preprocess]. Otherwise bits = 16"
+)
+_first_in_doubt: dict[str, Path] = {}
 
 
 class SliverError(ValueError):
@@ -35,6 +48,12 @@ class HalfError(SliverError):
 
 class WhiteOf15Error(HalfError):
     """It also ends at exactly the white of 15 bits, which are all that an export with a sign has."""
+
+
+def tell(path: Path, doubt: str) -> None:
+    """Sound sites have many such images, and to refuse them has stopped those. So the first of each kind is named."""
+    if doubt not in _first_in_doubt and _first_in_doubt.setdefault(doubt, path) is path:
+        log.warning("%s %s. Further such images are not named.", path, doubt)
 
 
 def reach(values: Any) -> float:
@@ -113,7 +132,7 @@ def _with(stated: list[int], bits: int) -> int | list[int]:
     return sorted([*stated, bits]) if stated else bits
 
 
-def of_16_bits(values: Any, preprocess: Preprocess) -> Any:
+def of_16_bits(path: Path, values: Any, preprocess: Preprocess) -> Any:
     """Puts them into 0..1. Fewer bits lie at the top of the range if an export has inverted them."""
     negative, depths = 2**16 - 1 - values, preprocess.depths
     if any(bits < 16 and 0 < reach(negative) < 2**bits <= reach(values) for bits in depths):
@@ -123,11 +142,14 @@ def of_16_bits(values: Any, preprocess: Preprocess) -> Any:
     if bits < 16 or 16 in depths or preprocess.standardise:
         return grey
     # A scan of paper has a thin black trace, which is no marker.
-    if 0 < negative.max() < SLIVER * 2**16 or 0 < reach(negative) < _BAND * 2**16:
+    darkest = reach(negative)
+    if 0 < negative.max() < SLIVER * 2**16 or 0 < darkest < _BAND * 2**16:
         raise SliverError(
             "its values lie in the top quarter of its 16 bits, so it would be read as almost blank. If it is the "
             f"negative of an image of fewer bits, {_SAY_BITS}. If it is meant to be so light, write bits = 16"
         )
+    if 0 < darkest < SLIVER * 2**16:
+        tell(path, _PAPER_OR_NEGATIVE)
     if not is_flat(grey, 1 / 2) or len(np.unique(values)) < _GREYS_OF_A_SUBJECT:
         return grey
     if values.min() >= _SIGN or is_flat(grey, _BAND):

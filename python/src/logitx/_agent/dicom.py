@@ -63,7 +63,7 @@ def read(path: Path, preprocess: Preprocess) -> Doubles:
         return np.asarray(colours / np.iinfo(colours.dtype).max)
     if dataset.SamplesPerPixel > 1:
         return np.asarray(depth.scaled(stored, depth.used_by(stored, dataset.BitsStored, preprocess)))
-    grey = _of_greys(dataset, stored, preprocess)
+    grey = _of_greys(path, dataset, stored, preprocess)
     if dataset.get("PresentationLUTSequence"):
         entries, white = _of_presentation(dataset, grey)
         grey = entries / white
@@ -72,7 +72,7 @@ def read(path: Path, preprocess: Preprocess) -> Doubles:
     return 1 - grey if is_inverse else grey
 
 
-def _of_greys(dataset: Any, stored: Any, preprocess: Preprocess) -> Doubles:
+def _of_greys(path: Path, dataset: Any, stored: Any, preprocess: Preprocess) -> Doubles:
     """A window or a table may make up for bits that are not used. It may also have been made for other bits."""
     values, lowest, highest = _rescaled(dataset, stored.astype(np.float64))
     grey = _of_interest(dataset, values, lowest, highest)
@@ -81,7 +81,7 @@ def _of_greys(dataset: Any, stored: Any, preprocess: Preprocess) -> Doubles:
         raise ValueError("its window is so wide that it would be almost blank: correct the window, or remove it")
     is_unchanged = np.allclose(grey, plain, atol=_SLIGHT)
     if dataset.BitsStored == 16 and np.allclose(grey, stored / (_WORD - 1), atol=2 / _WORD):
-        return np.asarray(depth.of_16_bits(stored.astype(np.float64), preprocess))
+        return np.asarray(depth.of_16_bits(path, stored.astype(np.float64), preprocess))
     if (depth.is_flat(grey) and not _makes_up(grey, plain)) or (is_unchanged and stored.min() >= 0):
         bits = depth.used_by(stored, dataset.BitsStored, preprocess)
         if bits < dataset.BitsStored:
