@@ -18,6 +18,7 @@ from test_migration import as_release_0_2
 
 import logitx
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx import _reader, _sender
 from logitx._made_for import Fit, Verdict
 
@@ -445,3 +446,42 @@ def test_no_value_appears_under_another_name_and_no_upload_goes_unanswered(
     # An answer that replaces a receipt which was returned is that upload's second.
     returned = {answer.id for answer in answers if isinstance(answer, logitx.Receipt)}
     assert sorted(answer.shard for answer in answers if answer.replaces not in returned) == sorted(submitted)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "new exchange",
+        "restore",
+        pytest.param(
+            "restore and the same name",
+            marks=known_bug("SITE-134: a restore forgets which labels a name had", symptom="scored on another set"),
+        ),
+    ],
+)
+def test_saved_predictions_are_not_scored_on_another_validation_set(scene: Scene, change: str) -> None:
+    rng = np.random.default_rng(0)
+    first, other = (rng.random((200, 3)) < 0.3 for _ in range(2))
+
+    def give(name: str, labels: Any) -> None:
+        np.save(file := scene.folder / "labels.npy", labels.astype(np.uint8))
+        scene.cluster.run("exchange", "replace-validation", scene.exchange, "--set", name, "--validation-labels", file)
+
+    scene.back_up()
+    give("spring", first)
+    with logitx.Site(scene.file) as site:
+        submit(site, 1, [0], site.new_model(site.generation(), None, 4.0 * first - 2, validation_set="spring"))
+        drain(site)
+        assert site.standing().scored_revision
+    if change == "new exchange":
+        scene.cluster.run("exchange", "delete", scene.exchange, "--confirm")
+        shape = "--classes", "c0,c1,c2", "--shards", 2, "--items-per-shard", ITEMS
+        scene.cluster.run("exchange", "create", scene.exchange, *shape)
+        scene.file.unlink()
+        scene.cluster.enrol(scene.exchange, scene.file)
+    else:
+        scene.restore()
+    give("summer" if change == "restore" else "spring", other)
+    scene.connect()
+    with logitx.Site(scene.file) as site:
+        assert not site.standing().scored_revision, "it is scored on another set"
