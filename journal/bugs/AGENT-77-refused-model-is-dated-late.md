@@ -8,6 +8,11 @@ State: partly fixed.
 
 **Cause.** The model was loaded before it was dated.
 
-**Fix.** An ONNX model is dated even if it is refused for what it states. A function is known by what it gives, so it is still dated when it first runs.
+**Fix.** An ONNX model is dated even if it is refused for what it states, or cannot be loaded for want of a GPU, a package or a setting.
+That is not so of one that may be half copied, whose many states would push the real dates out. Nor of one beside a lost record, which may be what damage has left of an old model.
 
-**Test.** `test_a_model_grows_older_while_the_agent_refuses_it`.
+**Test.** `test_a_model_grows_older_while_the_agent_refuses_it`, `test_a_model_grows_older_while_it_cannot_be_loaded` and `test_an_emptied_model_and_a_lost_record_do_not_renew_its_copy`.
+
+**What stays open.** A function is dated when it first runs. So is an ONNX model of several files that ONNX Runtime could not start. `test_a_function_grows_older_while_it_cannot_be_loaded` is expected to fail: a model of 12 generations passes for new, with a bound of 8.
+
+To date a function by its files was tried. It mended that test, and stopped the site of `test_a_function_is_no_older_than_weights_that_come_late`, whose new weights were called 12 generations old. The agent sees the same in both: files that do not change, and a function that fails and then works.

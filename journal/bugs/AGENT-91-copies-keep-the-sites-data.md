@@ -13,3 +13,5 @@ State: open.
 The same reading found that the copies do not count towards `disk`. The manual has said so since release 0.2, and they give way when the disk is nearly full, so that stays.
 
 **Test.** `test_only_the_present_models_copy_has_the_data_that_a_function_names` is expected to fail. `test_a_rollback_puts_back_weights_that_only_a_late_training_wrote` has the third way.
+
+To keep each file once, by its digest, would lose no model. But a kept model is one archive, and that would change the format of the agent's folder, which this release no longer does.

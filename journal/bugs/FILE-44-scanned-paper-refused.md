@@ -13,3 +13,5 @@ State: partly fixed.
 **Test.** `test_sound_images_of_16_bits_need_no_setting`.
 
 **What stays open.** Such a negative is off by up to 0.75 of the range. `test_a_negative_of_14_bits_with_a_black_marker_is_not_misread` is expected to fail. To refuse it is the rule that caused this bug.
+
+The agent's log and `check` name the first such image and the cause, until `bits` is set. A message on every one would bury a sound site in them. `test_an_image_that_can_be_read_in_two_ways_is_named_until_the_site_says` shows it.

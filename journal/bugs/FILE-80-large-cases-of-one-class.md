@@ -13,3 +13,14 @@ State: partly fixed.
 **Test.** `test_a_class_may_explain_small_signals_but_not_large_ones`.
 
 **What stays open.** Such a finding is not learnt from the cases. To keep them is the rule that caused this bug. `test_a_finding_that_is_a_large_signal_is_learnt_from` is expected to fail.
+
+Three further rules were tried on 30 simulated clinics, in each of which 6 cases of 120 are 40 times larger. The features were 32 values and their sizes.
+
+| the large cases are | share of that finding that is found | another class: the sick get | the healthy get |
+| --- | --- | --- | --- |
+| **left out** | not learnt | 0.61 | 0.14 |
+| kept | 0.94 | 0.48 | 0.20 |
+| kept for their own class only | 0.94 | 0.50 | 0.19 |
+| scaled down to the usual size | 0.34 | 0.61 | 0.15 |
+
+Each either flattens the other class or misses most of the finding. Scaling down finds 0.95 of it if the cases also differ in shape, but the site would then vote in a class of which it may have learnt nothing.

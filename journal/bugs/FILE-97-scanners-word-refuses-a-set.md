@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** The tags of a set whose labels are an array are not checked.
 
-**Test.** `TestDICOMTagsMayNotCarryValidationLabels`.
+**Test.** `TestDICOMTagsMayNotCarryValidationLabels`, whose `checkDICOMs` also checks the set with no labels. That fails if the fix is taken out.

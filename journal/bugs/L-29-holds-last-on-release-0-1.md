@@ -15,3 +15,13 @@ State: partly fixed.
 **Test.** `test_a_hold_can_end_after_the_cluster_has_gone_back_to_release_0_1`, which stands in for that release by refusing the request for counts, and `test_with_no_counts_other_labels_are_held_back_for_a_week`.
 
 **What stays open.** `test_overconfident_weak_labels_end_no_hold_on_release_0_1` is expected to fail: the model loses 0.03 of AUROC. To hold those labels too is the rule that caused this bug.
+
+Two stricter rules were tried on 100 simulated sets of 2,000 labels. A cell counts the holds that end.
+
+| the new labels | **agree and are sharper** | also have about the same mean | are nearly the same |
+| --- | --- | --- | --- |
+| are from better hospitals | 100 | 100 | 4 |
+| are weak, overconfident and shifted, as in that test | 100 | 0 | 0 |
+| are weak and overconfident | 100 | 100 | 0 |
+
+The first would pass the test and leave the bug. The second holds better labels back for a week. Weak labels that are made steeper look like better ones, and release 0.1 says nothing else of them.

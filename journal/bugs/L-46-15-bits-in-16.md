@@ -20,3 +20,5 @@ The list of forms is not pinned, so a site that fetched the index before it was 
 **Test.** `test_15_bits_in_a_file_of_16_are_not_read_as_dark`, `test_an_image_that_may_have_15_bits_is_refused_until_the_site_says` and `test_a_site_that_holds_only_the_odd_records_is_told_of_the_others`.
 
 **What stays open.** An image of 15 bits beside ones of 16 is read at half its brightness. `test_15_bits_are_not_misread_beside_16` is expected to fail. The same bytes are a sound dark image, so only a refusal could mend it, and that stopped a sound clinic.
+
+The agent's log and `check` name the first such image and the cause, until `bits` is set. A message on every one would bury a sound site in them. `test_an_image_that_can_be_read_in_two_ways_is_named_until_the_site_says` shows it.

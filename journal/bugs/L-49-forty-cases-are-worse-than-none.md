@@ -36,3 +36,14 @@ With the good consensus, 5 clinics of 40 lost over 0.03 against one with no case
 **Test.** `test_forty_cases_give_no_worse_model_than_none`, and `test_forty_cases_do_not_bear_out_a_poor_consensus`.
 
 **What stays open.** With logits that are all 3 too high, 15 of 20 simulated clinics rank their patients worse than one with no cases, by up to 0.27 of AUROC. `test_forty_cases_give_no_worse_model_than_none_from_a_shifted_consensus` is expected to fail.
+
+A fourth rule moved a shifted consensus until it expected as many positive cases as the clinic has, and then judged it as above. These are the mean AUROCs of 40 simulated clinics, with logits that are 3 or more too high.
+
+| consensus | **today** | moved | moved, and only with a clear lead |
+| --- | --- | --- | --- |
+| good | 0.844 | 0.932 | 0.920 |
+| fair | 0.798 | 0.835 | 0.825 |
+| noise | 0.771 | 0.771 | 0.771 |
+| the clinic's own uploads and noise | 0.769 | 0.747 | 0.747 |
+
+It helps with a good consensus. But with the last, 12 of the 40 clinics lost over 0.03, and up to 0.10, since their own cases seem to bear out their own uploads. It was left out, because it makes models worse that are sound today.

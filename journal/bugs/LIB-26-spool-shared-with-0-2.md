@@ -17,7 +17,8 @@ With no copy, the faulty build lost uploads in 2 runs of 3, and with `shrink_mem
 
 **Fix.** Each use of the spool has a new connection, so no cached page outlives the lock. Only an earlier release makes a write-ahead log, so the second cause never arose among programs of this one.
 SQLite's locks are turned off. In their place the use holds a lock on the whole file that belongs to the open file, and that conflicts with an earlier release's.
-While such a program has the spool open, each use raises `SpoolError`. One that has lost its own locks is found through `/proc`.
+While such a program has the spool open, each use raises `SpoolError`. One that has lost its own locks is found through `/proc`, or by a lease on its log.
+Linux refuses that lease while any process, in any container, has the file open for writing. NFS and SMB refuse leases for other reasons, so there a refusal is not believed; that was not tried on either.
 
 | also considered | result |
 | --- | --- |
@@ -28,8 +29,8 @@ While such a program has the spool open, each use raises `SpoolError`. One that 
 **Cost.** 1,800 submits took 7.4 s in place of 5.1 s (one run each, on three busy cores). Reads now fail too while an earlier release has the spool open.
 Only Linux was tried. On macOS and the BSDs the lock is `flock`, and Windows keeps SQLite's own.
 
-A program of 0.2 that copies its own folder still has LIB-1. If `/proc` hides it, as from another container, it looks just like one that was killed.
+A program of 0.2 that copies its own folder still has LIB-1. Only a file's owner or root may ask for a lease. So a program of another user, which `/proc` hides too, looks just like one that was killed.
 
 **Test.** `test_spool_beside_earlier_release.py` forces each case with the real earlier releases. The first check's mixed runs count a refused `Site` as a failure, so they were judged by their uploads: of 2,753, none was lost or answered twice.
 
-**What stays open.** `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` is expected to fail: the upload that the program of 0.2 submits next is lost.
+**What stays open.** `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` passes for the same user. For another it is expected to fail: the upload that the program of 0.2 submits next is lost.
