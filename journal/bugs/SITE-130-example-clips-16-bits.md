@@ -2,9 +2,9 @@
 
 State: fixed.
 
-**Found by** following up a lead of an independent check.
+**Found by** two independent checks.
 
-**How it showed.** `examples/torch_images_site.py` uploaded 0.35 for a PNG of 16 bits, and 0.56 for the same image in 8.
+**How it showed.** `examples/torch_images_site.py` uploaded 0.35 for a PNG of 16 bits, and 0.56 for the same image in 8. With only such images, the labels had an AUROC of 0.5.
 
 **Cause.** Pillow's conversion to 8 bits makes every value above 255 white.
 

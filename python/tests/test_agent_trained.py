@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import shutil
 import sys
 import zipfile
@@ -24,6 +25,7 @@ from lab.cluster import Cluster
 from lab.known_bug import known_bug
 from logitx._agent import agent, rollback, settings, status
 from logitx._agent.problems import ProblemError
+from logitx._agent.record import Record
 
 MODEL = "def predict(paths): return [[float(open('c2').read() or 9)] for _ in paths]"
 TRAIN = "sed -n 2p $LOGITX_CONSENSUS | cut -d, -f4 | tr -d '\\r\\n' >c2 && test ! -e fail && cp c2 twin"
@@ -383,6 +385,26 @@ def test_a_first_training_that_was_killed_can_be_rolled_back(cluster: Cluster, t
         assert process.wait(120) == -9
     agents.command(tmp_path, "rollback")
     assert (tmp_path / "weights.npy").read_text() == "2"
+
+
+def test_a_training_counts_as_finished_only_once_its_files_are_on_the_disk(
+    trainer: Trainer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A command need not sync what it writes, and the savers of PyTorch, ONNX and NumPy do not."""
+    (trainer.folder / "weights").mkdir()
+    (trainer.folder / "c2").symlink_to("weights/final")
+    [x], sync, synced = trainer.settings.exchanges, os.fsync, set()
+
+    def note(descriptor: Any) -> None:
+        if Record.load(x.state).training_from is not None:
+            synced.add(os.fstat(descriptor).st_ino)
+        sync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", note)
+    trainer.learn(1)
+    assert not [
+        name for name in ("twin", "weights/final", "weights") if (x.model.folder / name).stat().st_ino not in synced
+    ]
 
 
 STEPS = ["teach"] * 3 + ["round"] * 4 + ["back"] * 2 + ["resume"] * 2 + ["fail", "away", "withdraw", "append"]

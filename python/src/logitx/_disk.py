@@ -25,6 +25,17 @@ def sync_names(path: Path) -> None:
             _sync(folder)
 
 
+def sync_file(path: Path) -> None:
+    """Saves what another program has written there, and its name. It may be a link."""
+    if os.name == "posix":
+        _sync(path)
+    else:
+        with suppress(PermissionError), path.open("r+b") as file:  # Windows syncs only what is open for writing
+            os.fsync(file.fileno())
+    for name in {path.absolute(), path.resolve()}:
+        sync_names(name)
+
+
 def replace(path: Path, data: bytes, check: Callable[[Path], None] = lambda _: None) -> None:
     """A crash leaves the old content or the new. `check` is shown the new file, and raises to keep the old."""
     make_folder(path.parent)
@@ -47,12 +58,12 @@ def delete_unfinished(path: Path) -> None:
         left.unlink(missing_ok=True)
 
 
-def _sync(folder: Path) -> None:
-    fd = os.open(folder, os.O_RDONLY)
+def _sync(path: Path) -> None:
+    fd = os.open(path, os.O_RDONLY)
     try:
         os.fsync(fd)
     except OSError as error:
         if error.errno not in (errno.EINVAL, errno.ENOTSUP):  # some shared folders have no such thing
-            raise OSError(error.errno, error.strerror, str(folder)) from error
+            raise OSError(error.errno, error.strerror, str(path)) from error
     finally:
         os.close(fd)
