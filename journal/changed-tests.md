@@ -913,3 +913,11 @@ Someone who made none of these changes read them. The other changes only add tes
 | `test_a_late_answer_of_a_node_that_was_overtaken_is_not_blamed_on_the_link` | A read that fails also counts as ended. | The same whenever all reads succeed. Otherwise it used to wait for two minutes, and fail. |
 | Python's `Cluster.replace` | It repeats a replacement that is refused because too few nodes are sound. | Its callers test clients after the replacement. Any other error, or two minutes of that one, still fails. |
 | `TestReadsOfSingleShardsWaitForTheirTurn` | It reads as the administrator, and takes only the scheduler's refusal. | Stricter: it catches its planted bug again. |
+
+## With SITE-130 to SITE-135
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` | It must pass for the same user, and stays an expected failure for another. The new client's `submit` may raise `SpoolError`. | That refusal is the fix, as in the test of releases that take turns. Every upload that was accepted must still arrive, and the test fails without the fix. |
+| `test_a_body_is_sent_again_only_over_an_idle_link` | Its body is shared with a new expected failure. | The same times and assertion. |
+| `test_a_site_that_reads_image_files` | Item 19 is item 18 in 16 bits, and must get the same labels. | Stricter. The other assertions stay. |
