@@ -38,6 +38,8 @@ type testimony struct {
 	hasScoredWitness   bool
 	// crude counts the sites that lose more than any labels explain.
 	crude int
+	// lookBlind counts the sites that fail in a class which is not fitted, and whose models agree with no other.
+	lookBlind int
 }
 
 // add takes the balances in order of site. Unearned is the part of one that takes no knowledge of any item.
@@ -118,6 +120,10 @@ func (a *audit) hear(e *exchange.Exchange) (all testimony, byClass []testimony) 
 			if balance == 0 || balance < 0 && isBlind {
 				continue
 			}
+			if balance <= scoring.FailingBalance && !a.scales[class].Fitted && a.looksBlind(e, id, class, t) {
+				t.lookBlind++
+				continue
+			}
 			unearned := int64(constants[class] * float64(site.items))
 			if shown := min(site.sums[class].support(), balance); shown >= supportingBalance {
 				unearned = min(unearned, balance-shown) // a model that is calibrated to the validation set has not gained it
@@ -167,6 +173,8 @@ func (a *audit) columnIsWrong(e *exchange.Exchange, class int, stood bool, byCla
 		return false
 	case t.failingSites > 1:
 		return true
+	case !a.scales[class].Fitted && t.witnesses > 0 && (t.lookBlind > 0 || e.HasAuditMutes(uint16(class))):
+		return false // or one liar could end the mutes of the blind
 	case (stood || e.HasAuditMutes(uint16(class))) && !t.hasLikeWitness() && t.best < nat: // a mute has taken the first failure away
 		return true
 	case t.ofWitnesses >= nat || t.hasLikeWitness() && (t.ofWitnesses > 0 || a.isRare(class)):

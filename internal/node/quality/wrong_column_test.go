@@ -245,8 +245,8 @@ func TestAReversedColumnMutesNoSoundSiteWhoseMeanHasMoved(t *testing.T) {
 	n.wantMuted()
 }
 
-// With so few validation cases, no score shows that the hospitals are blind.
-func TestBlindHospitalsDoNotDiscreditRightLabelsOfAClassWithFewValidationCases(t *testing.T) {
+// With so few validation cases, no score shows that the hospitals are blind. And they agree, as sound ones would on a wrong column.
+func TestBlindHospitalsThatAgreeDoNotDiscreditRightLabelsOfAClassWithFewValidationCases(t *testing.T) {
 	if knownbug.Expect(t, "L-61", "right labels are said to fit nobody") {
 		return
 	}
