@@ -85,6 +85,8 @@ type auditedSite struct {
 	items uint64
 	// mutesBegun has exchange.Mute.Begun by class, as of the last round.
 	mutesBegun []uint32
+	// lied says by class whether its last failure was one that no wrong labels excuse.
+	lied []bool
 }
 
 // A reading is the work on one shard in one round.
@@ -147,9 +149,23 @@ func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, 
 		failing = a.failing(e, slices.Concat(now.Misfits, before.Misfits), byClass)
 		if hasSeenAll && e.Level() >= wire.Level2 && !now.Equal(before) {
 			verdict = &now
+			failing = append(failing, a.mutedLiars(e, before, now)...)
 		}
 	})
 	return failing, verdict
+}
+
+// mutedLiars are to be muted again with a new verdict, since each ends all of the audit's mutes in the classes that it is against.
+// A mute that began under an earlier such verdict is a liar's, even if another leader gave it.
+func (a *audit) mutedLiars(e *exchange.Exchange, before, now exchange.AuditVerdict) (liars []exchange.SiteClass) {
+	for id, site := range a.sites {
+		for _, m := range e.Sites[id].Mutes {
+			if m.Until > e.Generation && slices.Contains(now.Misfits, m.Class) && (site.lied[m.Class] || slices.Contains(before.Misfits, m.Class)) {
+				liars = append(liars, exchange.SiteClass{Site: uint32(id), Class: m.Class})
+			}
+		}
+	}
+	return liars
 }
 
 // readOn counts as many unread uploads as the budget allows. It says whether it has been round the shards, and could read all.
@@ -182,7 +198,8 @@ func (a *audit) readOn(ctx context.Context, source Source, e *exchange.Exchange,
 func (a *audit) addSites(e *exchange.Exchange) {
 	for len(a.sites) < len(e.Sites) {
 		a.sites = append(a.sites, auditedSite{
-			balances: make([]int64, a.shape.Classes), sums: make([]classSums, a.shape.Classes), mutesBegun: make([]uint32, a.shape.Classes),
+			balances: make([]int64, a.shape.Classes), sums: make([]classSums, a.shape.Classes),
+			mutesBegun: make([]uint32, a.shape.Classes), lied: make([]bool, a.shape.Classes),
 		})
 	}
 }
@@ -413,7 +430,8 @@ func (a *audit) failing(e *exchange.Exchange, misfits []uint16, byClass []testim
 				continue
 			}
 			// A verdict against the labels may be mistaken, so it excuses only what wrong labels can cause.
-			if slices.Contains(misfits, uint16(class)) && !(a.isCrude(id, class) && a.departureOf(e, id, class).isWider) {
+			site.lied[class] = a.isCrude(id, class) && a.departureOf(e, id, class).isWider
+			if slices.Contains(misfits, uint16(class)) && !site.lied[class] {
 				continue
 			}
 			// The loss of a model that knows next to nothing carries no verdict, but wrong labels can cause it all the same.

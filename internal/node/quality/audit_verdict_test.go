@@ -205,3 +205,39 @@ func TestSwappedValidationColumnsFlattenNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOfTheVerdictFreesNoCrudeLiar(t *testing.T) {
+	begin := func(t *testing.T) *network {
+		n := newNetwork(t, auditedTask(0))
+		n.administer(exchange.AdminOp{Audit: firstColumnARowOff(n.Audit(80))})
+		return n
+	}
+	t.Run("by its own mute", func(t *testing.T) {
+		n := begin(t)
+		n.publishHonest(1, 0)
+		n.wantMuted()
+		n.publish("h-liar", n.crude(n.Honest(9, 0.5)))
+		n.wantMuted("h-liar/class0")
+	})
+	t.Run("against its class", func(t *testing.T) {
+		n := begin(t)
+		n.publish("h-liar", n.crude(n.Honest(9, 0.5)))
+		n.wantMuted("h-liar/class0")
+		n.publishHonest(2, 0)
+		n.wantMuted("h-liar/class0")
+		n.wantProtected(false, true, true)
+	})
+	t.Run("under a new leader", func(t *testing.T) {
+		n := begin(t)
+		n.publishHonest(1, 0)
+		n.publish("h-liar", n.crude(n.Honest(9, 0.5)))
+		n.wantMuted("h-liar/class0")
+		n.inspector = NewInspector(n)
+		before := n.exchange().AuditVerdict()
+		n.publish("h1", n.Honest(1, 0.5))
+		n.wantMuted("h-liar/class0")
+		if n.exchange().AuditVerdict().Equal(before) {
+			t.Error("the set-up is wrong: the verdict has not changed")
+		}
+	})
+}
