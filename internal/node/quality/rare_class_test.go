@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // In a rare network, the first of every rareEvery items is a case of the first class. That makes eight among the audit's items.
@@ -49,6 +50,19 @@ func TestAShiftExcusesNoNoiseInARareClassWhereNobodyIsScored(t *testing.T) {
 	n.inherit("h-shifted", n.inRareClass(2, -10, 16))
 	n.inherit("h-liar", n.InFirstClass(func(int) []byte { return bytes.Repeat([]byte{0, 4, 252, 0}, n.Items/4) }, n.Honest(3, 0.5)))
 	n.wantMuted("h-liar/class0")
+}
+
+// The two weak models differ only by a shift. On eight cases neither can show its skill.
+func TestAWeakModelIsNotMutedForItsShiftWhereNobodyIsScored(t *testing.T) {
+	if knownbug.Expect(t, "CORE-30", "[h-shifted/class0] are muted, want []") {
+		return
+	}
+	n := rareNetwork(t)
+	n.inherit("h0", n.inRareClass(0, -40, 16))
+	n.inherit("h1", n.inRareClass(1, -40, 16))
+	n.inherit("h-weak", n.inRareClass(2, -36, 4))
+	n.inherit("h-shifted", n.inRareClass(2, -10, 4))
+	n.wantMuted()
 }
 
 func TestAShiftExcusesNoUploadThatAFrozenScoreWeighs(t *testing.T) {
