@@ -921,3 +921,9 @@ Someone who made none of these changes read them. The other changes only add tes
 | `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` | It must pass for the same user, and stays an expected failure for another. The new client's `submit` may raise `SpoolError`. | That refusal is the fix, as in the test of releases that take turns. Every upload that was accepted must still arrive, and the test fails without the fix. |
 | `test_a_body_is_sent_again_only_over_an_idle_link` | Its body is shared with a new expected failure. | The same times and assertion. |
 | `test_a_site_that_reads_image_files` | Item 19 is item 18 in 16 bits, and must get the same labels. | Stricter. The other assertions stay. |
+
+## Blind hospitals in a class with few validation cases
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestBlindHospitalsDoNotDiscreditRightLabelsOfAClassWithFewValidationCases` | The expected failure of that name keeps its body and its mark, as `TestBlindHospitalsThatAgreeDoNot...`: its hospitals agree with each other. The name now belongs to a new test that must pass, whose hospitals are blind each in its own way. | Only a name has changed. |

@@ -13,3 +13,4 @@ State: fixed.
 **Cost.** Where nobody is scored, an honest shifted model can be muted in a class that it hardly knows, unless most are shifted.
 
 **Test.** `TestAShiftExcusesNoUploadThatAFrozenScoreWeighs` and `TestAShiftExcusesNoNoiseInARareClassWhereNobodyIsScored`.
+`TestAWeakModelIsNotMutedForItsShiftWhereNobodyIsScored` shows the cost, and is expected to fail.

@@ -17,8 +17,9 @@ The only teacher of a class is not muted if it uploads sound values of other ite
 
 **Test.** `TestAuditLabelsOfOtherItemsMuteNobodyAndProtectNothing`, `TestSwappedAuditColumnsDoNotMuteALoneSite`, and those of `wrong_column_test.go`.
 
-**What remains.** Two cases have an expected failure:
+**What remains.** Three cases have an expected failure:
 
+- With under 5 validation cases, a lone expert beside large blind sites is taken for one of them. That is the cost of the fix of [L-61](L-61-blind-hospitals-discredit-right-labels.md). `TestAWrongColumnWithFewValidationCasesDoesNotMuteALoneExpert`.
 - Before the first upload, `protected` in quality's JSON goes by the number of labels alone. Only `audit_awaits_uploads` says that they are untested. `TestNoClassIsCalledProtectedBeforeAnyUpload`.
 - A column whose 0 and 1 are swapped mutes a lone site. That gives the same bytes as a lone site that reverses its values, which must be muted.
   The test of prevalence refuses such a column unless a quarter to three quarters are cases. `TestAnAuditColumnWithZeroAndOneSwappedDoesNotMuteALoneSite`.

@@ -9,10 +9,34 @@ The class's AUROC was 0.615, and 0.399 under one hospital's crude lie. Release 0
 
 **Cause.** The losses of blind models do not count against the labels, but with so few cases no score shows that a model is blind. No clinic has enough audit cases to bear the labels out alone. And the audit muted nobody in a class whose labels fit nobody.
 
-**Fix.** It now mutes a scored site there that loses more than wrong labels can cost, if its values are also spread more widely than its own validation predictions. A lying clinic's worst lie then gives 0.608 in place of 0.481.
+**Fix.** Models that know a class agree with each other, and it takes no labels to see that. So in a class that is not fitted, the failure of a model that agrees with no other says nothing of the labels, and it is muted.
+Once that has happened, one further failure carries no verdict while another site passes; otherwise one liar could end those mutes. Only the leader's judgement has changed, and no replicated rule.
+Under any verdict, the audit also mutes a scored site that loses more than wrong labels can cost, if its values are spread more widely than its own validation predictions.
 
-**What stays open.** The verdict is still wrong, and a hospital's tuned lie still gives 0.467. `exchange quality` says that the class is not protected.
-We tried muting for unlike values alone. That caught one more lie and left the worst at 0.467, so it was not worth muting honest sites whose items have drifted.
-Not counting any loss in such a class was not tried. It would let a wrong column mute the sound sites again ([L-13](L-13-audit-labels-of-other-items.md)).
+On real nodes the case now gives 0.699 with no liar, and at worst 0.699 under a hospital's 28 lies and 0.695 under a clinic's. Before the fix it gave 0.615, and 0.467 under the hospital's short list of nine, where release 0.2 gives 0.699.
 
-**Test.** `TestAVerdictAgainstTheLabelsSheltersNoCrudeLiar`, and the expected failure `TestBlindHospitalsDoNotDiscreditRightLabelsOfAClassWithFewValidationCases`.
+**Options.** Each cell is of 60 simulated runs with the real models in that class, 1,000 validation items with under 5 cases, and 8,000 audit items. The runs with right labels have one lying hospital.
+
+| case | what is counted | before | no failure counts | agreement alone | and no single failure beside a witness | **chosen** |
+| --- | --- | --- | --- | --- | --- | --- |
+| right; 8 blind hospitals, 12 sound clinics | wrong verdicts | 50 | 0 | 15 | 1 | 1 |
+| right; 8 blind hospitals, 1 sound clinic | the same | 57 | 0 | 30 | 1 | 1 |
+| right; 8 blind hospitals that agree, 12 clinics | the same | 52 | 0 | 52 | 44 | 49 |
+| right; 4 overconfident hospitals | the same | 51 | 0 | 51 | 48 | 51 |
+| the same | runs with a sound site muted | 3 | 32 | 3 | 6 | 3 |
+| a row off; 8 sound hospitals | the same | 0 | 33 | 0 | 8 | 0 |
+| a row off; 2 sound hospitals | the same | 1 | 53 | 1 | 11 | 1 |
+| a row off; 1 sound hospital | the same | 0 | 42 | 0 | 0 | 0 |
+| a row off; 2 sound hospitals, 12 blind clinics | the same | 1 | 35 | 1 | 22 | 2 |
+| a row off; 1 sound hospital, 4 blind clinics | the same | 1 | 23 | 23 | 23 | 1 |
+| a row off; 1 sound hospital, 7 blind ones | the same | 0 | 19 | 19 | 19 | 5 |
+
+To count no failure is what release 0.2 does, and would bring back [L-13](L-13-audit-labels-of-other-items.md). The chosen form also believes the only large site, unless two others agree with each other.
+Comparing the uploads in place of the predictions did about as well, and reads every shard for each failing site.
+
+**Cost.** A wrong column of such a class is not found if only one site knows the class, and other large ones are blind: it was in 60 runs of 60, and now is in none. Beside blind clinics it is found in 38 runs in place of 40, and in 21 in place of 54 in a commoner class with 180 validation items.
+
+**What stays open.** Failing models that agree still carry the verdict. Blind ones give the very bytes of sound ones on a wrong column, unless some other site has the cases to bear the labels out.
+Overconfident ones could be told by their values, which go with the labels. But they would then be muted in turn, as in 32 runs of 60 above.
+
+**Test.** Those of `few_cases_test.go`, `TestAVerdictAgainstTheLabelsSheltersNoCrudeLiar`, and the expected failure `TestBlindHospitalsThatAgreeDoNotDiscreditRightLabelsOfAClassWithFewValidationCases`.
