@@ -914,6 +914,8 @@ Someone who made none of these changes read them. The other changes only add tes
 | Python's `Cluster.replace` | It repeats a replacement that is refused because too few nodes are sound. | Its callers test clients after the replacement. Any other error, or two minutes of that one, still fails. |
 | `TestReadsOfSingleShardsWaitForTheirTurn` | It reads as the administrator, and takes only the scheduler's refusal. | Stricter: it catches its planted bug again. |
 
+A reading by someone who did not make these changes found the same limits and assertions in each. The two tests with data in memory no longer meet a slow disk, which was never their subject.
+
 ## With SITE-130 to SITE-135
 
 | test | change | why it is as strict |
