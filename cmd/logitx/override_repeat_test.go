@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -81,4 +82,27 @@ func TestAChangeFromAStaleSetUpNamesTheFileThatHasEnded(t *testing.T) {
 			t.Errorf("with --dir %s: %v\n%s%s", dir, err, stdout, stderr)
 		}
 	}
+}
+
+func TestAPromptRepeatFinishesAnOverride(t *testing.T) {
+	d := newDesk(t)
+	for _, node := range d.foundThree()[1:] {
+		end(node, syscall.SIGKILL)
+	}
+	d.copySetUp("elsewhere", "admin.json", "node1.json")
+	isBegun := func() bool { return strings.Contains(d.read("node1.log"), "the operator overrides") }
+	await(t, "the override", func() bool {
+		interrupted := d.start("node override node1 --confirm --credentials elsewhere/admin.json", "interrupted.log")
+		await(t, "an outcome", func() bool { return isBegun() || d.read("interrupted.log") != "" })
+		end(interrupted, syscall.SIGKILL)
+		ensure(os.Remove(d.file("interrupted.log")))
+		return isBegun()
+	})
+	await(t, "the repeat", func() bool {
+		_, stderr, err := d.try("node override node1 --confirm")
+		if strings.Contains(stderr, "Set the clock") {
+			t.Fatal(stderr)
+		}
+		return err == nil
+	})
 }

@@ -164,6 +164,45 @@ func TestAnOverrideKeepsTheRevocationsOfAListInForce(t *testing.T) {
 	}
 }
 
+func TestAnOverrideThatIsPastItsListObeysTheCorrectionsInIt(t *testing.T) {
+	t.Parallel()
+	d := anotherDesk(t)
+	nodes := d.foundThree()
+	d.run(smallExchange + " --timeout 2m")
+	d.run("reader add leaked --exchange x --out leaked.json --timeout 2m")
+	for _, name := range []string{"liar", "kept"} {
+		d.run(fmt.Sprintf("site add %s --exchange x --out %[1]s.json --timeout 2m", name))
+		d.upload(d.client(name+".json"), 2, 0, 1)
+	}
+	d.run("revocations --out list.json --timeout 2m")
+	d.run("site add later --exchange x --out later.json --timeout 2m")
+	await(t, "node3 to have the later act", func() bool { return d.passesBarrier("admin.json", 3) })
+	end(nodes[2], syscall.SIGTERM)
+	end(nodes[0], syscall.SIGKILL)
+	end(nodes[1], syscall.SIGKILL)
+	list := must(config.LoadRevocations(d.file("list.json")))
+	members := list.Exchanges[len(list.Exchanges)-1].Members
+	members[0].Revoked, members[1].Withdrawn = true, true
+	ensure(config.WriteJSON(d.file("list.json"), list))
+
+	d.serve(3)
+	await(t, "the override", func() bool {
+		_, _, err := d.try("node override node3 --confirm --revocations list.json")
+		return err == nil
+	})
+	read := func(file string) (*wire.Version, error) {
+		return insist(d, func() (*wire.Version, error) {
+			return d.client(file).Version(t.Context(), "x", client.Query{List: true})
+		})
+	}
+	if _, err := read("leaked.json"); !refused(err, wire.BadToken) {
+		t.Error("the revoked token got", err)
+	}
+	if list := must(read("later.json")).List; len(list) != 1 || list[0].Site != "kept" {
+		t.Errorf("the newest version lists %+v", list)
+	}
+}
+
 func TestAnOverrideWithAListOfLevel1EndsATokenThatNobodyHasShown(t *testing.T) {
 	t.Parallel()
 	d := anotherDesk(t)

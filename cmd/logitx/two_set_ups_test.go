@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -39,6 +40,41 @@ func TestOfTwoReplacementsAtOnceOnlyOneWritesAValidFile(t *testing.T) {
 	runs.Wait()
 	if succession := must(config.Load(d.file("node3.json"))).Succession; succession == must(config.Load(d.file("spare/node3.json"))).Succession {
 		t.Errorf("both files have the succession %d", succession)
+	}
+}
+
+func TestARepeatFinishesAReplacementThatIsMadeAfterItHasLooked(t *testing.T) {
+	d := newDesk(t)
+	end(d.foundThree()[2], syscall.SIGKILL)
+	replace := "node replace node3 " + unusedHost() + " --timeout 2m --dir "
+	killed := make(chan struct{})
+	var hasHeld atomic.Bool
+	var once sync.Once
+	d.inspect(func(*http.Request, []byte) {
+		select {
+		case <-killed:
+			once.Do(func() { // in place of the interrupted run's request
+				if _, stderr, err := d.try(replace + "."); err != nil {
+					t.Error(stderr)
+				}
+			})
+		default:
+			hasHeld.Store(true)
+			<-killed
+			panic(http.ErrAbortHandler)
+		}
+	})
+	far := d.credentials("far/admin.json")
+	far.Addresses = far.Addresses[:1]
+	ensure(config.WriteJSON(d.file("far/admin.json"), far))
+	fromFar := replace + "far --credentials far/admin.json"
+	interrupted := d.start(fromFar, "interrupted.log")
+	await(t, "the request to be held", hasHeld.Load)
+	end(interrupted, syscall.SIGKILL)
+	close(killed)
+	d.run(fromFar, "node3 is a member")
+	if own, other := must(config.Load(d.file("far/node3.json"))), must(config.Load(d.file("node3.json"))); own.Succession <= other.Succession {
+		t.Errorf("the repeat's file has the succession %d, and the earlier run's %d", own.Succession, other.Succession)
 	}
 }
 

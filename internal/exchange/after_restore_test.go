@@ -591,3 +591,56 @@ func TestAuditLabelsThatWereRemovedStayRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExchangeThatIsBroughtBackLacksTheAuditLabelsThatWereRemoved(t *testing.T) {
+	loading := exchange.AdminOp{Audit: &wire.AuditChange{Items: []uint64{0, 1}, Labels: []byte{0, 1, 1, 0}}}
+	lost := newCluster(t, wire.Level2)
+	lost.must("x", loading)
+	wrong := lost.backup()
+	lost.must("x", exchange.AdminOp{Audit: &wire.AuditChange{Clear: true}}, loading)
+	mended := lost.backup()
+	lost.must("x", deleting)
+	itemsAfterARestore := func(b backupOf) int {
+		list := lost.list()
+		list.Deleted = nil
+		return len(lost.restore(b, list).x().TestedAudit().Items)
+	}
+	if removed, later := itemsAfterARestore(wrong), itemsAfterARestore(mended); removed != 0 || later != 2 {
+		t.Errorf("%d items have the labels that were removed, and %d the later ones", removed, later)
+	}
+
+	lost.create("x")
+	lost.must("x", loading)
+	if namesake := lost.restore(lost.backup(), lost.list()).state.Exchanges[1]; len(namesake.TestedAudit().Items) != 2 {
+		t.Error("the removal has reached a later exchange of the name")
+	}
+}
+
+func TestOnlyCorrectionsAreCarriedFromAListThatTheStateIsPast(t *testing.T) {
+	c := newCluster(t, wire.Level2)
+	c.amend("site-0", withdrawal, revocation)
+	list := c.list()
+	c.amend("site-0", admission, wire.Amendment{TokenHash: wire.HashToken("new")})
+	carried := func(c *cluster) []string {
+		_, words, err := c.state.CarryCorrections(list)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return words
+	}
+	if words := carried(c); words != nil {
+		t.Errorf("acts that have been undone pass for corrections: %q", words)
+	}
+	list.Exchanges[0].Members[1].Withdrawn = true
+	if words := carried(c); !slices.Equal(words, []string{"site site-1 of x is withdrawn"}) {
+		t.Errorf("the corrections are %q", words)
+	}
+	if words := carried(c.override(c.backup(), nil)); words != nil {
+		t.Errorf("a list of an earlier incarnation gives %q", words)
+	}
+	c.must("x", deleting)
+	c.create("x")
+	if words := carried(c); words != nil {
+		t.Errorf("a later exchange of the name gets %q", words)
+	}
+}

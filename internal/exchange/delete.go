@@ -27,6 +27,9 @@ func (e *Exchange) refuseDeleted() *wire.Refusal {
 	return refusal
 }
 
+// deletedExchange begins the audit log's entry for a deletion.
+const deletedExchange = "deleted exchange "
+
 // delete returns words for the audit log. e must not be used again.
 func (e *Exchange) delete() string {
 	s, c := e.state, e.state.changes
@@ -75,7 +78,7 @@ func (e *Exchange) delete() string {
 	tomb.saveValidation(new(ValidationSet))
 	tomb.saveAudit(new(AuditSet))
 	tomb.setTrend(Trend{})
-	return fmt.Sprintf("deleted exchange %s, which had %d sites", e.Name, len(e.Sites))
+	return fmt.Sprintf(deletedExchange+"%s, which had %d sites", e.Name, len(e.Sites))
 }
 
 // noteMutedUploads has the tombstone name the uploads that abstain, which a list otherwise finds in the slots.

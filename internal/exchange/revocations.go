@@ -167,12 +167,19 @@ func AncestorsIn(log []wire.AuditEntry) (ancestors []wire.AuditPoint) {
 // AddActsIn fills in each WithdrawnAtAct and AuditClearedAtAct from the audit log.
 func AddActsIn(log []wire.AuditEntry, list *wire.Revocations) {
 	last := map[[2]string]uint64{}
+	clearedBeforeDeletion := map[string]uint64{}
 	for _, entry := range log {
 		if subject, actions, _ := strings.Cut(entry.What, ": "); slices.Contains(strings.Split(actions, "; "), "withdrawn") {
 			last[[2]string{entry.Exchange, subject}] = entry.Number
 		} else if entry.What == clearedAudit {
 			last[[2]string{entry.Exchange, clearedAudit}] = entry.Number
+		} else if strings.HasPrefix(entry.What, deletedExchange) {
+			clearedBeforeDeletion[entry.Exchange] = last[[2]string{entry.Exchange, clearedAudit}]
 		}
+	}
+	// A line of an earlier exchange of the name does no harm: a state that lacks it lacks the later exchange too.
+	for at, x := range list.Former {
+		list.Former[at].AuditClearedAtAct = clearedBeforeDeletion[x.Name]
 	}
 	for at, x := range list.Exchanges {
 		list.Exchanges[at].AuditClearedAtAct = last[[2]string{x.Name, clearedAudit}]

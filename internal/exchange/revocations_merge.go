@@ -143,16 +143,7 @@ func (m *merge) corrections(x *wire.ExchangeAccess) {
 		return
 	}
 	for _, later := range x.Members {
-		p, enrolled := e.member(later.Role, later.Name)
-		if !enrolled {
-			continue
-		}
-		var record siteRecord
-		a := wire.Amendment{Revoke: later.Revoked && m.account(p).TokenHash == later.TokenHash}
-		if later.Withdrawn && strictjson.Unmarshal(later.Record, &record) == nil && !record.InMarks {
-			a.Withdraw = new(true)
-		}
-		if a.Revoke || a.Withdraw != nil {
+		if _, a := e.correctionIn(later); a.Revoke || a.Withdraw != nil {
 			what, refusal := e.amend(&Amend{Role: later.Role, Name: later.Name, Amendment: a}, m.now)
 			m.note(x.Name, what, refusal)
 		}

@@ -9,16 +9,17 @@ import (
 )
 
 // planAccess gives what the command of an override says about tokens and revocations, and the same in sentences.
-// Its arguments are those of Override.
-func (n *Node) planAccess(request wire.Override, newToken *wire.Digest) (next exchange.Genesis, detail string, err error) {
+// Its arguments are those of Override. It may put another list into the request.
+func (n *Node) planAccess(request *wire.Override, newToken *wire.Digest) (next exchange.Genesis, detail string, err error) {
 	list := request.Revocations
 	if list != nil && list.Authority != n.Authority {
 		return next, "", refuseList("the revocations are another cluster's")
 	}
 	n.Machine.View(func(s *exchange.State) {
-		if detail, err = n.planList(s, &next, list); err != nil {
+		if list, detail, err = n.planList(s, &next, list); err != nil {
 			return
 		}
+		request.Revocations = list
 		next.LacksRecords = max(s.Level, next.Level) >= wire.Level2 && (list == nil || list.Level < wire.Level2)
 		hasEnded := func(token wire.Digest) bool {
 			return s.HasEnded(wire.MarkOf(token)) || list != nil && slices.Contains(list.EndedTokens, wire.MarkOf(token))
@@ -44,22 +45,29 @@ func (n *Node) planAccess(request wire.Override, newToken *wire.Digest) (next ex
 	return next, detail, err
 }
 
-func (n *Node) planList(s *exchange.State, next *exchange.Genesis, list *wire.Revocations) (detail string, _ error) {
+// planList gives the list that counts, which is the node's own if only the corrections of the operator's are news.
+func (n *Node) planList(s *exchange.State, next *exchange.Genesis, list *wire.Revocations) (_ *wire.Revocations, detail string, _ error) {
 	switch {
 	case list == nil:
-		return fmt.Sprintf(" Without --revocations, any revocation, withdrawal or erasure that %s has missed is undone.", n.Self.Name), nil
+		return nil, fmt.Sprintf(" Without --revocations, any revocation, withdrawal or erasure that %s has missed is undone.", n.Self.Name), nil
 	case s.IsPast(list):
-		return fmt.Sprintf(" %s has every act of the list of revocations, and later ones, so neither the list nor any correction of it is used.", n.Self.Name), nil
+		detail = fmt.Sprintf(" %s has every act of the list of revocations, and later ones, so ", n.Self.Name)
+		own, corrections, err := s.CarryCorrections(list)
+		if own == nil {
+			return list, detail + "neither the list nor any correction of it is used.", err
+		}
+		next.Apply(own)
+		return own, detail + "only these corrections of it are used: " + firstNames(corrections) + ".", nil
 	}
 	if err := s.CheckRevocations(list); err != nil {
-		return "", refuseList(fmt.Sprintf("with the state of %s as the backup, %v", n.Self.Name, err))
+		return nil, "", refuseList(fmt.Sprintf("with the state of %s as the backup, %v", n.Self.Name, err))
 	}
 	next.Apply(list)
 	detail = fmt.Sprintf(" The revocations up to line %d of the audit log stay in force.", list.AuditEntries)
 	if next.Level > s.Level {
 		detail += fmt.Sprintf(" That takes the cluster to level %d, so every node then needs this release.", next.Level)
 	}
-	return detail, nil
+	return list, detail, nil
 }
 
 // givesUpTail says whether an override that applies a list must do without the commands that are in doubt.

@@ -474,6 +474,21 @@ def test_a_refused_site_stays_listed_though_the_ledgers_clock_has_lost_time(page
         expect(page.locator("#attention-answer")).to_contain_text("Being refused")
 
 
+def test_a_validation_set_that_is_awaited_is_the_first_answer(page: Page, tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        exchange = cluster.exchange()
+        cluster.run("backup", tmp_path / "backup")
+        np.save(tmp_path / "labels.npy", np.random.default_rng(0).integers(2, size=(200, 3), dtype=np.uint8))
+        give = "exchange", "replace-validation", exchange, "--set", "spring", "--validation-labels"
+        cluster.run(*give, tmp_path / "labels.npy")
+        cluster.run("revocations", "--out", tmp_path / "list")
+        cluster.restore(tmp_path / "backup", "--revocations", tmp_path / "list")
+        open_exchange(page, cluster, exchange)
+        expect_answer(page, "consensus", "bad", "It waits for its validation set", "the set spring")
+        cluster.run(*give, tmp_path / "labels.npy")
+        expect_answer(page, "consensus", "neutral", "Too early to say")
+
+
 def test_sites_that_keep_their_weights_are_not_said_to_count_for_nothing(
     page: Page, cluster: Cluster, tmp_path: Path
 ) -> None:

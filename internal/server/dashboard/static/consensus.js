@@ -81,6 +81,10 @@ const recent = (quality) => quality.trend.filter((point) =>
 // The worst news is the answer.
 function answer(exchange, overview) {
   const { quality } = overview;
+  if (exchange.awaited_validation_set) {
+    return { tone: "bad", headline: "It waits for its validation set",
+      detail: `A restore has undone the set ${exchange.awaited_validation_set}. Uploads wait until the operator gives it again, and no figure below is on it.` };
+  }
   const progress = judgeProgress(exchange, quality);
   if (progress.tone === "bad") return progress;
   const doubts = [judgeClasses(quality), judgeGroups(quality), judgeProtection(exchange, overview), judgeFreshness(overview), judgeGeneration(quality)].filter(Boolean);

@@ -1,0 +1,73 @@
+package exchange
+
+import (
+	"fmt"
+
+	"github.com/lanternway/logitx/internal/base/strictjson"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// An operator whose list lacks the last acts sets "revoked" or "withdrawn" in it by hand. Those corrections must hold
+// even in a state that has all of the list's own acts, and later ones.
+
+// correctionIn gives what a listed member may have been given by hand. A token that has been replaced since is left alone.
+func (e *Exchange) correctionIn(listed wire.Member) (p Principal, a wire.Amendment) {
+	p, enrolled := e.member(listed.Role, listed.Name)
+	if !enrolled {
+		return p, a
+	}
+	a.Revoke = listed.Revoked && e.state.account(p).TokenHash == listed.TokenHash
+	var record siteRecord
+	if listed.Withdrawn && strictjson.Unmarshal(listed.Record, &record) == nil && !record.InMarks {
+		a.Withdraw = new(true)
+	}
+	return p, a
+}
+
+// CarryCorrections is for a list that the state IsPast. It gives the state's own list, with those corrections of the
+// older one that the state lacks, and words for each. With no words, the list is nil.
+//
+// A list of an earlier incarnation has none: a restore may have applied them, and the operator have undone them since.
+func (s *State) CarryCorrections(older *wire.Revocations) (own *wire.Revocations, words []string, err error) {
+	if older.Level < wire.Level2 || older.Incarnation != s.Incarnation {
+		return nil, nil, nil
+	}
+	own = &wire.Revocations{Format: older.Format, Authority: older.Authority, Time: older.Time}
+	if err := ListRevocations(own, func(read func(*State) error) error { return read(s) }); err != nil {
+		return nil, nil, err
+	}
+	for _, x := range own.Exchanges {
+		for _, listed := range older.Exchanges {
+			if e, unknown := s.Exchange(x.Name); unknown == nil && listed.Name == x.Name && listed.Fingerprint == x.Fingerprint {
+				words = append(words, e.correct(x.Members, listed.Members)...)
+			}
+		}
+	}
+	if len(words) == 0 {
+		return nil, nil, nil
+	}
+	return own, words, nil
+}
+
+// correct changes own, which has the members in the order of addTo.
+func (e *Exchange) correct(own, older []wire.Member) (words []string) {
+	for _, listed := range older {
+		if listed.Role != wire.RoleSite && listed.Role != wire.RoleReader { // nothing has checked this list
+			continue
+		}
+		p, a := e.correctionIn(listed)
+		at := int(p.ID)
+		if p.Role == wire.RoleSite {
+			at += len(e.Readers)
+		}
+		if a.Revoke && !own[at].Revoked {
+			own[at].Revoked = true
+			words = append(words, fmt.Sprintf("%s %s of %s is revoked", listed.Role, listed.Name, e.Name))
+		}
+		if a.Withdraw != nil && p.Role == wire.RoleSite && !own[at].Withdrawn {
+			own[at].Withdrawn = true
+			words = append(words, fmt.Sprintf("site %s of %s is withdrawn", listed.Name, e.Name))
+		}
+	}
+	return words
+}
