@@ -39,3 +39,4 @@ To let an unpinned shard's uploads count, and end them at a later pin, would hav
 - If only sites that come after the wait know of the last generations, a stale upload counts until they come.
 - An override does not wait for the generation. Its node is mostly seconds behind, and can show only when its last act was, which may be weeks ago. So most overrides would be followed by a needless outage.
 - A list from level 2 is taken at its word, however old it is.
+- A site is heard once in an incarnation. One that shows a later proof in a later call takes the generation there, but does not count among the hospitals that end the wait. On a real node, two hospitals of four did so: the stale upload was refused, and fresh ones went on waiting. That only lets the wait run its time, and to count them would change the rules of level 2.

@@ -6,6 +6,11 @@ State: open.
 
 **Cause.** The node cannot tell the operator's later command from a thief's, since both may come with one token.
 
-**Why it is open.** [The other designs](../commands-that-insist.md) let a thief keep the token, which is worse.
+**Why it is open.** [The other designs](../commands-that-insist.md) let a thief keep the token, which is worse. It breaks the promise that a delayed command never undoes a later one. The reference had been reworded to fit, and now states that promise again.
+
+No test at the node can keep both promises: the last message of a starved command and a late copy of it are the same bytes, and meet the same ledger. Only the later command can give way, by waiting until no copy is still good. Two ways were weighed, and neither was built:
+
+- Every command that issues a token waits 10 s. A rotation of a leaked token would take that long too, and a plain caller of the API would not wait.
+- A sender notes in the ledger that it is about to insist, and later commands wait only for such notes. That takes a new exchange with every node, also for a recovery, which has no token to ask with. It was too large for the time left to check it.
 
 **Test.** `TestALateRevocationThatInsistsEndsNoLaterToken` is expected to fail.

@@ -14,6 +14,7 @@ State: open.
 - REST-41: if the operator had returned to the old set after the last list, its scores were lost.
 - REST-42: so were those of a deleted exchange that was brought back, whose list has no frozen scores.
 
-A next attempt must have agents wait for the awaited set, and still score the models from before the restore.
+Agents of this release now wait for the awaited set, so programs and earlier agents remain. A node could put off the scores of only their new models, with no change of the rules. That was weighed and not built:
+once the set is back it refuses those predictions for good, so a site whose only score the restore had undone would upload unscored, as in REST-44.
 
 **Test.** `TestASetThatTheListShowsToBeReplacedScoresNothing` is expected to fail.

@@ -10,7 +10,9 @@ State: fixed at level 2.
 
 **Fix.** The corrections are applied all the same. To give up that end would have lost an act that may be real.
 
-**Limit.** A list from below level 2 does not show which withdrawals were set by hand, so only its revocations are applied then.
+[REST-50](REST-50-override-past-its-list.md) is the same loss at a node that had already applied the later act.
+
+**Limit.** A list from below level 2 does not show which withdrawals were set by hand. So only its revocations are applied then, and none if the node had applied the later act.
 
 **Test.** `TestAnOverrideWhoseLogIsPastTheListObeysItsCorrections`.
 `TestAnOverrideWhoseLogIsPastAListOfLevel1ObeysAWithdrawalInIt` shows the limit, and is expected to fail.
