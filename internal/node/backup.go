@@ -54,29 +54,20 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	// A payload may be replaced or withdrawn between the snapshot and its pin.
 	resumeCollection := n.Payloads.Postpone()
 	defer resumeCollection()
-	live := map[uint32][]wire.Digest{}
-	var rows io.ReadCloser
-	err := n.Machine.Saved(func(s *state.Store) (err error) {
-		var last uint32
-		anyGaps := allowMissing && !s.HasArchiveWithinReach() && !n.Ledger.CanFetchMoreArchive(s.ArchiveGivers())
-		head.MissingReceipts, _ = s.ArchiveLacks()
-		rows, err = s.SnapshotWithUses(anyGaps, func(u exchange.Use) error {
-			if u.Shard != last { // they come by shard, and room to grow would be half as much again
-				live[last], last = slices.Clone(live[last]), u.Shard
-			}
-			live[u.Shard] = append(live[u.Shard], u.Digest)
-			head.Uploads++
-			if head.Uploads%4096 != 0 {
-				return nil
-			}
-			return notePrepared(w, head.Uploads, 2*slots) // the pins take as long again
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var request tether
+	saved, err := unlessReadStaysHung(&n.reads.hung, func() (savedState, error) {
+		return n.stateForBackup(ctx, allowMissing, func(uploads int) error {
+			return request.use(func() error { return notePrepared(w, uploads, 2*slots) }) // the pins take as long again
 		})
-		return err
 	})
+	request.cut()
 	if err != nil {
 		return n.refusal(err)
 	}
-	defer rows.Close()
+	head.Uploads, head.MissingReceipts = saved.uploads, saved.missingReceipts
+	live := saved.live
 	if n.Machine.Resets() != resets {
 		return n.refusal(fsm.ErrReset)
 	}
@@ -101,7 +92,7 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 		err = out.Guard(n.whileRecognised(c, resets))
 	}
 	if err == nil {
-		_, err = io.Copy(out.Writer(wire.PartState), rows)
+		_, err = io.Copy(out.Writer(wire.PartState), &promptReader{from: saved.rows, hung: &n.reads.hung})
 	}
 	for _, shard := range slices.Sorted(maps.Keys(live)) {
 		if err == nil {
@@ -113,6 +104,40 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	err = cmp.Or(err, out.Flush())
 	_ = out.End(wire.AsRefusal(n.refusal(err))) // a client that has gone will ask again
 	return nil
+}
+
+// A savedState is a snapshot, with the payloads of the receipts that are live in it, by shard.
+type savedState struct {
+	rows            io.ReadCloser
+	live            map[uint32][]wire.Digest
+	uploads         int
+	missingReceipts uint64
+}
+
+// stateForBackup closes the rows when ctx ends, since the backup may have left it behind. An error from progress ends it.
+func (n *Node) stateForBackup(ctx context.Context, allowMissing bool, progress func(uploads int) error) (savedState, error) {
+	saved := savedState{live: map[uint32][]wire.Digest{}}
+	err := n.Machine.Saved(func(s *state.Store) (err error) {
+		var last uint32
+		anyGaps := allowMissing && !s.HasArchiveWithinReach() && !n.Ledger.CanFetchMoreArchive(s.ArchiveGivers())
+		saved.missingReceipts, _ = s.ArchiveLacks()
+		saved.rows, err = s.SnapshotWithUses(anyGaps, func(u exchange.Use) error {
+			if u.Shard != last { // they come by shard, and room to grow would be half as much again
+				saved.live[last], last = slices.Clone(saved.live[last]), u.Shard
+			}
+			saved.live[u.Shard] = append(saved.live[u.Shard], u.Digest)
+			saved.uploads++
+			if saved.uploads%4096 != 0 {
+				return nil
+			}
+			return progress(saved.uploads)
+		})
+		return err
+	})
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = saved.rows.Close() })
+	}
+	return saved, err
 }
 
 // whileRecognised gives the test that ends a backup or an export whose token has expired, or been revoked or replaced, since it began.

@@ -12,7 +12,17 @@ import (
 func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
 	ctx, cancel := n.inContact()
 	defer cancel()
-	return n.contentsWithin(ctx, shard, digests, use)
+	var request tether
+	defer request.cut()
+	_, err := unlessReadStaysHung(&n.reads.hung, func() (none struct{}, _ error) {
+		return none, n.contentsWithin(ctx, shard, digests, func(i int, c wire.Content) {
+			_ = request.use(func() error { // if it has been cut, nobody waits
+				use(i, c)
+				return nil
+			})
+		})
+	})
+	return err
 }
 
 // contentsWithin is contents for a caller that has a deadline of its own.

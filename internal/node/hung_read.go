@@ -2,7 +2,9 @@ package node
 
 import (
 	"errors"
+	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +20,15 @@ import (
 // hungReadPoll is how often a request that is waiting asks about the disk.
 const hungReadPoll = diskwatch.SlowAfter / 4
 
+// patientPolls take as long as any other request may. They are counted, so that a pause of the process is only one of them.
+const patientPolls = int(requestTimeout / hungReadPoll)
+
 var errReadHangs = errors.New("a read of its disk hangs")
 
 type hungReads struct {
 	// shouldLeave is true while a read hangs, and another node could answer.
 	shouldLeave func() bool
+	panics      *panics.Catcher
 	leftBehind  atomic.Int64
 }
 
@@ -33,7 +39,8 @@ func (n *Node) shouldLeaveReads() bool {
 	return len(n.Ledger.Membership().Members) > 1
 }
 
-// unlessReadHangs may return while work is still running. So work must change nothing of its caller's, and take its own permits.
+// unlessReadHangs may return while work is still running. So work must take its own permits, and reach what is its caller's only
+// through a tether.
 func unlessReadHangs[T any](h *hungReads, work func() (T, error)) (T, error) {
 	return unlessLateOrReadHangs(h, nil, work)
 }
@@ -42,12 +49,22 @@ func unlessLateOrReadHangs[T any](h *hungReads, late <-chan time.Time, work func
 	if h.leftBehind.Load() > 0 && h.shouldLeave() { // each would take another thread
 		return none, errReadHangs
 	}
+	return runAside(h, late, 1, work)
+}
+
+// unlessReadStaysHung is for a step of a backup or an export, which would have to begin again. The step may not need the file
+// that hangs, so it is always tried.
+func unlessReadStaysHung[T any](h *hungReads, work func() (T, error)) (T, error) {
+	return runAside(h, nil, patientPolls, work)
+}
+
+// runAside leaves work behind once so many polls in a row have found a read that hangs.
+func runAside[T any](h *hungReads, late <-chan time.Time, polls int, work func() (T, error)) (none T, _ error) {
 	var result T
 	var err error
 	done := make(chan *panics.Error, 1)
 	go func() { done <- panics.Catch(func() { result, err = work() }) }()
-	for {
-		var why error
+	for hungPolls := 0; hungPolls < polls; {
 		select {
 		case panicked := <-done:
 			if panicked != nil {
@@ -55,21 +72,62 @@ func unlessLateOrReadHangs[T any](h *hungReads, late <-chan time.Time, work func
 			}
 			return result, err
 		case <-late:
-			why = errors.New("its disk is full, or does not answer")
+			h.leave(done)
+			return none, errors.New("its disk is full, or does not answer")
 		case <-time.After(hungReadPoll):
 			if h.shouldLeave() {
-				why = errReadHangs
+				hungPolls++
+			} else {
+				hungPolls = 0
 			}
 		}
-		if why != nil {
-			h.leftBehind.Add(1)
-			go func() {
-				<-done
-				h.leftBehind.Add(-1)
-			}()
-			return none, why
-		}
 	}
+	h.leave(done)
+	return none, errReadHangs
+}
+
+func (h *hungReads) leave(done <-chan *panics.Error) {
+	h.leftBehind.Add(1)
+	go func() {
+		defer h.leftBehind.Add(-1)
+		if panicked := <-done; panicked != nil {
+			_ = h.panics.Run("a read that was left behind", func() { panic(panicked) }) // nobody waits for the error
+		}
+	}()
+}
+
+// A tether lets work that may be left behind use its request's memory or connection, until the request cuts it.
+type tether struct {
+	mu    sync.Mutex
+	isCut bool
+}
+
+func (t *tether) use(f func() error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.isCut {
+		return errReadHangs
+	}
+	return f()
+}
+
+func (t *tether) cut() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isCut = true
+}
+
+// A promptReader fails where its source would wait for a disk that stays hung. It must not be read after an error.
+type promptReader struct {
+	from io.Reader
+	hung *hungReads
+	own  []byte
+}
+
+func (r *promptReader) Read(b []byte) (int, error) {
+	r.own = slices.Grow(r.own[:0], len(b))[:len(b)]
+	n, err := unlessReadStaysHung(r.hung, func() (int, error) { return r.from.Read(r.own) })
+	return copy(b, r.own[:n]), err
 }
 
 // auditEntries also has a time limit, since the machine first saves its state, and that waits for as long as the disk is full.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"io"
 	"log/slog"
 	"net/http"
@@ -119,5 +120,67 @@ func TestRequestsThatAreInAHungReadOfTheStateAreToldToAskAgain(t *testing.T) {
 	c.stateReads.open()
 	for what, request := range requests {
 		waitUntil(t, what+" is served once the disk reads", func() bool { return request() == nil })
+	}
+}
+
+// backupOutcome is nil if the node has written a whole backup.
+func backupOutcome(c *crowd, admin node.Caller) error {
+	var stream bytes.Buffer
+	if err := c.Backup(admin, &stream, true); err != nil {
+		return err
+	}
+	parts, err := wire.NewPartReader(&stream, wire.MediaBackup, new(wire.Backup))
+	for err == nil {
+		_, _, err = parts.Next()
+	}
+	if err == io.EOF {
+		return nil
+	}
+	return err
+}
+
+func TestABackupThatIsInAHungReadIsToldToAskAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	for name, hang := range map[string]func(*testing.T, []*testNode){
+		"of the state": func(t *testing.T, nodes []*testNode) {
+			nodes[0].stateReads.shut() // before there is a file, so that nothing of it is cached
+			_, err := nodes[0].Machine.Checkpoint()
+			require(t, err)
+		},
+		"of a payload that no peer gives": func(_ *testing.T, nodes []*testNode) {
+			for _, n := range nodes {
+				n.reads.shut()
+			}
+			nodes[0].knowsOfHungRead.Store(true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := startNodes(t, 3, node.ListThresholds{})
+			c := newCrowd(nodes[0], 1, 1, oneValue)
+			admin := node.Caller{Principal: c.principal(adminToken)}
+			c.upload(c.sites, 1, 7)
+			for _, n := range nodes {
+				waitUntil(t, "every disk has the payload", func() bool { return n.Payloads.Has(c.contentOf(7).Digest()) })
+			}
+			mend := func() {
+				for _, n := range nodes {
+					n.reads.open()
+					n.stateReads.open()
+					n.knowsOfHungRead.Store(false)
+				}
+			}
+			defer mend()
+			hang(t, nodes)
+			defer time.AfterFunc(time.Minute, mend).Stop()
+			if err := backupOutcome(c, admin); !wire.IsRefusal(err, wire.Unavailable) && !wire.IsRefusal(err, wire.NoQuorum) {
+				t.Errorf("the backup waits for as long as the disk hangs, or is refused for good: %v", err)
+			}
+			mend()
+			waitUntil(t, "a backup is made once the disk reads", func() bool { return backupOutcome(c, admin) == nil })
+		})
 	}
 }

@@ -52,6 +52,7 @@ func newReadPath(n *Node) *readPath {
 		ready: n.Ledger.Ready, whileInContact: n.whileInContact, patientPermit: n.patientPermit, linkIsLimited: n.Health.Limited,
 	}
 	p.hung.shouldLeave = n.shouldLeaveReads
+	p.hung.panics = n.Panics
 	p.cache.maxFollowedBytes = n.Lists.FollowedBytes
 	p.cache.byKey = map[cacheKey]*cachedShard{}
 	p.cold.blends = make(chan struct{}, coldBlendsAtOnce)

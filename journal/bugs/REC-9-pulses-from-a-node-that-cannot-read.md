@@ -1,6 +1,6 @@
 # REC-9. A site waited 22 s at a node whose disk hung only in reads
 
-State: partly fixed. No fix was tried for backups and exports.
+State: fixed.
 
 **How it showed.** In an independent check with a faulty file system, a retry waited in a read of its payload, and the node's pulses kept the site there.
 
@@ -16,6 +16,10 @@ That covers retries, lookups, receipts' statuses, and earlier lists and their ex
 **Cost.** A batch of payloads that is not in locked memory changes goroutines twice, and the scheduler does not charge its reading to the token. A search changes goroutines twice too, and one for an earlier list takes two permits more.
 Once a search has been left behind, the node refuses all others for as long as the read hangs, even those that its memory could answer.
 
-**What still waits.** A request for a payload waits for the node's own disk if no peer can give it, [until its time is up](STALL-30-hung-read-at-a-cut-off-node.md). A backup waits in its own reads, and so does an export in those of payloads.
+A request for a payload waits for the node's own disk if no peer can give it, [until its time is up](STALL-30-hung-read-at-a-cut-off-node.md).
 
-**Tests.** `TestRequestsThatAreInAHungReadOfTheStateAreToldToAskAgain`, `TestARequestThatIsInAHungReadIsServedFromAPeersCopy` and `TestAReadThatHangsOnOneFileIsTrouble`. What a slow node does has tests of its own; only the independent check ran the two together.
+**Backups and exports** were mended later. On real nodes, a backup waited for as long as the reads of `state/` hung, and the node refused all further backups and freed no payloads meanwhile. With `payloads/` hung, both finished from the peers' copies.
+Each step that reads now runs on another goroutine: the scan of the slots, each piece of the state, and each batch of payloads. It is left behind once sixteen looks in a row, over 8 s, have found a read that hangs. The same backup was then refused after 8.0 s.
+The 2 s of other requests were rejected, since a crowded disk has such reads now and then, and a backup to standard output cannot begin again. The cost is a goroutine for each 32 KiB of state and each 32 uploads.
+
+**Tests.** `TestABackupThatIsInAHungReadIsToldToAskAgain`, `TestAStreamIsGivenUpOnlyIfItsDiskStaysHung`, `TestRequestsThatAreInAHungReadOfTheStateAreToldToAskAgain`, `TestARequestThatIsInAHungReadIsServedFromAPeersCopy` and `TestAReadThatHangsOnOneFileIsTrouble`. What a slow node does has tests of its own; only the independent check ran the two together.
