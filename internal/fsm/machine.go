@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,7 +58,9 @@ type Machine struct {
 	saved  uint64
 	// abandoned is set, under saveMu, once a stop has given up a save. Later changes would not follow from the saved rows.
 	abandoned bool
-	saveSoon  chan struct{}
+	// failure is set, under saveMu, by a save that has panicked, which has the same effect on later changes.
+	failure  error
+	saveSoon chan struct{}
 
 	mu    sync.RWMutex
 	state *exchange.State
@@ -114,6 +117,12 @@ func (m *Machine) Run(ctx context.Context) {
 	}
 }
 
+// Close closes the store, once the work that requests have left behind in it has ended. Work that comes later waits for ever.
+func (m *Machine) Close() error {
+	m.storeMu.Lock()
+	return m.store.Close()
+}
+
 // View runs f on the state as applied here. It must be brief, and keep nothing that can change.
 func (m *Machine) View(f func(*exchange.State)) {
 	m.mu.RLock()
@@ -141,6 +150,16 @@ func (m *Machine) save() (index uint64, err error) {
 	if m.abandoned {
 		return 0, state.ErrAbandoned
 	}
+	// A request's panic is caught, and requests save too. Raised again in Run, it ends the node.
+	if m.failure != nil {
+		panic(m.failure)
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			m.failure = fmt.Errorf("a save of the state has panicked: %v\n%s", cause, debug.Stack())
+			panic(cause)
+		}
+	}()
 	m.mu.Lock()
 	mark := m.mark
 	if mark.Index == m.saved {
