@@ -62,6 +62,8 @@ type Sample struct {
 	Store time.Duration
 	// Receipts is the Wait of its batches of uploads.
 	Receipts time.Duration
+	// Leads says that this node leads the ledger.
+	Leads bool
 	// Links has an entry for every other member.
 	Links []Link
 }
@@ -77,6 +79,8 @@ type Link struct {
 	leads  bool
 	theirs row
 	stores bool
+	// onlyAsks is true of a peer whose probes keep coming, while this node's have had no answer for longer than a dial may take.
+	onlyAsks bool
 	// roundTrip is that of a small probe which meets no queue.
 	roundTrip time.Duration
 	// small and large are how much longer such probes take than the distance explains.
@@ -116,6 +120,9 @@ func (j *Judge) Round(s Sample) Cause {
 	if delay == unknown {
 		// A node that is cut off learns nothing about its speed, and comes back with no verdict against it.
 		*j = Judge{}
+		if s.Leads && s.cannotShakeHands() {
+			return LargeLost
+		}
 		return ""
 	}
 	const delayRounds, diskRounds, backlogRounds = 4, 8, 64
@@ -161,6 +168,22 @@ func (j *Judge) Round(s Sample) Cause {
 		j.why = SlowDisk
 	}
 	return j.why
+}
+
+// cannotShakeHands says whether a majority, without this node, get small messages to it and back, while its own probes cannot connect.
+// A handshake has large messages. So this is all that shows of their loss, if it began before the probes had connected.
+func (s Sample) cannotShakeHands() bool {
+	seats, asking := 1, 0
+	for _, l := range s.Links {
+		if l.aside {
+			continue
+		}
+		seats++
+		if l.onlyAsks {
+			asking++
+		}
+	}
+	return 2*asking > seats
 }
 
 func weigh(evidence time.Duration, overLimit bool, elapsed time.Duration) time.Duration {

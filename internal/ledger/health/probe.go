@@ -27,6 +27,8 @@ const (
 	largeEvery = time.Second
 	// probeTimeout bounds a dial, and the wait for an answer. It is long, since the slowest links matter most.
 	probeTimeout = 3 * time.Second
+	// redialledWithin of a heal, a dial from before it has timed out and the next has had time to connect.
+	redialledWithin = probeTimeout + time.Second
 	// distanceSpan is for about how long the shortest round trip is remembered, and so how soon a longer route is accepted.
 	distanceSpan = 2 * time.Minute
 )

@@ -196,6 +196,7 @@ func (t *Table) isAside(name string) bool {
 // round draws the verdicts. elapsed is the time since the last round.
 func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elapsed time.Duration) {
 	sample := Sample{Elapsed: elapsed, Disk: t.cfg.DiskWait(), Store: t.Store.Wait(), Receipts: t.Receipts.Wait()}
+	sample.Leads = t.cfg.Leader != nil && t.cfg.Leader() == t.cfg.Self
 	for _, to := range others {
 		link := t.Peer(to.Name).link(now)
 		link.aside = t.isAside(to.Name)
