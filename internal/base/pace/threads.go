@@ -14,6 +14,9 @@ const (
 	allThreadsFrom = 0.75
 )
 
+// looksToReport are more than follow one pause, after which an idle process briefly looks like one under a quota.
+const looksToReport = 6
+
 // Threads runs the process on one thread for as long as a quota holds it to a fraction of a core. The zero value is ready.
 //
 // Eight threads use up 15 ms of each 100 within 3 ms. Whatever then waits for a sync, a timer or a peer loses a whole
@@ -22,6 +25,8 @@ type Threads struct {
 	one atomic.Bool
 	// last is zero unless the process was starved at the last look.
 	last processorTimes
+	// looksOnOne counts the looks in a row that have left it on one thread.
+	looksOnOne int
 }
 
 // One says whether the process is under such a quota.
@@ -42,15 +47,29 @@ func (t *Threads) Run(ctx context.Context, starved func() bool, log *slog.Logger
 		t.look(starved(), readProcessorTimes)
 		switch {
 		case t.One() && !before:
-			log.Info("this node gets only a fraction of a core; running on one thread")
 			runtime.GOMAXPROCS(1)
 		case before && !t.One():
-			log.Info("running on all threads again")
 			useAll()
 		}
+		t.report(log)
 	})
 	if t.One() {
 		useAll()
+	}
+}
+
+// report tells the operator only of what has lasted.
+func (t *Threads) report(log *slog.Logger) {
+	if !t.One() {
+		if t.looksOnOne >= looksToReport {
+			log.Info("running on all threads again")
+		}
+		t.looksOnOne = 0
+		return
+	}
+	t.looksOnOne++
+	if t.looksOnOne == looksToReport {
+		log.Info("this node gets only a fraction of a core; running on one thread")
 	}
 }
 

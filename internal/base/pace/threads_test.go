@@ -1,6 +1,8 @@
 package pace
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 )
@@ -33,6 +35,22 @@ func TestOnlyAProcessUnderASmallQuotaRunsOnOneThread(t *testing.T) {
 		threads.look(step.starved, func() processorTimes { return totals })
 		if threads.One() != step.one {
 			t.Errorf("%s: one thread is %v", step.what, threads.One())
+		}
+	}
+}
+
+func TestOnlyAQuotaThatLastsIsLogged(t *testing.T) {
+	const looksAfterAPause, looksUnderAQuota = 3, 40
+	for looks, want := range map[int]int{looksAfterAPause: 0, looksUnderAQuota: 2} {
+		var threads Threads
+		var lines strings.Builder
+		log := slog.New(slog.NewTextHandler(&lines, nil))
+		for look := range 2 * looks {
+			threads.one.Store(look < looks)
+			threads.report(log)
+		}
+		if got := strings.Count(lines.String(), "\n"); got != want {
+			t.Errorf("%d looks on one thread are logged as %q", looks, lines.String())
 		}
 	}
 }
