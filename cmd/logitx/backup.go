@@ -120,6 +120,10 @@ func streamBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, tim
 
 // reportBackup does not fail the command, since the backup is good all the same.
 func reportBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, s backup.Summary, timeout time.Duration) {
+	if ahead := time.Until(s.Time); ahead > time.Minute {
+		cmd.PrintErrf("logitx: the backup's date is %s ahead of this machine's clock, and a restore relies on that date\n"+
+			"Next: if it is the nodes' clocks that are wrong, set them, and take another backup\n", ahead.Round(time.Second))
+	}
 	if err := backup.Report(ctx, c, s, timeout); err != nil {
 		cmd.PrintErrf("logitx: the cluster could not be told of this backup, and may say that one is overdue: %v\n", err)
 	}

@@ -173,3 +173,17 @@ func TestARaisedBoundThatIsRepeatedHoldsForTheUndoneGenerations(t *testing.T) {
 	}
 	c.send("site-0", 0, 1, 1, "")
 }
+
+func TestAStaleUploadIsRefusedAfterTheRestoreOfABackupThatIsDatedTooLate(t *testing.T) {
+	if knownbug.Expect(t, "OPS-62", `gets "" and not "stale"`) {
+		return
+	}
+	lost := newCluster(t, wire.Level2)
+	backup := lost.backup()
+	lost.pass(8)
+	backup.time = lost.now
+	c := lost.restore(backup, nil)
+	c.call("site-1", lost.proof())
+	c.pass(60)
+	c.send("site-0", 0, 1, 1, wire.Stale)
+}

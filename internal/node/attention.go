@@ -37,8 +37,8 @@ func (n *Node) NoteBackup(c Caller, b wire.SavedBackup) error {
 		return wire.Refuse(wire.Malformed, "the body needs the backup's time and checksum")
 	}
 	// A time in the future would hide a failing job until then. The node that took the backup may be a little ahead.
-	if now := n.WallClock(); b.Time.After(now.Add(time.Minute)) {
-		return wire.Refuse(wire.Malformed, "the backup's time is after %s, which the clock of %s says", now.UTC().Format(time.RFC3339), n.Self.Name)
+	if now := n.agreedTime(); b.Time.After(now.Add(time.Minute)) {
+		return wire.Refuse(wire.Malformed, "the backup's time is after %s, which the nodes' clocks say", now.Format(time.RFC3339))
 	}
 	b.Time = b.Time.UTC()
 	return n.Administer(c, exchange.AdminOp{BackedUp: &b})

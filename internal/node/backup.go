@@ -45,7 +45,7 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	if err := n.Administer(c, exchange.AdminOp{Note: fmt.Sprintf("began a backup at %s", n.Self.Name)}); err != nil {
 		return err
 	}
-	head := wire.Backup{Node: n.Self.Name, Time: n.WallClock().UTC()}
+	head := wire.Backup{Node: n.Self.Name, Time: n.agreedTime()}
 	var slots int
 	n.Machine.View(func(s *exchange.State) {
 		head.Incarnation, head.Level = s.Incarnation, s.LoggedLevel()

@@ -14,6 +14,7 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 	if err != nil {
 		return list, err
 	}
+	list.Time = list.Time.Add(-n.clockError())
 	err = exchange.ListRevocations(&list, func(read func(*exchange.State) error) error {
 		return n.after(b, func(s *exchange.State) error {
 			if refusal := s.Recognise(c.Principal); refusal != nil {

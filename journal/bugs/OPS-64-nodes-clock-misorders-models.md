@@ -1,6 +1,6 @@
 # OPS-64. A node's wrong clock puts the models of a site's two disks in the wrong order
 
-State: open.
+State: partly fixed.
 
 **Found by** an independent check of the operator's tools.
 
@@ -18,6 +18,10 @@ With a node that is an hour behind, an image's old model replaces later work, wi
 | The latest time is the site's | right | right | That too, and the later work of a box with no clock seems old. |
 | Both times are the site's | right | right | The later work of a box with no clock seems old. |
 
-Each moves the harm to a box with a wrong clock, which is likelier than such a node. The leader's clock can be as wrong as any node's. A majority of the nodes' clocks could decide it, and that was not built.
+Each moves the harm to a box with a wrong clock, which is likelier than such a node. The leader's clock can be as wrong as any node's.
 
-**Test.** `TestANodeWhoseClockIsAheadCostsNoNewModel` and `TestANodeWhoseClockIsBehindLetsNoOldModelIn` are expected to fail. `TestABoxWhoseClockIsAheadHasItsModelsPutInOrder` and `TestASlowClockDoesNotMakeAModelSeemOld` have the other side.
+**Fix.** If the site's clock and the node's differ by over 30 s, the node goes by [the median of the nodes' clocks](OPS-60-one-nodes-clock-dates-a-backup.md). The check's case then gave receipts. A smaller error remains, and so does one that no other node outvotes.
+
+**Cost.** While sites with wrong clocks ask, a node polls the others every 10 s. Such a request then waits 0.9 s for a silent node.
+
+**Test.** `TestANodeWhoseClockIsAheadCostsNoNewModel` and `TestANodeWhoseClockIsBehindLetsNoOldModelIn` have a wrong clock that nothing outvotes, and are expected to fail. `TestOneWrongClockMisdatesNoModel` shows the fix. `TestABoxWhoseClockIsAheadHasItsModelsPutInOrder` and `TestASlowClockDoesNotMakeAModelSeemOld` have the other side.

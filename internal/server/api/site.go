@@ -2,7 +2,7 @@ package api
 
 import (
 	"net/http"
-	"time"
+	"strconv"
 
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
@@ -24,7 +24,8 @@ func (a *API) models(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 		return err
 	}
 	models.AboveIsParent = r.URL.Query().Get("parent") == "above"
-	models.AskedAtMs = time.Now().UnixMilli()
+	siteMs, _ := strconv.ParseInt(r.URL.Query().Get("clock_ms"), 10, 54) // ParseMade refuses a bad one
+	models.AskedAtMs = a.node.UnixMsBeside(siteMs)
 	made, refusal := wire.ParseMade(r.URL.Query().Get("made"), r.URL.Query().Get("clock_ms"), models.AskedAtMs)
 	if refusal != nil {
 		return refusal

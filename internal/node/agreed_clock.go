@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A restore works out from the dates of its backup and its list how much time was lost, and the dates of a site's models
+// decide which came first. One node's wall clock may be wrong by days, so the nodes date these together.
+
+// clocksAgreeWithin is more than a poll takes.
+const clocksAgreeWithin = 2 * time.Second
+
+// clockErrorLasts keeps sites with wrong clocks from causing a poll with each request.
+const clockErrorLasts = 10 * time.Second
+
+// measuredClockError is the last clockError that was taken for a site.
+type measuredClockError struct {
+	sync.Mutex
+	ahead time.Duration
+	at    time.Time
+}
+
+// clockError is how far this node's wall clock is ahead of the median of those that answer. Earlier releases do not.
+func (n *Node) clockError() time.Duration {
+	asked := n.WallClock()
+	answers := n.clocks.askAll(context.Background(), n.otherMembers(), struct{}{})
+	answered := n.WallClock()
+	ahead := []time.Duration{0}
+	for _, a := range answers {
+		switch {
+		case a.err != nil:
+		case a.answer.After(asked.Add(-clocksAgreeWithin)) && a.answer.Before(answered.Add(clocksAgreeWithin)):
+			ahead = append(ahead, 0)
+		default:
+			ahead = append(ahead, answered.Sub(a.answer)) // which errs towards an earlier date, and so more lost time
+		}
+	}
+	slices.Sort(ahead)
+	// Of two in the middle, the one that is nearer to this node's clock counts.
+	return min(max(0, ahead[(len(ahead)-1)/2]), ahead[len(ahead)/2])
+}
+
+// agreedTime is the wall clock, less its error.
+func (n *Node) agreedTime() time.Time {
+	ahead := n.clockError()
+	return n.WallClock().Add(-ahead).UTC()
+}
+
+// UnixMsBeside gives the time of a request in which a site has shown its clock, or 0 for none.
+// The other nodes are asked only if that clock contradicts this node's.
+func (n *Node) UnixMsBeside(siteMs int64) int64 {
+	now := n.WallClock()
+	if siteMs == 0 || now.Sub(time.UnixMilli(siteMs)).Abs() <= wire.RequestDelayMs*time.Millisecond {
+		return now.UnixMilli()
+	}
+	m := &n.measuredClockError
+	m.Lock()
+	defer m.Unlock()
+	if time.Since(m.at) > clockErrorLasts {
+		m.ahead = n.clockError()
+		m.at = time.Now()
+	}
+	return now.Add(-m.ahead).UnixMilli()
+}
