@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -95,7 +96,17 @@ func (n *Node) dateState(next *exchange.Genesis) {
 	log, err := n.Machine.AuditEntries()
 	if err != nil { // the last resort must not fail for this
 		n.Log.Warn("the override cannot tell how old this node's state is", "error", err)
-	} else if level >= wire.Level1 && len(log) > 0 {
-		next.BackupTime = log[len(log)-1].Time
+	} else if level >= wire.Level1 {
+		next.BackupTime = lastDateBefore(n.WallClock(), log)
 	}
+}
+
+// lastDateBefore passes over the acts that a fast clock has dated, by which no time would have been lost.
+func lastDateBefore(now time.Time, log []wire.AuditEntry) time.Time {
+	for _, entry := range slices.Backward(log) {
+		if !entry.Time.After(now) {
+			return entry.Time
+		}
+	}
+	return time.Time{}
 }
