@@ -644,3 +644,27 @@ func TestOnlyCorrectionsAreCarriedFromAListThatTheStateIsPast(t *testing.T) {
 		t.Errorf("a later exchange of the name gets %q", words)
 	}
 }
+
+func TestAnOverrideThatIsPastItsListEndsAUserWhoIsRevokedInIt(t *testing.T) {
+	for _, hasAppliedTheLaterAct := range []bool{false, true} {
+		c := newCluster(t, wire.Level2)
+		for _, name := range []string{"dismissed", "deputy"} {
+			c.must("", exchange.AdminOp{AddUser: &wire.NewUser{Name: name, Role: wire.RoleAdmin, TokenHash: wire.HashToken(name)}})
+		}
+		list := c.list()
+		list.Users[0].Revoked = true
+		c.amend("site-0", withdrawal)
+		if hasAppliedTheLaterAct {
+			if list, _, _ = c.state.CarryCorrections(list); list == nil {
+				t.Fatal("the correction is not carried")
+			}
+		}
+		genesis := &exchange.Genesis{AdminTokenHash: c.state.Admin.TokenHash, Incarnation: 9}
+		genesis.Apply(list)
+		c.apply(exchange.Command{Genesis: genesis})
+		c.reload()
+		if c.works("dismissed") || !c.works("deputy") {
+			t.Errorf("the revoked token works: %t, and the other: %t", c.works("dismissed"), c.works("deputy"))
+		}
+	}
+}

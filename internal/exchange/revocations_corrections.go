@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/base/strictjson"
 	"github.com/lanternway/logitx/internal/wire"
@@ -24,6 +25,16 @@ func (e *Exchange) correctionIn(listed wire.Member) (p Principal, a wire.Amendme
 	return p, a
 }
 
+// withUsersEnded names the revoked users' tokens among the ended ones, which a merge obeys however old the list is.
+func withUsersEnded(list wire.Revocations) *wire.Revocations {
+	for _, u := range list.Users {
+		if token := wire.MarkOf(u.TokenHash); u.Revoked && !slices.Contains(list.EndedTokens, token) {
+			list.EndedTokens = append(slices.Clip(list.EndedTokens), token)
+		}
+	}
+	return &list
+}
+
 // CarryCorrections is for a list that the state IsPast. It gives the state's own list, with those corrections of the
 // older one that the state lacks, and words for each. With no words, the list is nil.
 //
@@ -35,6 +46,13 @@ func (s *State) CarryCorrections(older *wire.Revocations) (own *wire.Revocations
 	own = &wire.Revocations{Format: older.Format, Authority: older.Authority, Time: older.Time}
 	if err := ListRevocations(own, func(read func(*State) error) error { return read(s) }); err != nil {
 		return nil, nil, err
+	}
+	for i, u := range own.Users {
+		isRevoked := func(listed wire.UserAccess) bool { return listed.Revoked && listed.TokenHash == u.TokenHash }
+		if !u.Revoked && slices.ContainsFunc(older.Users, isRevoked) {
+			own.Users[i].Revoked = true
+			words = append(words, fmt.Sprintf("user %s is revoked", u.Name))
+		}
 	}
 	for _, x := range own.Exchanges {
 		for _, listed := range older.Exchanges {

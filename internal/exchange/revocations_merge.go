@@ -28,7 +28,7 @@ func (s *State) PlanRevocations(list *wire.Revocations) {
 
 // Apply has an override merge a list that has passed CheckRevocations. That takes level 2.
 func (g *Genesis) Apply(list *wire.Revocations) {
-	g.Revocations = encodeRecord(list)
+	g.Revocations = encodeRecord(withUsersEnded(*list))
 	g.KeepsCorrections = true
 	g.Level = max(g.Level, wire.Level2)
 }
