@@ -29,18 +29,28 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// These are the last releases of their levels.
+// These are the last releases of the earlier levels, and the commit that has fixed the rules of the present one.
 const (
 	level0 = "14aac4f5"
 	level1 = "16fe8aef"
+	level2 = "e5761b12"
 )
 
-var levelOf = map[string]wire.Level{level0: wire.Level0, level1: wire.Level1}
+var levelOf = map[string]wire.Level{level0: wire.Level0, level1: wire.Level1, level2: wire.Level2}
 
 // forEachLevel runs a test for the last release of each earlier level, in parallel.
 func forEachLevel(t *testing.T, test func(t *testing.T, commit string)) {
+	forEach(t, []string{level0, level1}, test)
+}
+
+// forEachFixture is forEachLevel with the present level too, for a test that needs only what the release wrote.
+func forEachFixture(t *testing.T, test func(t *testing.T, commit string)) {
+	forEach(t, []string{level0, level1, level2}, test)
+}
+
+func forEach(t *testing.T, commits []string, test func(t *testing.T, commit string)) {
 	t.Parallel()
-	for _, commit := range slices.Sorted(maps.Keys(levelOf)) {
+	for _, commit := range commits {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			test(t, commit)
@@ -158,17 +168,21 @@ func serveDisk(t *testing.T, archive, dir string) (*node, recorded) {
 func serveBackup(t *testing.T, path string) *node { return serveBackupAt(t, path, wire.Level0) }
 
 func serveBackupAt(t *testing.T, path string, level wire.Level) *node {
+	return serveBackupWith(t, path, level, nil)
+}
+
+func serveBackupWith(t *testing.T, path string, level wire.Level, later *wire.Revocations) *node {
 	summary, err := backup.CheckFile(path)
 	require(t, err)
 	if summary.Missing != 0 {
 		t.Fatalf("%d uploads are missing", summary.Missing)
 	}
 	// The machine that made the fixtures may have had a clock that is ahead of this one's.
-	restore := config.Restore{Backup: summary.Checksum, Time: summary.Time.Add(time.Hour)}
+	restore := config.Restore{Backup: summary.Checksum, Time: summary.Time.Add(time.Hour), Revocations: config.RevocationsDigest(later)}
 	restore.Incarnation, _ = wire.IncarnationAt(restore.Time, summary.Incarnation)
 	cfg, admin := setUpNode(t, func(n *config.Node) { n.Restore = &restore })
 	cfg.FoundingLevel = level
-	require(t, server.Restore(cfg, env, bytes.NewReader(must(os.ReadFile(path)))))
+	require(t, server.RestoreWithRevocations(cfg, env, bytes.NewReader(must(os.ReadFile(path))), later))
 	return serve(t, cfg, admin)
 }
 

@@ -28,19 +28,19 @@ import (
 // A backup has the rows that the old release had at one entry of its log, with the hash of all its states until then.
 // "disk" has that log from its first entry, and "restored" has saved rows and the log that follows them.
 func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forEachFixture(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		met := map[string]bool{}
 		for disk, backup := range map[string]string{"disk": "backup", "restored": "backup-of-restored"} {
 			want := snapshotIn(filepath.Join(dir, backup))
 			data := filepath.Join(dir, disk, "data")
-			if commit == level1 { // that release saves its rows when it stops, so they are past the backup
+			if commit != level0 { // those releases save their rows when they stop, so they are past the backup
 				if disk == "restored" {
 					continue
 				}
 				require(t, os.RemoveAll(filepath.Join(data, server.StateDir)))
 			}
-			m := &watched{Machine: openMachine(t, vfs.Default, data), met: met, savesFirst: commit == level1}
+			m := &watched{Machine: openMachine(t, vfs.Default, data), met: met, savesFirst: commit != level0}
 			if fromTheStart := m.Mark().Index == 0; fromTheStart != (disk == "disk") {
 				t.Fatalf("the rows of %s stand at entry %d", disk, m.Mark().Index)
 			}
@@ -66,15 +66,28 @@ func TestRandomOldLogsGiveTheSameRowsAndHashes(t *testing.T) {
 	}
 }
 
+var kindsOfLevel1 = []string{
+	"Record", "Piece", "Tick", "SetPlan", "RegisterModels", "Genesis", "BeginIncarnation", "RecordScore", "OpenInquiry", "DeclareLost",
+	"RecordTurnedAway", "RecordQuality", "RecordTriage", "RecallGeneration", "SetLevel",
+	"Create", "Change", "Delete", "Enrol", "Amend", "Join", "Manifest", "Validation", "Audit", "AdminTokenHash", "AddUser", "ChangeUser", "BackedUp", "Staged",
+}
+
 func TestRandomLogsOfLevel1GiveTheSameOutcomesRowsAndHashes(t *testing.T) {
 	defer func(slots int) { exchange.FewestSlotsToFree = slots }(exchange.FewestSlotsToFree)
 	exchange.FewestSlotsToFree = 0 // as when the logs were written
 	met := replayRandomLogs(t, level1)
-	for _, kind := range []string{
-		"Record", "Piece", "Tick", "SetPlan", "RegisterModels", "Genesis", "BeginIncarnation", "RecordScore", "OpenInquiry", "DeclareLost",
-		"RecordTurnedAway", "RecordQuality", "RecordTriage", "RecallGeneration", "SetLevel",
-		"Create", "Change", "Delete", "Enrol", "Amend", "Join", "Manifest", "Validation", "Audit", "AdminTokenHash", "AddUser", "ChangeUser", "BackedUp", "Staged",
-	} {
+	for _, kind := range kindsOfLevel1 {
+		if !met[kind] {
+			t.Errorf("the logs have no %s", kind)
+		}
+	}
+}
+
+func TestRandomLogsOfLevel2GiveTheSameOutcomesRowsAndHashes(t *testing.T) {
+	defer func(slots int) { exchange.FewestSlotsToFree = slots }(exchange.FewestSlotsToFree)
+	exchange.FewestSlotsToFree = 0 // as when the logs were written
+	met := replayRandomLogs(t, level2)
+	for _, kind := range slices.Concat(kindsOfLevel1, []string{"HearSite", "isGivenUp", "KeepsMuted", "RevokeAdmins", "AwaitsUploads"}) {
 		if !met[kind] {
 			t.Errorf("the logs have no %s", kind)
 		}

@@ -27,7 +27,7 @@ var python = sync.OnceValues(func() (string, error) {
 })
 
 func TestAnOldSpoolKeepsItsReceiptsAndSendsTheRest(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forEachFixture(t, func(t *testing.T, commit string) {
 		if testing.Short() {
 			t.Skip("slow")
 		}
@@ -42,11 +42,12 @@ func TestAnOldAgentsFolderKeepsItsModels(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	t.Parallel()
-	dir := unpack(t, level1)
-	n, _ := serveDisk(t, level1, filepath.Join(dir, "disk"))
-	n.runSite(t, filepath.Join(dir, "agent/clinic-0.json"), "testdata/run_agent.py", filepath.Join(dir, "agent"))
-	n.expectVerified(t)
+	forEach(t, []string{level1, level2}, func(t *testing.T, commit string) {
+		dir := unpack(t, commit)
+		n, _ := serveDisk(t, commit, filepath.Join(dir, "disk"))
+		n.runSite(t, filepath.Join(dir, "agent/clinic-0.json"), "testdata/run_agent.py", filepath.Join(dir, "agent"))
+		n.expectVerified(t)
+	})
 }
 
 func TestAnAgentsFolderOfLevel0KeepsItsModelAndItsHolds(t *testing.T) {

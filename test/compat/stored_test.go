@@ -2,12 +2,14 @@ package compat
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/base/strictjson"
 	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/export"
@@ -18,7 +20,7 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for _, fixture := range []string{level0 + "/disk", level0 + "/restored", level0 + "-thin/disk", level1 + "/disk", level1 + "/restored"} {
+	for _, fixture := range []string{level0 + "/disk", level0 + "/restored", level0 + "-thin/disk", level1 + "/disk", level1 + "/restored", level2 + "/disk", level2 + "/restored"} {
 		t.Run(fixture, func(t *testing.T) {
 			t.Parallel()
 			archive, disk, _ := strings.Cut(fixture, "/")
@@ -40,7 +42,7 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 
 // A version that is asked for by its number comes without labels by default.
 func TestTheFixturesHaveTheLabelsOfEarlierVersions(t *testing.T) {
-	for _, archive := range []string{level0, level0 + "-thin", level1, beforeLevels} {
+	for _, archive := range []string{level0, level0 + "-thin", level1, level2, beforeLevels} {
 		var withLabels int
 		for path, a := range readJSON[recorded](t, unpack(t, archive), "disk/answers.json").Answers {
 			if published(path, a) && strings.Contains(path, "labels=exact") && strings.Contains(string(a.JSON), `"labels"`) {
@@ -54,7 +56,7 @@ func TestTheFixturesHaveTheLabelsOfEarlierVersions(t *testing.T) {
 }
 
 func TestTheOldDiskHasEveryKindOfEnding(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forEachFixture(t, func(t *testing.T, commit string) {
 		var all []byte
 		for _, a := range readJSON[recorded](t, unpack(t, commit), "disk/answers.json").Answers {
 			all = append(all, a.JSON...)
@@ -76,7 +78,7 @@ func inABackup(path string, a answer) bool {
 }
 
 func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forEachFixture(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		n, old := serveBackupAt(t, filepath.Join(dir, "backup"), wire.NewestLevel), readJSON[recorded](t, dir, "disk/answers.json")
 		n.expectLevel(t, wire.NewestLevel)
@@ -87,7 +89,7 @@ func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
 }
 
 func TestAnOldBackupIsRestoredWhole(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forEachFixture(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		n, old := serveBackup(t, filepath.Join(dir, "backup")), readJSON[recorded](t, dir, "disk/answers.json")
 		n.expect(t, old, inABackup, "history", "used_bytes")
@@ -105,7 +107,7 @@ func TestAnOldBackupIsRestoredWhole(t *testing.T) {
 }
 
 func TestAnOldExportVerifies(t *testing.T) {
-	for commit, exchanges := range map[string][]string{level0: {"xray", "ecg"}, level1: {"xray", "ecg", "grown"}} {
+	for commit, exchanges := range map[string][]string{level0: {"xray", "ecg"}, level1: {"xray", "ecg", "grown"}, level2: {"xray", "ecg", "grown"}} {
 		dir := unpack(t, commit)
 		for _, exchange := range exchanges {
 			expectExportVerified(t, filepath.Join(dir, "export-"+exchange))
@@ -123,7 +125,18 @@ func TestAnOldListOfRevocationsIsRepeated(t *testing.T) {
 	c.found(1, c.new, append([]string{"restore", "--new-authority"}, source...), c.new, source...)
 	n := &node{admin: must(client.New(c.admin(), client.Options{}))}
 	defer n.admin.Close()
+	n.expectListRepeated(t, dir)
+}
 
+func TestAListOfRevocationsOfLevel2IsRepeated(t *testing.T) {
+	t.Parallel()
+	dir := unpack(t, level2)
+	list := new(wire.Revocations)
+	require(t, strictjson.Unmarshal(must(os.ReadFile(filepath.Join(dir, "revocations.json"))), list))
+	serveBackupWith(t, filepath.Join(dir, "backup"), wire.Level2, list).expectListRepeated(t, dir)
+}
+
+func (n *node) expectListRepeated(t *testing.T, dir string) {
 	// The old release was restored with the same list, and then took uploads.
 	old := readJSON[recorded](t, dir, "restored/answers.json")
 	n.expect(t, old, func(path string, _ answer) bool { return path == "/v1/exchanges" }, "history", "generation", "oldest_accepted", "generation_proof")

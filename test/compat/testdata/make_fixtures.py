@@ -30,7 +30,7 @@ import numpy as np
 CHECKOUT = Path(sys.argv[1]).resolve()
 BINARY = CHECKOUT / "bin/logitx"
 COMMIT = subprocess.check_output(["git", "rev-parse", "HEAD"], cwd=CHECKOUT, text=True)
-LEVEL = {"33f31e5": None, "14aac4f": 0, "16fe8ae": 1}[COMMIT[:7]]
+LEVEL = {"33f31e5": None, "14aac4f": 0, "16fe8ae": 1, "e5761b1": 2}[COMMIT[:7]]
 HOSTS = [f"127.0.0.1:{17900 + i},127.0.0.1:{17910 + i}" for i in (1, 2, 3)]
 SHARDS, ITEMS, CLASSES, VALIDATION_ITEMS = 3, 24, 4, 120
 HOSPITALS = [f"hospital-{i}" for i in range(4)]
@@ -426,7 +426,8 @@ def holding_agent(c: Cluster) -> None:
 def write_random_logs() -> None:
     subprocess.run(["git", "clone", "--quiet", "--shared", CHECKOUT, work / "source"], check=True)
     package = "./internal/fsm" if LEVEL else "./internal/machine"
-    shutil.copy(Path(__file__).with_name(f"random_logs_{LEVEL}_test.go"), work / "source" / package)
+    for file in [f"random_logs_{LEVEL}_test.go"] + ["random_script_test.go"] * bool(LEVEL):
+        shutil.copy(Path(__file__).with_name(file), work / "source" / package)
     test = ["go", "test", "-trimpath", "-run", "TestWriteRandomLogs", package]
     subprocess.run(test, cwd=work / "source", env=os.environ | {"OUT": str(out / "random-logs.gob")}, check=True)
 
