@@ -929,3 +929,9 @@ A reading by someone who did not make these changes found the same limits and as
 | test | change | verdict |
 | --- | --- | --- |
 | `TestBlindHospitalsDoNotDiscreditRightLabelsOfAClassWithFewValidationCases` | The expected failure of that name keeps its body and its mark, as `TestBlindHospitalsThatAgreeDoNot...`: its hospitals agree with each other. The name now belongs to a new test that must pass, whose hospitals are blind each in its own way. | Only a name has changed. |
+
+## The fixtures of level 2
+
+| test | change | verdict |
+| --- | --- | --- |
+| the tests of old logs, disks, backups, exports, spools and agents' folders in `test/compat` | They also run on the fixtures of e5761b12. The list of commands that level 1's logs must have, and the checks of a repeated list, are now shared with level 2's tests. | No assertion on an earlier fixture has changed. |
