@@ -98,6 +98,25 @@ def test_a_model_that_is_wrong_on_the_cases_goes_whatever_its_recorded_loss(clus
     assert accuracy(tmp_path / "triage.onnx", paths, truth) > 0.9
 
 
+@pytest.mark.parametrize(("renamed", "is_retested"), [(80, False), (24, False), (0, True)])
+def test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names(
+    cluster: Cluster, tmp_path: Path, renamed: int, is_retested: bool
+) -> None:
+    """Each later table has wrong labels outside the held-out cases, so that the new head does not take its place."""
+    paths, truth = write_patients(tmp_path, "{}.png", wrong=False)
+    table = tmp_path / "cases.csv"
+    files.write_cases(table, paths, ["c0"], truth[:, None])
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    paths[:renamed] = [path.rename(path.with_name(f"xray-{path.name}")) for path in paths[:renamed]]
+    files.write_cases(table, paths, ["c0"], truth[:, None])
+    held_out = [case.held_out for case in cases.read(table, logitx.Exchange("x", ("c0",), 1, 1))]
+    files.write_cases(table, paths, ["c0"], np.where(held_out, truth, 1 - truth)[:, None])
+    printed = clinic.once()
+    assert "an earlier one stays" in printed
+    assert ("cannot be tested again" not in printed) == is_retested
+
+
 def test_deleting_the_exported_file_makes_a_running_agent_take_the_new_head(cluster: Cluster, tmp_path: Path) -> None:
     """The new head is fitted to a table that has lost most of its rows, and is worse."""
     write_patients(tmp_path, "{}.png", wrong=False)

@@ -46,6 +46,7 @@ from .strength import Teaching
 log = logging.getLogger("logitx")
 
 NAME_DIGITS = 12
+_MOST_RENAMED = 0.1
 
 
 class Exported(NamedTuple):
@@ -172,9 +173,8 @@ def choose(
     """
     record, x = context.record, context.exchange
     assert settings.cases
-    folder, paths = settings.cases.parent, [case.path for case in cases if case.held_out]
     heads, notes, old_logits, has_failed = old
-    is_retested = bool(heads) and not _has_seen_any(record.kept_saw, paths, folder)
+    is_retested = bool(heads) and not _may_have_seen_held_out(set(record.kept_saw), cases, settings.cases.parent)
 
     stated = {**record.lesson, **notes}  # a damaged file may give no notes
     old_known: NDArray[np.bool_] = np.zeros(len(x.classes), bool)
@@ -353,5 +353,8 @@ def case_name(path: Path, folder: Path) -> str:
     return fingerprint("path", os.path.relpath(path, folder))[:NAME_DIGITS]
 
 
-def _has_seen_any(saw: list[str], paths: Sequence[Path], folder: Path) -> bool:
-    return not set(saw).isdisjoint(case_name(path, folder) for path in paths)
+def _may_have_seen_held_out(saw: set[str], cases: Sequence[Case], folder: Path) -> bool:
+    """If many names have gone and as many have come, the cases may have been saved again, and so divided afresh."""
+    held_out, others = ({case_name(c.path, folder) for c in cases if c.held_out == side} for side in (True, False))
+    renamed = min(len(saw - others), len(others - saw))
+    return not saw.isdisjoint(held_out) or renamed > _MOST_RENAMED * len(saw)
