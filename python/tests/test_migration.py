@@ -136,9 +136,9 @@ def test_a_spool_of_release_0_2_opens_whole(file: Path, link: Link) -> None:
         assert sorted(outcomes(drain(site))) == [(0, 1), (1, 1)]
 
 
-@pytest.mark.parametrize("is_made_anew", [False, True])
+@pytest.mark.parametrize(("is_made_anew", "is_full_at_first"), [(False, False), (True, False), (False, True)])
 def test_the_datasets_of_release_0_2_are_kept_for_their_own_exchange(
-    cluster: Cluster, exchange: str, file: Path, is_made_anew: bool
+    cluster: Cluster, exchange: str, file: Path, is_made_anew: bool, is_full_at_first: bool
 ) -> None:
     with logitx.Site(file) as site:
         submit(site, 1, [0])
@@ -153,6 +153,14 @@ def test_the_datasets_of_release_0_2_are_kept_for_their_own_exchange(
             CREATE TABLE versions AS SELECT shard, number, dataset, crc(data) AS checksum, data FROM labels;
             CREATE TABLE support AS SELECT shard, number, crc(data) AS checksum, data FROM counts;
             DROP TABLE labels; DROP TABLE counts;""")
+    if is_full_at_first:
+
+        def with_no_room(_: Path) -> None:
+            raise sqlite3.OperationalError("disk I/O error")  # SQLite cannot make the index of its log
+
+        with pytest.MonkeyPatch.context() as patch, logitx.Reader(file) as reader:
+            patch.setattr("logitx._migration.databases._open_if_there", with_no_room)
+            reader.dataset(shards=[], refresh=False)
     if is_made_anew:
         cluster.run("exchange", "delete", exchange, "--confirm")
         file.unlink()

@@ -6,7 +6,7 @@ import json
 import sqlite3
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, closing, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -19,6 +19,7 @@ from . import FORMAT
 
 _UNKNOWN_INCARNATION = -1
 _COARSER_THAN_ANY = 1 << 30
+_SIGNS_OF_A_PASSING_FAULT = "disk is full", "disk I/O error", "locked", "unable to open"
 
 
 def checksum_notes(db: sqlite3.Connection) -> bool:
@@ -89,22 +90,36 @@ def move_kept(
 
     def rows(table: str, dataset: str) -> Iterator[tuple[int, int, int, bytes, bytes, int]]:
         query = f"SELECT shard, number, checksum, CAST(data AS BLOB), {dataset} FROM {table}"
-        with suppress(sqlite3.DatabaseError), closing(_open_if_there(path)) as old:  # it may be damaged
+        with _unless_damaged(), closing(_open_if_there(path)) as old:
             for shard, number, noted, data, serial in old.execute(query):
                 covered = f"{credentials.cluster} {credentials.exchange.name} {shard} {number}".encode()
                 if is_own and data and noted == zlib.crc32(covered + data):
                     yield shard, number, labels_checksum(shard, number, data), made_for, data, serial
 
-    with write() as db:
-        (latest,) = db.execute("SELECT coalesce(max(dataset), 0) FROM labels").fetchone()
-        db.executemany(
-            """REPLACE INTO labels (shard, number, checksum, made_for, data, dataset, asked, stride)
-               VALUES (?, ?, ?, ?, ?, ?, 0, 0)""",
-            rows("versions", f"dataset + {latest}"),
-        )
-        db.executemany("REPLACE INTO counts VALUES (?, ?, ?, ?, ?)", (row[:-1] for row in rows("support", "0")))
-    for ending in ("", "-wal", "-shm"):
-        Path(f"{path}{ending}").unlink(missing_ok=True)
+    with suppress(_NotNowError):  # the file stays, for the next time
+        with write() as db:
+            (latest,) = db.execute("SELECT coalesce(max(dataset), 0) FROM labels").fetchone()
+            db.executemany(
+                """REPLACE INTO labels (shard, number, checksum, made_for, data, dataset, asked, stride)
+                   VALUES (?, ?, ?, ?, ?, ?, 0, 0)""",
+                rows("versions", f"dataset + {latest}"),
+            )
+            db.executemany("REPLACE INTO counts VALUES (?, ?, ?, ?, ?)", (row[:-1] for row in rows("support", "0")))
+        for ending in ("", "-wal", "-shm"):
+            Path(f"{path}{ending}").unlink(missing_ok=True)
+
+
+class _NotNowError(Exception):
+    """A file cannot be read, and may yet be whole."""
+
+
+@contextmanager
+def _unless_damaged() -> Iterator[None]:
+    try:
+        yield
+    except sqlite3.DatabaseError as error:
+        if any(sign in str(error) for sign in _SIGNS_OF_A_PASSING_FAULT):
+            raise _NotNowError from error
 
 
 def earlier_descriptions(directory: Path, credentials: Credentials) -> list[dict[str, Any]]:
