@@ -117,6 +117,39 @@ def test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names(
     assert ("cannot be tested again" not in printed) == is_retested
 
 
+@pytest.mark.parametrize("is_divided_afresh", [True, False])
+@pytest.mark.parametrize("event", ["rollback", "lost record"])
+def test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones(
+    cluster: Cluster, tmp_path: Path, event: str, is_divided_afresh: bool
+) -> None:
+    """The last table has wrong labels outside the held-out cases, so that the new head does not take its place."""
+    paths, truth = write_patients(tmp_path, "{}.png", wrong=False)
+    table = tmp_path / "cases.csv"
+
+    def write(prefix: str, *, wrong: bool = False) -> None:
+        for is_second in (False, True):
+            held_out = [case.held_out for case in cases.read(table, logitx.Exchange("x", ("c0",), 1, 1))]
+            labels = np.where(held_out, truth, 1 - truth) if wrong and is_second else truth
+            rows = (f"{path.relative_to(tmp_path)},{prefix}{n},{labels[n]}\n" for n, path in enumerate(paths))
+            table.write_text("file,patient,c0\n" + "".join(rows))
+
+    write("first")
+    clinic, prefix = make_learner(cluster, tmp_path), "second" if is_divided_afresh else "first"
+    clinic.once()
+    if event == "rollback":
+        write(prefix, wrong=True)
+        (tmp_path / "triage.onnx").unlink()
+        clinic.once()
+        for flags in (["--to", "1"], ["--resume"]):
+            agents.command(tmp_path, "rollback", *flags)
+    else:
+        (tmp_path / "clinic.json.agent/record.json").unlink()
+    write(prefix, wrong=True)
+    printed = clinic.once()
+    assert "an earlier one stays" in printed
+    assert ("cannot be tested again" in printed) == is_divided_afresh
+
+
 def test_deleting_the_exported_file_makes_a_running_agent_take_the_new_head(cluster: Cluster, tmp_path: Path) -> None:
     """The new head is fitted to a table that has lost most of its rows, and is worse."""
     write_patients(tmp_path, "{}.png", wrong=False)
