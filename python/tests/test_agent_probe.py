@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 from test_agent import SHARDS, Clinic, make_clinic
 
+from lab import agents
 from lab.cluster import Cluster
 from lab.known_bug import known_bug
 from logitx._agent import agent, settings
@@ -287,4 +288,19 @@ def test_a_function_is_no_older_than_weights_that_come_late(cluster: Cluster, tm
     assert "Cannot load the function" in clinic.once(ok=False)
     clinic.pass_generations(12)
     weigh(clinic, 2)
+    clinic.once()
+
+
+def test_a_function_that_shuffles_its_rows_uploads_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    source = """
+import random
+chance = random.Random(0)
+def predict(paths): return [[0.0, int(p.stem) % 17 / 2 - 4] for p in chance.sample(paths, len(paths))]
+"""
+    clinic = with_function(cluster, tmp_path, source)
+    for _ in range(2):
+        assert "in another order" in clinic.once(ok=False)
+    assert "in another order" in agents.command(tmp_path, "check", ok=False)
+    assert not clinic.listed()["receipts"]
+    clinic.edit("triage.py", "chance.sample(paths, len(paths))", "paths")
     clinic.once()

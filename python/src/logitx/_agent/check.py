@@ -17,6 +17,7 @@ from . import environment, export, items, models, records, status, trainers
 from .context import Context
 from .downloads import Limits
 from .outputs import Table
+from .probe import as_logits, refuse_shuffled
 from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain
 from .room import Room
 from .scales import without_odd_cases
@@ -209,6 +210,9 @@ class _Trial:
             context.warn(f"{error}. It will be left out, unless you replace it with a good copy.")
         rows = [row for row in rows if not isinstance(row, UnreadableError)]
         trainers.check_outputs(context, np.array(rows))
+        if settings.model.function:
+            again = [row for row in network.run(paths) if not isinstance(row, UnreadableError)]
+            refuse_shuffled(network, as_logits(rows, network), as_logits(again, network))
         everything = context.exchange.shards
         shards = min(settings.shards or (everything if settings.is_student else CLINIC_SHARDS), everything)
         pass_s = each_s * shards * context.exchange.items_per_shard

@@ -18,7 +18,7 @@ from .._reference import File, Item
 from .._values import Doubles
 from .models import Network, fingerprint
 from .outputs import is_intact
-from .problems import UnreadableError
+from .problems import ProblemError, UnreadableError
 
 JITTER = 1 / 16
 """In logits. It is half an upload's step, and about what two runs on a GPU may differ by."""
@@ -33,6 +33,10 @@ _MOST_CHECKPOINTS = 5
 NOISES = 3.0
 """A function that draws random numbers has changed only if it differs by so many times as much as from itself."""
 _EDITIONS_KEPT = 30
+_FEWEST_SHUFFLED = 8
+"""With fewer distinct rows, a function that draws its answers from a few can give the same ones by chance."""
+_SAME_VALUE = 0.005
+_ANOTHER_ITEMS_VALUE = 0.5
 
 
 @dataclass
@@ -197,6 +201,7 @@ class Probe:
         for _ in range(_REPEATS_IF_NOISY if self.noise else REPEATS):
             if (again := self._ask(network, root)) is None or _gaps(answers[-1], again).max() <= _ROUNDING:
                 continue
+            refuse_shuffled(network, *(logits.reshape(len(self.items), -1) for logits in (now, again)))
             answers.append(again)
             has_come_back = min(_gaps(now, again).max(), self._gaps(again).max()) <= _ROUNDING
             if has_come_back or len(answers) - 1 > _MOST_CHECKPOINTS:
@@ -206,6 +211,18 @@ class Probe:
                 given = len(answers)
             if len(answers) > REPEATS:
                 return
+
+
+def refuse_shuffled(network: Network, first: Doubles, second: Doubles) -> None:
+    """Takes two tables of logits for the same items. No noise gives the same varied values in other places."""
+    if first.shape != second.shape or len(np.unique(np.nan_to_num(first), axis=0)) < _FEWEST_SHUFFLED:
+        return
+    has_same_values = _gaps(np.sort(first, axis=0).ravel(), np.sort(second, axis=0).ravel()).max() <= _SAME_VALUE
+    if has_same_values and _gaps(first.ravel(), second.ravel()).max() > _ANOTHER_ITEMS_VALUE:
+        raise ProblemError(
+            f"{network.settings.file} gives its rows in another order each time, so they are not those of the items. "
+            "Have it keep the order of the paths. A DataLoader needs shuffle=False."
+        )
 
 
 def _predict(network: Network, items: Sequence[Item | None]) -> Doubles:
