@@ -192,7 +192,8 @@ class TrainedModels(KeptModels):
 
             def fill(unfinished: Path) -> None:
                 with _writing(unfinished) as out, zipfile.ZipFile(out, "w", strict_timestamps=False) as archive:
-                    archive.writestr(_CONTENTS, json.dumps(asdict(contents)))
+                    # With only a name it would get the time, and a ZIP file has none before 1980.
+                    archive.writestr(zipfile.ZipInfo(_CONTENTS), json.dumps(asdict(contents)))
                     for n, name in enumerate(files):
                         archive.write(self._path(name), _member(n, name))
                 if stamps != models.stamps(list(stamps)):
