@@ -212,7 +212,7 @@ class _Trial:
         trainers.check_outputs(context, np.array(rows))
         if settings.model.function:
             again = [row for row in network.run(paths) if not isinstance(row, UnreadableError)]
-            refuse_shuffled(network, as_logits(rows, network), as_logits(again, network))
+            refuse_shuffled(network, as_logits(np.array(rows), network), as_logits(again, network))
         everything = context.exchange.shards
         shards = min(settings.shards or (everything if settings.is_student else CLINIC_SHARDS), everything)
         pass_s = each_s * shards * context.exchange.items_per_shard
