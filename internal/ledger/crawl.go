@@ -12,6 +12,23 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/timing"
 )
 
+// beginsWithin allows for a large save. A machine saves itself before a snapshot, and on a full disk that waits for room.
+const beginsWithin = timing.Refuse
+
+// beginSnapshot asks the machine for a snapshot. One that is long in coming counts as crawling, so that another voter may try.
+func (l *Ledger) beginSnapshot(offer replica.Offer) (Mark, io.ReadCloser, error) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	watching.Go(func() {
+		for wait := beginsWithin; pace.Sleep(ctx, wait); wait = timing.Undelivered {
+			l.step(func(r *replica.Replica) { r.SnapshotMoves(offer, false) })
+		}
+	})
+	return l.cfg.Machine.Snapshot()
+}
+
 // streamSnapshot sends a snapshot, and tells the replica meanwhile whether it only crawls. One that does is broken off
 // once another node leads, whose own would wait behind it. Otherwise it goes on, since every link may be as narrow.
 func (l *Ledger) streamSnapshot(offer replica.Offer, header []byte, body io.Reader) error {

@@ -31,6 +31,8 @@ type machine struct {
 	// applyTime is what each command takes, and saved the index of the last checkpoint.
 	applyTime atomic.Int64
 	saved     atomic.Uint64
+	// Holding noRoom holds up Snapshot, as a save that waits for room does.
+	noRoom sync.Mutex
 
 	mu    sync.Mutex
 	state machineState
@@ -112,6 +114,8 @@ func (m *machine) save() error {
 }
 
 func (m *machine) Snapshot() (ledger.Mark, io.ReadCloser, error) {
+	m.noRoom.Lock()
+	defer m.noRoom.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.snapshots.Add(1)

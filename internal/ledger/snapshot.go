@@ -24,7 +24,7 @@ type snapshotHeader struct {
 
 func (l *Ledger) sendSnapshot(offer replica.Offer) {
 	began := time.Now()
-	mark, body, err := l.cfg.Machine.Snapshot()
+	mark, body, err := l.beginSnapshot(offer)
 	if err == nil {
 		header, _ := json.Marshal(snapshotHeader{offer, mark})
 		err = l.streamSnapshot(offer, header, body)

@@ -78,3 +78,25 @@ func TestALaggardCatchesUpThoughTheLeadMovesDuringEachSnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatCannotBeginASnapshotLetsAnotherTry(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	c := newCluster(t, 3, 4<<10)
+	leader, followers := c.leader()
+	leader.machine.noRoom.Lock()
+	defer leader.machine.noRoom.Unlock()
+	wiped := followers[0]
+	wiped.kill()
+	wiped.wipe()
+	for range 3 { // after which the log no longer has its first entries
+		saved := leader.machine.saved.Load()
+		c.until("the leader has made a checkpoint", func() bool {
+			leader.write(100)
+			return leader.machine.saved.Load() > saved
+		})
+	}
+	wiped.start()
+	c.until("the wiped node has caught up", func() bool { return wiped.Ready() == nil })
+}

@@ -57,8 +57,10 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	var request tether
-	saved, err := unlessReadStaysHung(&n.reads.hung, func() (savedState, error) {
-		return n.stateForBackup(ctx, allowMissing, func(uploads int) error {
+	// The save waits for room on a full disk, and the collection that could make room waits for this backup.
+	unsaved := time.NewTimer(requestTimeout)
+	saved, err := runAside(&n.reads.hung, unsaved.C, patientPolls, func() (savedState, error) {
+		return n.stateForBackup(ctx, allowMissing, func() { unsaved.Stop() }, func(uploads int) error {
 			return request.use(func() error { return notePrepared(w, uploads, 2*slots) }) // the pins take as long again
 		})
 	})
@@ -114,10 +116,12 @@ type savedState struct {
 	missingReceipts uint64
 }
 
-// stateForBackup closes the rows when ctx ends, since the backup may have left it behind. An error from progress ends it.
-func (n *Node) stateForBackup(ctx context.Context, allowMissing bool, progress func(uploads int) error) (savedState, error) {
+// stateForBackup closes the rows when ctx ends, since the backup may have left it behind.
+// It calls isSaved before it reads any, and an error from progress ends it.
+func (n *Node) stateForBackup(ctx context.Context, allowMissing bool, isSaved func(), progress func(uploads int) error) (savedState, error) {
 	saved := savedState{live: map[uint32][]wire.Digest{}}
 	err := n.Machine.Saved(func(s *state.Store) (err error) {
+		isSaved()
 		var last uint32
 		anyGaps := allowMissing && !s.HasArchiveWithinReach() && !n.Ledger.CanFetchMoreArchive(s.ArchiveGivers())
 		saved.missingReceipts, _ = s.ArchiveLacks()

@@ -184,3 +184,24 @@ func TestABackupThatIsInAHungReadIsToldToAskAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatCannotSaveItsStateRefusesABackup(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	c := newCrowd(startCluster(t, 1)[0], 1, 1, oneValue)
+	admin := node.Caller{Principal: c.principal(adminToken)}
+	c.stateWrites.shut()
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	defer c.stateWrites.open()
+	defer time.AfterFunc(time.Minute, c.stateWrites.open).Stop()
+	c.administer("", exchange.AdminOp{Note: "unflushed"})
+	saving.Go(func() { _, _ = c.Machine.Checkpoint() })
+	waitUntil(t, "the flush waits", c.stateWrites.holdsSomeone)
+	if err := backupOutcome(c, admin); !wire.IsRefusal(err, wire.Unavailable) {
+		t.Errorf("the backup waits for as long as the disk is full, or is refused for good: %v", err)
+	}
+	c.stateWrites.open()
+	waitUntil(t, "a backup is made once there is room", func() bool { return backupOutcome(c, admin) == nil })
+}
