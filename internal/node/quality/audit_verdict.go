@@ -74,6 +74,9 @@ func (t *testimony) isAgainst() bool {
 // hasLikeWitness says whether a site has passed on about as many items as another has failed on.
 func (t *testimony) hasLikeWitness() bool { return 2*t.passedOn >= t.failedOn }
 
+// witnessesLean says whether the witnesses' values go with the labels by over a standard error in all.
+func (t *testimony) witnessesLean() bool { return t.leaning+float64(t.witnesses) > 1 }
+
 // gainOfAConstant is what a model gains for each audit item by knowing only the share of cases among the audit's labels.
 func (a *audit) gainOfAConstant(s exchange.AuditScale) float64 {
 	if s.Labelled < 2 {
@@ -177,7 +180,7 @@ func (a *audit) columnIsWrong(e *exchange.Exchange, class int, stood bool, byCla
 		return false // or one liar could end the mutes of the blind
 	case (stood || e.HasAuditMutes(uint16(class))) && !t.hasLikeWitness() && t.best < nat: // a mute has taken the first failure away
 		return true
-	case t.ofWitnesses >= nat || t.hasLikeWitness() && (t.ofWitnesses > 0 || a.isRare(class)):
+	case t.ofWitnesses >= nat || t.hasLikeWitness() && (t.ofWitnesses > 0 || a.isRare(class) && t.witnessesLean()):
 		return false
 	}
 	return a.scales[class].Cases >= scoring.FewestCases && a.wrongLabelsExplain(e, t.lastFailing, class, byClass)

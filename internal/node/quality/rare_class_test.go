@@ -84,3 +84,17 @@ func TestALiarInARareClassIsMutedBesideASoundSiteThatIsOutOfLuck(t *testing.T) {
 	n.wantMuted("h-liar/class0")
 	n.wantProtected(true, true, true)
 }
+
+// The weaker model loses too little to fail, but its values do not go with the labels either.
+func TestAWrongColumnOfARareClassDoesNotMuteTheBetterOfTwoSoundSites(t *testing.T) {
+	n := rareNetwork(t)
+	audit := n.Audit(n.Items)
+	withRareCases(audit.Labels, len(audit.Items))
+	n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+	n.publish("h0", n.inRareClass(0, -36, 4))
+	n.publish("h1", n.inRareClass(1, -36, 20))
+	n.wantMuted()
+	if n.exchange().DescribeQuality().Classes[0].Protected {
+		t.Error("the class is called protected")
+	}
+}
