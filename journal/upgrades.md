@@ -77,7 +77,7 @@ The agent's folder has two models, but no hold. There is none from release 0.1.
 Commit e5761b12 wrote the fixtures of level 2, with the same script as for level 1. Its random logs go through two restores or overrides each, with a list, an older or corrected one, or none, and sites then send again what was undone.
 
 To see what they hold, we turned off each of the 53 tests for level 2 in `internal/exchange`, one at a time. The first logs caught 30. More seeds caught others and lost some, so one written log now has the rare cases, and 38 are caught.
-Of the other 15, 13 only write lists, prepare a restore or answer a caller, and one has the same refusal behind it. The last thins predictions of over 32 MiB at an append, and is not pinned.
+Of the other 15, 13 write lists, prepare a restore or check a request before it is proposed, and one has the same refusal behind it. The last thins predictions of over 32 MiB at an append, and is not pinned.
 Eight planted changes of other kinds, such as a wait of 61 s in place of 60, are all caught; two of them only since the written log.
 
 The tests of these fixtures pass with the clock 1,200 days ahead, and 200 days behind. The archive has 2.8 MB.

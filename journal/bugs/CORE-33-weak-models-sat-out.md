@@ -11,6 +11,7 @@ State: fixed.
 **Fix.** It takes 80 cases.
 
 **Cost.** [L-14](L-14-unscored-shifted-models-are-muted.md) stays open for classes with fewer. With more, a model whose AUROC is under about 0.57 can still sit out.
+We tried letting a model keep its weight if it agrees with another. Such weak ones do not: 161 of 400 sat out either way. Blind ones that agree then sat out in 53 cases of 400, in place of 397.
 
 **Test.** `TestSoundModelsDoNotSitOutOfAHardClassWithFewCases`.
 `TestWeakModelsDoNotSitOutOfAClassWithManyCases` shows the cost, and is expected to fail.

@@ -22,5 +22,7 @@ The identity was tried first. But weak models can all fail a right column by bad
 **What remains.** Only the first case has an expected failure.
 
 - A wrong column with under 10 cases still flattens its class, since sound models often fail so few right labels by bad luck. `TestAWrongValidationColumnWithFewCasesFlattensNobody`.
+  We tried five cases, in 200 runs with four real models and 5 to 9 cases. A wrong column then flattened one of them in 4 runs in place of 9.
+  With the models made overconfident it was 110 in place of 193, but all four lost their weight in 49 runs, and right labels were blamed in 22. Neither had happened before, so it was not kept.
 - Below level 2 the very first site is flattened by a set that is wrong as a whole, until it uploads beside three judges. It looks just like a broken model, and those rules cannot put the decision off.
 - In an exchange with hospitals, clinics are not trimmed in a class whose column is wrong.
