@@ -16,7 +16,7 @@ From level 2, a blind model that gains under 2 nats on 80 cases or more has a gu
 **Cost.** Where nobody is scored, a shifted model now counts, and shifts the labels. [It must show skill for that](CORE-30-a-shift-excused-a-liar.md).
 
 **What stays open.** With under 80 validation cases, a blind model [cannot be told from a weak one](CORE-33-weak-models-sat-out.md) until a better one is scored, and keeps its weight until it uploads again.
-`TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialistInAClassWithFewCases` is expected to fail. We tried taking the weight from a model that looks blind and agrees with no other, on about 30 cases.
+`TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialistInAClassWithFewCases` is expected to fail. We tried taking the weight from a model that looks blind and agrees with no other, on about 40 cases.
 Of 400 blind models, 392 then sat out in place of 50. But so did 167 of 400 weak, sound ones in place of none, since their errors hide their agreement. That is CORE-33 again, so it was not kept.
 What is left is to lower the weights of live receipts in a new version, which needs a new level.
 
