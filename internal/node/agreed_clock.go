@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -27,17 +28,25 @@ type measuredClockError struct {
 
 // clockError is how far this node's wall clock is ahead of the median of those that answer. Earlier releases do not.
 func (n *Node) clockError() time.Duration {
-	asked := n.WallClock()
-	answers := n.clocks.askAll(context.Background(), n.otherMembers(), struct{}{})
-	answered := n.WallClock()
+	asked, peers := n.WallClock(), n.otherMembers()
+	answers := make(chan polled[time.Time], len(peers))
+	for _, m := range peers {
+		go func() { answers <- n.clocks.askAll(context.Background(), []ledger.Member{m}, struct{}{})[0] }()
+	}
 	ahead := []time.Duration{0}
-	for _, a := range answers {
+	var agreeing int
+	for range peers {
+		a, answered := <-answers, n.WallClock()
 		switch {
 		case a.err != nil:
 		case a.answer.After(asked.Add(-clocksAgreeWithin)) && a.answer.Before(answered.Add(clocksAgreeWithin)):
 			ahead = append(ahead, 0)
+			agreeing++
 		default:
 			ahead = append(ahead, answered.Sub(a.answer)) // which errs towards an earlier date, and so more lost time
+		}
+		if 2*agreeing >= len(peers) { // the rest cannot outvote this node, so a silent one delays nothing
+			return 0
 		}
 	}
 	slices.Sort(ahead)

@@ -18,7 +18,7 @@ State: partly fixed. OPS-61, OPS-62 and OPS-65 have the same cause.
 **Fix.** The node asks the others for their clocks, and takes the median of those that answer. It keeps its own if that is within 2 s, or if the vote is tied. The check of a saved backup's date does the same. An override passes over acts that are dated in its future. All the cases then passed.
 The command's own clock was weighed as the judge. It would have covered a cluster of one, but nothing says which of two clocks is right, and a backup host that is behind would raise false alarms. So the command only warns of a date in its future.
 
-**Cost.** Nodes have the new service `clock`, which earlier releases do not answer. A backup, its note and a list each wait up to 0.9 s for a silent node.
+**Cost.** Nodes have the new service `clock`, which earlier releases do not answer. A backup, its note and a list each take a round trip to the nearer half of the other nodes. They wait up to 0.9 s for a silent node only if too few others agree with this one.
 
 **What stays open.** Clocks that nothing outvotes, backups that have been misdated already, and an override's last act, if the clock that dated it was ahead by less than the time since. To poll for each act would delay every command beside a silent node. `restore` goes on refusing a date in its future, since it cannot tell that from its own clock being behind.
 

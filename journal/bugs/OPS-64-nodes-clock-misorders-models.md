@@ -22,6 +22,6 @@ Each moves the harm to a box with a wrong clock, which is likelier than such a n
 
 **Fix.** If the site's clock and the node's differ by over 30 s, the node goes by [the median of the nodes' clocks](OPS-60-one-nodes-clock-dates-a-backup.md). The check's case then gave receipts. A smaller error remains, and so does one that no other node outvotes.
 
-**Cost.** While sites with wrong clocks ask, a node polls the others every 10 s. Such a request then waits 0.9 s for a silent node.
+**Cost.** While sites with wrong clocks ask, a node polls the others every 10 s. Such a request waits for a silent node, for up to 0.9 s, only if too few others agree with this one.
 
 **Test.** `TestANodeWhoseClockIsAheadCostsNoNewModel` and `TestANodeWhoseClockIsBehindLetsNoOldModelIn` have a wrong clock that nothing outvotes, and are expected to fail. `TestOneWrongClockMisdatesNoModel` shows the fix. `TestABoxWhoseClockIsAheadHasItsModelsPutInOrder` and `TestASlowClockDoesNotMakeAModelSeemOld` have the other side.
