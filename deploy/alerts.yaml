@@ -49,9 +49,12 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "If another node crashes or loses power now, the cluster may stay down until the node that is out is back."}
-      # Not increase(): a node that catches up counts all the old losses again.
+      # Not increase(): a node that catches up counts all the old losses again. The second term is for a count that a restore has put back.
       - alert: LogitxUploadsLost
-        expr: max(logitx_uploads_lost_total) - (max(max_over_time(logitx_uploads_lost_total[1d] offset 1d)) or vector(0)) > 0
+        expr: >-
+          max(logitx_uploads_lost_total) - (max(max_over_time(logitx_uploads_lost_total[1d] offset 1d)) or vector(0)) > 0
+          or max(logitx_uploads_lost_total and on (instance) logitx_ready == 1)
+          - min_over_time(max(logitx_uploads_lost_total and on (instance) logitx_ready == 1)[1d:1m]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} receipted uploads were declared lost in the last day, because no node had their content. `logitx exchange lost` names them; check every disk."}
       - alert: LogitxRepairIsSlow
@@ -106,7 +109,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} regions of {{ $labels.exchange }} have been silent for so long that their uploads may expire. logitx status names them."}
       - alert: LogitxBackupIsOld
-        expr: min(logitx_backup_age_seconds and on (instance) logitx_ready == 1) > 36 * 3600
+        expr: quantile(0.5, logitx_backup_age_seconds and on (instance) logitx_ready == 1) > 36 * 3600
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "No backup has been saved for {{ $value | humanizeDuration }}."}

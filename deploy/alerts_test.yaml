@@ -123,6 +123,30 @@ tests:
       - {expr: *lost, eval_time: 76h, exp_samples: []}
       - {expr: *lost, eval_time: 101h, exp_samples: []}
 
+  - name: a loss is reported though a restore has put the count back, and a node that is not ready raises nothing
+    interval: 5m
+    input_series:
+      - {series: 'logitx_uploads_lost_total{instance="a"}', values: 5x600 0 5x99 0x100 3x699}
+      - {series: 'logitx_ready{instance="a"}', values: 1x600 0 1x900}
+    promql_expr_test:
+      - {expr: *lost, eval_time: 51h, exp_samples: []}
+      - {expr: *lost, eval_time: 60h, exp_samples: []}
+      - {expr: *lost, eval_time: 68h, exp_samples: *once}
+      - {expr: *lost, eval_time: 120h, exp_samples: []}
+
+  - name: one node's wrong clock neither hides an old backup nor makes a new one old
+    interval: 1m
+    input_series:
+      - {series: 'logitx_ready{instance="a"}', values: 1x61}
+      - {series: 'logitx_ready{instance="b"}', values: 1x61}
+      - {series: 'logitx_ready{instance="c"}', values: 1x61}
+      - {series: 'logitx_backup_age_seconds{instance="a"}', values: 0x30 259200x30}
+      - {series: 'logitx_backup_age_seconds{instance="b"}', values: 259200x30 60x30}
+      - {series: 'logitx_backup_age_seconds{instance="c"}', values: 259200x30 60x30}
+    promql_expr_test:
+      - {expr: &oldBackup 'count(ALERTS{alertstate="firing", alertname="LogitxBackupIsOld"})', eval_time: 25m, exp_samples: *once}
+      - {expr: *oldBackup, eval_time: 55m, exp_samples: []}
+
   - name: full disks are reported while they fill and once uploads are refused
     interval: 1m
     input_series:

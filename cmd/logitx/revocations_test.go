@@ -7,11 +7,13 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
@@ -279,4 +281,22 @@ func TestEncryptionFailsSafely(t *testing.T) {
 	d.fails("verify whole --identity admin.json", "not a secret key")
 	d.run("backup both --encrypt-to " + key + " --encrypt-to " + spare)
 	d.run("verify both --identity spare.key", "whole backup")
+}
+
+func TestARestoreTakesANewerListThatASlowClockHasDated(t *testing.T) {
+	if knownbug.Expect(t, "OPS-71", "the newer list passes for older") {
+		return
+	}
+	d := newDesk(t)
+	d.dev("--nodes 1")
+	d.run("backup monday --timeout 2m")
+	d.run(smallExchange + " --timeout 2m")
+	d.run("revocations --out list.json --timeout 2m")
+	list := must(config.LoadRevocations(d.file("list.json")))
+	list.Time = list.Time.Add(-time.Hour)
+	ensure(config.WriteJSON(d.file("list.json"), list))
+	_, stderr, _ := d.try("restore --backup monday --revocations list.json --authority authority.json --dir restored " + unusedHost())
+	if strings.Contains(stderr, "older than the backup") {
+		t.Error("the newer list passes for older")
+	}
 }

@@ -187,3 +187,16 @@ func TestAStaleUploadIsRefusedAfterTheRestoreOfABackupThatIsDatedTooLate(t *test
 	c.pass(60)
 	c.send("site-0", 0, 1, 1, wire.Stale)
 }
+
+func TestARevocationByHandEndsATokenThatWasRotatedAfterTheList(t *testing.T) {
+	if knownbug.Expect(t, "OPS-72", "the correction is not carried") {
+		return
+	}
+	c := newCluster(t, wire.Level2)
+	list := c.list()
+	list.Exchanges[0].Members[0].Revoked = true
+	c.amend("site-0", wire.Amendment{TokenHash: wire.HashToken("rotated")})
+	if own, _, _ := c.state.CarryCorrections(list); own == nil {
+		t.Error("the correction is not carried")
+	}
+}
