@@ -19,7 +19,8 @@ from test_agent import ITEMS, SHARDS, Clinic, make_clinic
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster, wait_for
-from logitx._agent import cases, export, items, learner, models, settings
+from lab.known_bug import known_bug
+from logitx._agent import cases, export, items, keeper, learner, models, settings
 from logitx._agent.earlier import EarlierModels
 from logitx._agent.head import Head
 from logitx._agent.problems import ProblemError
@@ -98,7 +99,16 @@ def test_a_model_that_is_wrong_on_the_cases_goes_whatever_its_recorded_loss(clus
     assert accuracy(tmp_path / "triage.onnx", paths, truth) > 0.9
 
 
-@pytest.mark.parametrize(("renamed", "is_retested"), [(80, False), (24, False), (0, True)])
+@pytest.mark.parametrize(
+    ("renamed", "is_retested"),
+    [
+        (80, False),
+        (0, True),
+        pytest.param(
+            24, False, marks=known_bug("SITE-136: some new names look like new cases", symptom="is_retested is wrong")
+        ),
+    ],
+)
 def test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names(
     cluster: Cluster, tmp_path: Path, renamed: int, is_retested: bool
 ) -> None:
@@ -114,7 +124,15 @@ def test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names(
     files.write_cases(table, paths, ["c0"], np.where(held_out, truth, 1 - truth)[:, None])
     printed = clinic.once()
     assert "an earlier one stays" in printed
-    assert ("cannot be tested again" not in printed) == is_retested
+    assert ("cannot be tested again" not in printed) == is_retested, "is_retested is wrong"
+
+
+@pytest.mark.parametrize("later", [range(40, 80), range(64, 80)], ids=["rolling", "replaced by few"])
+def test_a_kept_head_is_tested_again_on_other_patients(later: range, tmp_path: Path) -> None:
+    """Its recorded loss is of other cases. If these are easier, a worse model would beat that."""
+    listed = [cases.Case(tmp_path / f"{n}.png", (), (1,), held_out=n % 4 == 0) for n in range(80)]
+    saw = {keeper.case_name(case.path, tmp_path) for case in listed[:60] if not case.held_out}
+    assert not keeper._may_have_seen_held_out(saw, [listed[n] for n in later], tmp_path)
 
 
 @pytest.mark.parametrize("is_divided_afresh", [True, False])

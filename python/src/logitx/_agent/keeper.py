@@ -47,7 +47,8 @@ from .strength import Teaching
 log = logging.getLogger("logitx")
 
 NAME_DIGITS = 12
-_MOST_RENAMED = 0.1
+_NEARLY_NONE = 0.1
+_ABOUT_AS_MANY = 0.75
 _SAME_LOSS = 1e-3
 
 
@@ -359,7 +360,7 @@ def case_name(path: Path, folder: Path) -> str:
 
 
 def _may_have_seen_held_out(saw: set[str], cases: Sequence[Case], folder: Path) -> bool:
-    """If many names have gone and as many have come, the cases may have been saved again, and so divided afresh."""
+    """If about as many cases have nearly all other names, they may have been saved again, and so divided afresh."""
     held_out, others = ({case_name(c.path, folder) for c in cases if c.held_out == side} for side in (True, False))
-    renamed = min(len(saw - others), len(others - saw))
-    return not saw.isdisjoint(held_out) or renamed > _MOST_RENAMED * len(saw)
+    is_renamed = len(saw & others) < _NEARLY_NONE * len(saw) and len(others) >= _ABOUT_AS_MANY * len(saw)
+    return is_renamed or not saw.isdisjoint(held_out)
