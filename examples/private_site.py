@@ -88,7 +88,8 @@ with logitx.Site(sys.argv[1]) as site:
     teacher.load_state_dict(weights)
 
     generation = site.generation()  # before training: it dates the student
-    shards = site.assignments()
+    held = min(len(reference) // site.exchange.items_per_shard, site.exchange.shards)  # more may have been appended
+    shards = site.assignments(held=range(held))
     items = torch.cat([reference[shard.rows] for shard in shards])
     own, consensus = teacher(items).sigmoid(), torch.from_numpy(site.labels(shards)[:, :classes])
     targets = torch.where(consensus.isnan(), own, (own + consensus) / 2)

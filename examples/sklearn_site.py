@@ -25,7 +25,8 @@ def held_out_error(forest: ExtraTreesRegressor) -> float:
 
 with logitx.Site(sys.argv[1]) as site:
     generation = site.generation()  # before training: it dates the model
-    shards = site.assignments()
+    held = min(len(reference) // site.exchange.items_per_shard, site.exchange.shards)  # more may have been appended
+    shards = site.assignments(held=range(held))
     consensus = site.labels(shards)[:, : targets.shape[1]]  # it abstains from classes that are appended
     known = ~np.isnan(consensus).any(axis=1)
     items = np.concatenate([reference[shard.rows] for shard in shards])

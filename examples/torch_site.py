@@ -16,7 +16,8 @@ features, labels = data["features"][~held_out], data["labels"][~held_out]
 
 with logitx.Site(sys.argv[1]) as site:
     generation = site.generation()  # before training: it dates the model
-    shards = site.assignments()
+    held = min(len(reference) // site.exchange.items_per_shard, site.exchange.shards)  # more may have been appended
+    shards = site.assignments(held=range(held))
     items = torch.cat([reference[shard.rows] for shard in shards])
     # It is NaN where there is none yet. The site abstains from classes that are appended.
     consensus = torch.from_numpy(site.labels(shards)[:, : labels.shape[1]])

@@ -56,7 +56,7 @@ def test_site(cluster: Cluster, script: str) -> None:
     assert all(v.receipts[0].id in printed for v in versions)
     assert macro_auroc(np.concatenate([v.probabilities for v in versions]), REFERENCE.labels[0]) > 0.7
 
-    cluster.admin("exchange", "set", script, "--add-class", "appended")
+    cluster.admin("exchange", "set", script, "--add-class", "appended", "--shards", SHARDS + 1)
     assert f"{script}:0:3:a" in python(interpreter, EXAMPLES / f"{script}.py", credentials, data)
 
 
@@ -149,7 +149,7 @@ def test_a_private_site_reads_its_records_once(cluster: Cluster, tmp_path: Path)
     assert version.number == 2
     assert len(set(version.receipts[0].positives)) == 1
 
-    cluster.admin("exchange", "set", "private", "--add-class", "appended")
+    cluster.admin("exchange", "set", "private", "--add-class", "appended", "--shards", SHARDS + 1)
     assert "private:0:3:a" in python(TORCH_PYTHON, *arguments)
 
     (tmp_path / "teacher.pt").unlink()

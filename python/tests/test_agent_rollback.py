@@ -19,8 +19,10 @@ from test_agent_holds import turn_with_a_cut
 from test_agent_weaker_labels import HOSPITALS, WIDTH, Network, without_cases
 
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx._agent import agent, rollback, settings, status
 from logitx._agent.problems import ProblemError
+from logitx._agent.room import Room
 
 
 class Box(Network):
@@ -170,6 +172,25 @@ def test_earlier_models_make_room_before_a_new_one_is_written(box: Box, monkeypa
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
     monkeypatch.setattr(os, "fsync", fail_while_full)
     assert box.learn(2) != last
+
+
+@known_bug("SITE-142: the items may fill more of the disk than earlier models may", symptom="no earlier model is kept")
+def test_a_disk_that_has_room_for_items_has_room_for_a_rollback(box: Box, monkeypatch: pytest.MonkeyPatch) -> None:
+    usage = shutil.disk_usage(box.folder)._replace(free=60_000_000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    Room(box.settings).take(1_000_000, "a shard", box.folder)
+    for confusion in (0, 1, 2):
+        box.learn(confusion)
+    assert len(list(box.kept.glob("*.onnx"))) > 1, "no earlier model is kept"
+
+
+def test_what_a_power_cut_left_of_the_record_is_deleted(box: Box) -> None:
+    box.learn(0)
+    left = [box.folder / f"own.json.agent/{name}.unfinished-x" for name in ("record.json", "heads.npz")]
+    for file in left:
+        file.touch()
+    assert box.turn()
+    assert not any(map(Path.exists, left))
 
 
 def test_a_restore_that_undoes_a_class_costs_the_model_none_of_the_others(tmp_path: Path) -> None:

@@ -6,6 +6,7 @@ import json
 import os
 import sqlite3
 import subprocess
+import sys
 from contextlib import closing
 from pathlib import Path
 
@@ -166,6 +167,18 @@ def test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones(
     printed = clinic.once()
     assert "an earlier one stays" in printed
     assert ("cannot be tested again" in printed) == is_divided_afresh
+
+
+def test_init_can_be_repeated_after_a_full_disk(cluster: Cluster, tmp_path: Path) -> None:
+    write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    (tmp_path / "site.toml").unlink()
+    limited = ["sh", "-c", 'ulimit -f 0; exec "$@"', "sh", sys.executable, "-B", "-m", "logitx._agent", "init"]
+    assert (
+        b"too large" in subprocess.run(limited, cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+    )
+    agents.command(tmp_path, "init", "--receive-only")
+    clinic.once()
 
 
 def test_deleting_the_exported_file_makes_a_running_agent_take_the_new_head(cluster: Cluster, tmp_path: Path) -> None:
