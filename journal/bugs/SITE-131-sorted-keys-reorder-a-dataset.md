@@ -1,6 +1,6 @@
 # SITE-131. Versions with sorted keys gave a dataset in another order
 
-State: fixed.
+State: open.
 
 **Found by** following up a lead of an independent check.
 
@@ -8,10 +8,7 @@ State: fixed.
 
 **Cause.** The order of `versions` is that of the rows, and as text 10 comes before 2.
 
-**Fix.** Eight or more keys that are text, and are in the order of text, are put in the order of their numbers.
+**Tried.** Eight or more keys that were text, and in the order of text, were put in the order of their numbers. An independent check then took its shards from sorted names, and saved them as plain JSON: 2,000 of 2,400 rows moved, where release 0.2 is right. So that was undone.
+The two datasets have the very same JSON, so no rule can make both again. To sort every dataset would change the digests of release 0.2, and move rows under programs that rely on their own order.
 
-To sort always would break `dataset(shards=site.assignments())`, whose order is the neediest first and survives plain JSON. To sort every dataset would change the digests of release 0.2, and move rows under programs that rely on their own order.
-
-**Cost.** Sorting destroys an order of the caller's own, and fewer than eight keys can be sorted by chance. In both cases the caller has to pass `shards` again, as the guide says.
-
-**Test.** `test_versions_that_have_been_through_json_give_the_rows_in_the_same_order`.
+**Test.** `test_versions_that_have_been_through_json_give_the_rows_in_the_same_order` has both. It is expected to fail where `shards` is not passed again.

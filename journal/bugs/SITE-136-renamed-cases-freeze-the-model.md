@@ -1,6 +1,6 @@
 # SITE-136. Cases under new names kept a worse triage model, and `status` called it better
 
-State: fixed.
+State: partly fixed.
 
 **Found by** an independent check of the site agent.
 
@@ -8,9 +8,16 @@ State: fixed.
 
 **Cause.** New names divide the cases afresh, and the kept head's cases are known only by name, as in [SITE-3](SITE-3-files-of-one-name.md). So it was tested on cases that it had been fitted to.
 
-**Fix.** If over a tenth of its names have gone, and as many new ones have come, the kept head is not tested again. Its recorded loss then stands, as after any other change of the split.
-To know a case by its content would miss a conversion, which is the usual reason for new names.
+**Fix.** If about as many cases have nearly all other names, the kept head is not tested again. Its recorded loss then stands, as after any other change of the split.
 
-**Cost.** That also holds for a site that really replaces so many of its cases. Up to a tenth can be renamed unnoticed.
+| also tried | result |
+| --- | --- |
+| The same once a tenth of the names have changed | An independent check rolled a table on to easier cases. A worse model beat the recorded loss in 2 runs of 3, and the AUROC fell from 0.92 to 0.85. |
+| Also asking that the exported head, which has seen all the cases, does far better than its twin | It noticed only 28 of 100 simulated renamings. |
+| To know a case by its content | Not built. It would miss a conversion, which is the usual reason for new names. |
 
-**Test.** `test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names`.
+**Cost.** A site that really replaces nearly all its cases, by about as many, is judged by the recorded loss too. If the new ones are easier, a worse model can pass.
+
+**Test.** `test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names` and `test_a_kept_head_is_tested_again_on_other_patients`.
+
+**What stays open.** If only some cases are renamed, they still flatter the kept head. That case of the first test is expected to fail.

@@ -1,6 +1,6 @@
 # SITE-138. After a rollback, a head was tested on its own cases
 
-State: fixed.
+State: open.
 
 **Found by** an independent check of sites.
 
@@ -8,10 +8,9 @@ State: fixed.
 
 **Cause.** The record named the cases of the later head. A lost record names none, with the same effect.
 
-**Fix.** The names are dropped when the exported file changes. With no names, a head is tested again only if it gives its recorded loss, which shows that the same cases are held out. Otherwise that loss stands.
+**Tried.** The names were dropped when the exported file changed. With no names, a head was tested again only if it gave its recorded loss, and otherwise that loss stood. The clinic above then reached 0.91.
+But one added case changes the loss. An independent check added easier cases after a rollback, and a worse model passed in 3 runs of 5: the AUROC fell from 0.95 to 0.90. So that was undone.
 
-The names could have gone into the exported file, but that is handed on, and they are hashes of patients' paths.
+The cure is to keep the names with each model. That changes the format of the agent's folder, which this release no longer does. They must not go into the exported file, since they are hashes of patients' paths.
 
-**Cost.** If cases are added after a rollback, `status` gives no comparison until the model has been replaced.
-
-**Test.** `test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones`.
+**Test.** `test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones` is expected to fail where the cases have been divided afresh.

@@ -17,7 +17,8 @@ from lab import agents
 from lab.cluster import Cluster
 from lab.known_bug import known_bug
 from logitx._agent import agent, settings
-from logitx._agent.probe import Probe
+from logitx._agent.probe import Probe, refuse_shuffled
+from logitx._agent.problems import ProblemError
 from logitx._reference import File, Item
 
 AT_IMPORT = """
@@ -304,3 +305,11 @@ def predict(paths): return [[0.0, int(p.stem) % 17 / 2 - 4] for p in chance.samp
     assert not clinic.listed()["receipts"]
     clinic.edit("triage.py", "chance.sample(paths, len(paths))", "paths")
     clinic.once()
+
+
+def test_two_items_that_swap_their_votes_are_not_taken_for_shuffled_rows() -> None:
+    network = cast(Any, SimpleNamespace(settings=SimpleNamespace(file="m.py")))
+    votes = np.array([[n % 6, n // 6] for n in range(24)], float)
+    refuse_shuffled(network, votes, votes[[1, 0, *range(2, 24)]])
+    with pytest.raises(ProblemError, match="another order"):
+        refuse_shuffled(network, votes, votes[::-1])

@@ -136,7 +136,15 @@ def test_a_kept_head_is_tested_again_on_other_patients(later: range, tmp_path: P
     assert not keeper._may_have_seen_held_out(saw, [listed[n] for n in later], tmp_path)
 
 
-@pytest.mark.parametrize("is_divided_afresh", [True, False])
+@pytest.mark.parametrize(
+    "is_divided_afresh",
+    [
+        False,
+        pytest.param(
+            True, marks=known_bug("SITE-138: only the last head's cases are noted", symptom="tested on its own cases")
+        ),
+    ],
+)
 @pytest.mark.parametrize("event", ["rollback", "lost record"])
 def test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones(
     cluster: Cluster, tmp_path: Path, event: str, is_divided_afresh: bool
@@ -166,7 +174,7 @@ def test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones(
     write(prefix, wrong=True)
     printed = clinic.once()
     assert "an earlier one stays" in printed
-    assert ("cannot be tested again" in printed) == is_divided_afresh
+    assert ("cannot be tested again" in printed) == is_divided_afresh, "it is tested on its own cases"
 
 
 def test_init_can_be_repeated_after_a_full_disk(cluster: Cluster, tmp_path: Path) -> None:

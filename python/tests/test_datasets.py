@@ -11,6 +11,7 @@ from steps import drain, submit
 import logitx
 from lab.clinic import predictions
 from lab.cluster import Cluster, Link, wait_for
+from lab.known_bug import known_bug
 from logitx import _kept, _support
 
 
@@ -168,15 +169,27 @@ def test_a_loop_over_too_few_items_does_not_end_in_silence() -> None:
         list(logitx.Dataset(rows, labels, "ab"))
 
 
-@pytest.mark.parametrize("shards", [None, [10, 2], [3, 11, 0, 1, 2, 4, 5, 6, 7, 8, 9, 10]])
+@pytest.mark.parametrize(
+    "shards",
+    [
+        [10, 2],
+        list(range(12)),
+        sorted(range(12), key=str),
+        pytest.param(
+            None, marks=known_bug("SITE-131: sorted keys look like an order of the caller's", symptom="another order")
+        ),
+    ],
+)
 def test_versions_that_have_been_through_json_give_the_rows_in_the_same_order(
     cluster: Cluster, tmp_path: Path, shards: list[int] | None
 ) -> None:
-    """Sorted keys lose an order of the caller's own, so it has to be given again."""
+    """Sorted keys lose the order, so it has to be given again."""
     file = cluster.enrol(cluster.exchange(shards=12), tmp_path / "clinic.json")
     upload(file, 1, list(range(12)))
     with logitx.Reader(file) as reader:
         dataset = reader.dataset(shards=shards)
         saved = json.loads(json.dumps(dataset.versions))
         assert reader.dataset(versions=saved).digest == dataset.digest
-        assert reader.dataset(shards=shards, versions=dict(sorted(saved.items()))).digest == dataset.digest
+        assert reader.dataset(shards=shards, versions=dict(sorted(saved.items()))).digest == dataset.digest, (
+            "another order"
+        )

@@ -19,7 +19,6 @@ from __future__ import annotations
 import base64
 import io
 import logging
-import math
 import os
 from collections.abc import Callable, Mapping, Sequence
 from itertools import compress
@@ -49,7 +48,6 @@ log = logging.getLogger("logitx")
 NAME_DIGITS = 12
 _NEARLY_NONE = 0.1
 _ABOUT_AS_MANY = 0.75
-_SAME_LOSS = 1e-3
 
 
 class Exported(NamedTuple):
@@ -94,7 +92,6 @@ def replace_export(
             if record.lesson.get("is_rolled_back") or (digest and digest != record.lesson.get("export_digest", digest)):
                 for fact in ("kept", "withdrawals", "taught", "versions"):  # the file's own notes are to be believed
                     record.lesson.pop(fact, None)
-                record.kept_saw = []
             heads, notes, facts = choose(old)
             if notes is not None:
                 head, threads = heads["triage"], context.top.threads
@@ -209,8 +206,6 @@ def choose(
     learnt = {"kept": lesson.twin, "triage": lesson.triage}
     new_loss = judge.loss(with_classes(learnt, heads, lacking)["kept"] if can_carry_over else lesson.twin)
     marks = record.lesson.get("kept") or notes.get("kept")
-    if is_retested and marks and not record.kept_saw:  # only the same loss shows that the same cases are held out
-        is_retested = math.isclose(judge.loss(heads["kept"]), marks["loss"], rel_tol=_SAME_LOSS)
     is_no_worse = True
     if is_retested:
         marks = judge.marks(heads["kept"])

@@ -214,11 +214,13 @@ class Probe:
 
 
 def refuse_shuffled(network: Network, first: Doubles, second: Doubles) -> None:
-    """Takes two tables of logits for the same items. No noise gives the same varied values in other places."""
+    """Takes two tables of logits for the same items. Noise can swap a few rows, but not most of them."""
     if first.shape != second.shape or len(np.unique(np.nan_to_num(first), axis=0)) < _FEWEST_SHUFFLED:
         return
-    has_same_values = _gaps(np.sort(first, axis=0).ravel(), np.sort(second, axis=0).ravel()).max() <= _SAME_VALUE
-    if has_same_values and _gaps(first.ravel(), second.ravel()).max() > _ANOTHER_ITEMS_VALUE:
+    gaps = np.abs(np.nan_to_num(first)[:, None] - np.nan_to_num(second)).max(axis=2)  # between any two rows
+    has_same_rows = max(gaps.min(axis=0).max(), gaps.min(axis=1).max()) <= _SAME_VALUE
+    moved = gaps.diagonal()
+    if has_same_rows and np.median(moved) > _SAME_VALUE and moved.max() > _ANOTHER_ITEMS_VALUE:
         raise ProblemError(
             f"{network.settings.file} gives its rows in another order each time, so they are not those of the items. "
             "Have it keep the order of the paths. A DataLoader needs shuffle=False."
