@@ -2,7 +2,6 @@ package quality
 
 import (
 	"math"
-	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
@@ -18,40 +17,7 @@ const (
 	// Beyond what chance adds, an honest model's values are at most so many times as spread as on the validation set, and so far moved.
 	mostSpread = 1.25
 	mostMoved  = 1.5 * valuesPerLogit
-	// On fewer items, models that know a class often do not agree clearly.
-	itemsToAgreeOn = 100
 )
-
-// looksBlind is for a class with too few validation cases for a score to show blindness. It takes no labels, since
-// models that know a class agree with each other. T has the earlier sites, and the first of those speak for any number more.
-func (a *audit) looksBlind(e *exchange.Exchange, id, class int, t *testimony) bool {
-	if max(t.lookBlind, t.failing) >= mostCompared {
-		return t.lookBlind > t.failing
-	}
-	cards := e.AppendScorecards(nil, exchange.Stretch{From: id, To: id + 1})
-	if len(cards) == 0 || cards[0].Predictions.Positives[class] == 0 {
-		return false
-	}
-	own := matrix{cards[0].Predictions.Values, a.shape.Classes}.row(class)
-	others := slices.DeleteFunc(e.Opinions(class, uint32(id), mostCompared), func(other []byte) bool {
-		return len(other) < itemsToAgreeOn || len(other) != len(own)
-	})
-	if agrees, asked := agreeWith(own, others); agrees || asked == 0 {
-		return false
-	}
-	// The only large site may be the only one that knows the class, unless others show that they do.
-	for other := range a.sites {
-		if other != id && 2*a.sites[other].items >= a.sites[id].items {
-			return true
-		}
-	}
-	for i, other := range others {
-		if agrees, _ := agreeWith(other, others[:i]); agrees {
-			return true
-		}
-	}
-	return false
-}
 
 // wrongLabelsExplain says whether a site that fails has the values of an honest model, which labels of other items would fail.
 // A site with no score has nothing to show that by, so no other that may know the class must have passed, or those must lose too.

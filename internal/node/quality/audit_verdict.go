@@ -38,8 +38,8 @@ type testimony struct {
 	hasScoredWitness   bool
 	// crude counts the sites that lose more than any labels explain.
 	crude int
-	// lookBlind counts the sites that fail in a class which is not fitted, and whose models agree with no other.
-	lookBlind int
+	// lookBlind has the sites whose failures are left out: see audit.lookBlind.
+	lookBlind []int
 }
 
 // add takes the balances in order of site. Unearned is the part of one that takes no knowledge of any item.
@@ -109,6 +109,9 @@ func (a *audit) hear(e *exchange.Exchange) (all testimony, byClass []testimony) 
 	constants := make([]float64, a.shape.Classes)
 	for class, scale := range a.scales {
 		constants[class] = a.gainOfAConstant(scale)
+		if !scale.Fitted && scale.Labelled > 0 {
+			byClass[class].lookBlind = a.lookBlind(e, class)
+		}
 	}
 	for id, site := range a.sites {
 		blind := e.BlindClasses(uint32(id), wire.MaxRevision)
@@ -123,8 +126,7 @@ func (a *audit) hear(e *exchange.Exchange) (all testimony, byClass []testimony) 
 			if balance == 0 || balance < 0 && isBlind {
 				continue
 			}
-			if balance <= scoring.FailingBalance && !a.scales[class].Fitted && a.looksBlind(e, id, class, t) {
-				t.lookBlind++
+			if slices.Contains(t.lookBlind, id) {
 				continue
 			}
 			unearned := int64(constants[class] * float64(site.items))
@@ -176,7 +178,7 @@ func (a *audit) columnIsWrong(e *exchange.Exchange, class int, stood bool, byCla
 		return false
 	case t.failingSites > 1:
 		return true
-	case !a.scales[class].Fitted && t.witnesses > 0 && (t.lookBlind > 0 || e.HasAuditMutes(uint16(class))):
+	case !a.scales[class].Fitted && t.witnesses > 0 && (len(t.lookBlind) > 0 || e.HasAuditMutes(uint16(class))):
 		return false // or one liar could end the mutes of the blind
 	case (stood || e.HasAuditMutes(uint16(class))) && !t.hasLikeWitness() && t.best < nat: // a mute has taken the first failure away
 		return true

@@ -76,13 +76,29 @@ func DoubtColumns(source Source, by exchange.Principal, set *exchange.Validation
 func agreeWith(predictions []byte, others [][]byte) (agrees bool, asked int) {
 	for _, other := range others {
 		own := exchange.Thinned(predictions, 1, len(other))
-		x, y, items := momentsOf(own), momentsOf(other), float64(len(own))
-		if x.spread == 0 || 2*y.spread < x.spread || bytes.Equal(own, other) { // a copy of one model is no second opinion
+		x, y := opinionOf(own), opinionOf(other)
+		if !x.mayAsk(y) || bytes.Equal(own, other) { // a copy of one model is no second opinion
 			continue
 		}
 		asked++
-		correlation := (float64(dot(own, other))/items - x.mean*y.mean) / (x.spread * y.spread)
-		agrees = agrees || correlation*math.Sqrt(items) >= bearsOutAtErrors
+		agrees = agrees || x.agreesWith(y)
 	}
 	return agrees, asked
+}
+
+// An opinion is a model's validation predictions in one class.
+type opinion struct {
+	values []byte
+	moments
+}
+
+func opinionOf(values []byte) opinion { return opinion{values, momentsOf(values)} }
+
+func (x opinion) mayAsk(y opinion) bool { return x.spread > 0 && 2*y.spread >= x.spread }
+
+// agreesWith is for two on the same items. It is false if either is constant.
+func (x opinion) agreesWith(y opinion) bool {
+	items := float64(len(x.values))
+	correlation := (float64(dot(x.values, y.values))/items - x.mean*y.mean) / (x.spread * y.spread)
+	return x.spread*y.spread > 0 && correlation*math.Sqrt(items) >= bearsOutAtErrors
 }

@@ -95,6 +95,32 @@ func TestAWrongColumnWithFewValidationCasesMutesNoHospitalsThatAgree(t *testing.
 	}
 }
 
+func TestBlindClinicsDoNotHideAWrongColumnWithFewValidationCases(t *testing.T) {
+	for name, cast := range map[string]struct {
+		clinics, shards int
+		second          func(n *network)
+	}{
+		"many came first": {40, 1, func(n *network) { n.publish("h1", n.goingBy(1, 0, 1.5)) }},
+		"many fail too":   {20, 20, func(n *network) { n.publish("h1", n.goingBy(1, 0, 1.5)) }},
+		"one model twice": {1, 1, func(n *network) { n.publish("h1", n.goingBy(0, 0, 1.5)) }},
+		"one is unscored": {1, 1, func(n *network) { n.inherit("h1", n.goingBy(1, 0, 1.5)) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, audit := fewCasesNetwork(t, 0)
+			for i := range uint64(cast.clinics) {
+				name, blind := fmt.Sprint("c", i), n.goingBy(100+i, 1+i, 0)
+				n.score(name, blind)
+				n.upload(name, blind, 0, cast.shards)
+			}
+			n.publish("h0", n.goingBy(0, 0, 1.5))
+			cast.second(n)
+			n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+			n.wantMuted()
+			n.wantProtected(false, true, true)
+		})
+	}
+}
+
 func TestAWrongColumnWithFewValidationCasesDoesNotMuteALoneExpert(t *testing.T) {
 	for peer, shards := range map[string]int{"clinic": 1, "hospital": 20} {
 		t.Run("beside a blind "+peer, func(t *testing.T) {
