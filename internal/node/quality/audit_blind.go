@@ -23,15 +23,21 @@ type peer struct {
 	opinion
 	site  int
 	items uint64
-	fails bool
+	// fails is of its balance now. hasFailed says that a mute has taken that away.
+	fails, hasFailed bool
 }
 
 // lookBlind gives the sites that fail in a class which is not fitted, and whose models agree with no other.
-func (a *audit) lookBlind(e *exchange.Exchange, class int) (blind []int) {
+// Seconded says that a site fails whose model agrees with one that has failed before.
+func (a *audit) lookBlind(e *exchange.Exchange, class int) (blind []int, seconded bool) {
 	peers := a.peersIn(e, class)
 	for _, p := range peers {
 		others := slices.DeleteFunc(slices.Clone(peers), func(o peer) bool { return o.site == p.site || len(o.values) != len(p.values) })
-		if !p.fails || slices.ContainsFunc(others, p.agreesWith) {
+		if !p.fails {
+			continue
+		}
+		if slices.ContainsFunc(others, p.agreesWith) {
+			seconded = seconded || slices.ContainsFunc(others, func(o peer) bool { return o.hasFailed && p.agreesWith(o) })
 			continue
 		}
 		// The only large site may be the only one that knows the class, unless others show that they do.
@@ -40,7 +46,7 @@ func (a *audit) lookBlind(e *exchange.Exchange, class int) (blind []int) {
 			blind = append(blind, p.site)
 		}
 	}
-	return blind
+	return blind, seconded
 }
 
 func (p peer) agreesWith(o peer) bool { return p.opinion.agreesWith(o.opinion) }
@@ -54,13 +60,16 @@ func twoAgree(peers []peer) bool {
 	return false
 }
 
-// peersIn is empty unless a site fails. It has all that fail or are muted, and then hospitals and the largest clinics.
+// peersIn is empty unless a site fails. It has all that fail or have failed, and then hospitals and the largest clinics.
 func (a *audit) peersIn(e *exchange.Exchange, class int) (peers []peer) {
 	fails := func(id int) bool { return a.sites[id].unshifted(class) <= scoring.FailingBalance }
+	hasFailed := func(id int) bool {
+		return a.sites[id].balances[class] == 0 && a.sites[id].counted > 0 &&
+			slices.ContainsFunc(e.Sites[id].Mutes, func(m exchange.Mute) bool { return int(m.Class) == class && m.Failures > 0 })
+	}
 	var failed, others []int
 	for id := range a.sites {
-		isMuted := slices.ContainsFunc(e.Sites[id].Mutes, func(m exchange.Mute) bool { return int(m.Class) == class && m.Until > e.Generation })
-		if fails(id) || isMuted {
+		if fails(id) || hasFailed(id) {
 			failed = append(failed, id)
 		} else {
 			others = append(others, id)
@@ -83,7 +92,7 @@ func (a *audit) peersIn(e *exchange.Exchange, class int) (peers []peer) {
 		for _, card := range e.AppendScorecards(nil, exchange.Stretch{From: id, To: id + 1}) {
 			values := matrix{card.Predictions.Values, a.shape.Classes}.row(class)
 			if card.Predictions.Positives[class] != 0 && len(values) >= itemsToAgreeOn {
-				peers = append(peers, peer{opinionOf(values), id, a.sites[id].items, fails(id)})
+				peers = append(peers, peer{opinionOf(values), id, a.sites[id].items, fails(id), hasFailed(id)})
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
@@ -115,6 +116,26 @@ func TestBlindClinicsDoNotHideAWrongColumnWithFewValidationCases(t *testing.T) {
 			n.publish("h0", n.goingBy(0, 0, 1.5))
 			cast.second(n)
 			n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+			n.wantMuted()
+			n.wantProtected(false, true, true)
+		})
+	}
+}
+
+func TestOneBlindHospitalDoesNotHaveTheSoundOnesMutedInTurnByAWrongColumn(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			n, audit := fewCasesNetwork(t, seed)
+			n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+			n.publishKnowingClinics()
+			sure := func(m qualitytest.Model) qualitytest.Model { // or the loss that all share would excuse it
+				return n.InFirstClass(qualitytest.Mapped(m, func(logit float64) float64 { return 2*logit + 4 }), m)
+			}
+			n.publish("h-blind", sure(n.goingBy(9, 1, 0)))
+			for i := range uint64(4) {
+				n.wait(time.Second)
+				n.publish(fmt.Sprint("h", i), sure(n.goingBy(i, 0, 1.5)))
+			}
 			n.wantMuted()
 			n.wantProtected(false, true, true)
 		})
