@@ -21,18 +21,20 @@ On real nodes the case now gives 0.699 with no liar, and at worst 0.699 under a 
 | --- | --- | --- | --- | --- | --- | --- |
 | right; 8 blind hospitals, 12 sound clinics | wrong verdicts | 50 | 0 | 15 | 1 | 1 |
 | right; 8 blind hospitals, 1 sound clinic | the same | 57 | 0 | 30 | 1 | 1 |
-| right; 8 blind hospitals that agree, 12 clinics | the same | 52 | 0 | 52 | 44 | 49 |
+| right; 8 blind hospitals that agree, 12 clinics | the same | 52 | 0 | 52 | 44 | 51 |
 | right; 4 overconfident hospitals | the same | 51 | 0 | 51 | 48 | 51 |
 | the same | runs with a sound site muted | 3 | 32 | 3 | 6 | 3 |
 | a row off; 8 sound hospitals | the same | 0 | 33 | 0 | 8 | 0 |
 | a row off; 2 sound hospitals | the same | 1 | 53 | 1 | 11 | 1 |
 | a row off; 1 sound hospital | the same | 0 | 42 | 0 | 0 | 0 |
-| a row off; 2 sound hospitals, 12 blind clinics | the same | 1 | 35 | 1 | 22 | 2 |
+| a row off; 2 sound hospitals, 12 blind clinics | the same | 1 | 35 | 1 | 22 | 1 |
 | a row off; 1 sound hospital, 4 blind clinics | the same | 1 | 23 | 23 | 23 | 1 |
 | a row off; 1 sound hospital, 7 blind ones | the same | 0 | 19 | 19 | 19 | 5 |
 
 To count no failure is what release 0.2 does, and would bring back [L-13](L-13-audit-labels-of-other-items.md). The chosen form also believes the only large site, unless two others agree with each other.
 Comparing the uploads in place of the predictions did about as well, and reads every shard for each failing site.
+
+Its first form had two faults: [REC-50](REC-50-blind-clinics-hide-a-wrong-column.md) and [REC-51](REC-51-muted-in-turn-beside-a-blind-hospital.md).
 
 **Cost.** A wrong column of such a class is not found if only one site knows the class, and other large ones are blind: it was in 60 runs of 60, and now is in none. Beside blind clinics it is found in 38 runs in place of 40, and in 21 in place of 54 in a commoner class with 180 validation items.
 
