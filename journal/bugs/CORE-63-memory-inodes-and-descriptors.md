@@ -18,6 +18,9 @@ Only the index of payloads had grown, by 100 bytes for each upload, as on every 
 The others free a replaced payload after its retention, and this node frees none until it applies the log again. So it grows until its disk refuses payloads: by 1.4% of the free space, with uploads of 7 kB.
 If the whole disk is full, it takes no payloads. We did not make it refuse them sooner, since it would then have to fetch every one that it still needs, and it looks like any node that is catching up.
 
+Another check saw a leader whose whole disk was full reach 1.2 GB. It commits through the others, and leads until its unsaved rows stop it from applying the log, or [a node needs a snapshot](REC-41-a-full-leader-gives-no-snapshot.md).
+That check also noted that nodes refuse as `no_quorum` when every disk is full to the last byte. No log can be written then, so the words mislead. We did not run that case.
+
 **"A node cannot start with no free inodes."** True. Pebble needs three new files, and ended the process with `no space left on device`, beside 2 GB of free space. Once some inodes were free it started and was healthy.
 A running node already tells `status`. Such a disk has no room, so its node counts as failed. Spare inodes in the ballast would only let it start, and then stall at its next file of the log. The start now logs what the disk lacks.
 

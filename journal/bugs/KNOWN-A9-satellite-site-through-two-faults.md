@@ -22,3 +22,6 @@ That is before a busy node's first pulse is due. What it costs a crowd of such s
 **Test.** `test_on_a_long_path_an_overdue_upload_goes_to_another_node_without_a_lookup`. `python -m lab.beside --nodes 5` times two freezes in a row. `TestOpenStallOfASatelliteSiteThroughTwoFreezes` is expected to fail at times.
 
 **Two later runs,** with three clusters on six cores, had gaps of 3.0 s at a satellite site. No further change was tried.
+
+**A further attempt** gave each Go site on a long path its standby connection a second after its stream began. In five runs of each build, side by side on five shared cores, the gaps were 2.7, 2.8, 2.7, 3.8 and 3.4 s with that, and 4.4, 2.7, 4.4, 2.6 and 2.7 s without.
+Each build broke the limit twice, and the change costs such a site a handshake for every visit. So it was left out.

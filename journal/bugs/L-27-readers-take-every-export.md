@@ -25,4 +25,14 @@ One token called a node on 800 connections, beside another on 8. These are singl
 **What remains.** Totals are not limited. An answer that fits in its socket's buffer, 128 KiB, ends its turn at once. So on a full link, the share of such answers is bounded only by the port's limit on connections, until receipts are late and tokens are given equal shares.
 
 **Tests.** `TestReadersLeaveTheOperatorAPlaceForAnExport`, `TestSlowReadersLeaveASlowOperatorItsExport`, `TestMoreConnectionsGainATokenNoMoreOfALink`, `TestARequestBehindItsTokensLongAnswersIsRefusedInTime` and `TestDeadConnectionsDoNotKeepTheirTokenWaiting`.
-`TestMoreConnectionsGainATokenNoMoreOfALinkForSmallAnswers` is expected to fail: on its model of a link, one connection gets 24 pieces where 900 get about 20,900. No fix of that was tried.
+`TestMoreConnectionsGainATokenNoMoreOfALinkForSmallAnswers` is expected to fail: on its model of a link, one connection gets 24 pieces where 900 get about 20,900.
+
+**An attempt at the small answers** kept a request's turn until its socket had nothing unacknowledged, which it polled every 10 ms for up to a second. One token fetched answers of 14 kB on 600 connections, and another on 8, for 12 s over a real link of 40 Mbit/s. These are single runs.
+
+| the link's queue | the small token's answers, without and with | the large token's |
+| --- | --- | --- |
+| 0.1 s | 64; 502 | 3,610; 3,322 |
+| 1 s | 49; 475 | 3,585; 3,344 |
+
+So that works. With 24 connections on a free link, it gave about 5% fewer answers. It was left out because it is unfinished, and lies on the path of every read.
+A connection's next request must end its last turn, or a quick client could hold many turns on each. And it has not been run with the floods, or on a long path, where each turn would last a round trip.

@@ -10,6 +10,7 @@ Each sent 11,064 bytes for an upload of about 7,050, and the other 4,000 take 4 
 **L-52,** 3.1 and 3.7 s in `silent-leader.toml`, did not show in one more run of seed 4501 on three cores of its own, which had 2.2 s. The earlier runs shared five cores among four clusters.
 Four at once on six cores, with the seeds 4501 to 4504, had 3.2, 3.2, 2.8 and 3.2 s. In each long one, a site's first score and the handshake for its uploads came one after the other, and the leader froze during them.
 We tried opening the stream beside the score. Those waits went, but the runs had 3.5, 2.6, 2.9 and 2.7 s. In the 3.5 s, the node that had just been resumed took 2.5 s to answer. That is no clear gain, so the change was dropped.
+Two later runs, of the seeds 4501 and 4502 on five cores, had 2.3 and 2.9 s.
 
 **L-54,** 6.3 s with no fault, needs separate machines and was not run again. One of its two generators lagged, while the other had a p99 of 0.35 s at the same nodes.
 A generator that lags can do that by itself: [on one core it showed a gap of 32 s](LOAD-2-crowded-shards.md#the-generator-or-the-cluster). So it was most likely not the cluster's.
@@ -25,4 +26,4 @@ A generator that lags can do that by itself: [on one core it showed a gap of 32 
 
 So the loss of that much data is not enough to cause it. On the real disk, deleting 2 GB held another file's sync up for 13 ms. That does not clear the deletion on the first run's disk, which we did not have, nor its workload file.
 
-**Test.** None, since neither L-54 nor L-60 can be staged.
+**Test.** None, since neither L-54 nor L-60 can be staged. L-52 needs the freeze to fall within one site's handshakes on crowded cores, and a run takes a minute, so no test of it would be steady.

@@ -22,3 +22,13 @@ One more came at a5a4e64, in the run five of [the ninth check](../ninth-check.md
 **Two causes have since been found.** [STALL-32](STALL-32-log-sent-again-for-each-rejection.md) kept a node catching up for up to 30 s after its link had healed. It fits the 23 s, but nothing shows that it was their cause. The test's node has since been healthy after 0.2 s.
 Saturated disks now break the limit in every run, with gaps of 3.9 to 4.5 s. The fix of [STALL-34](STALL-34-split-votes-on-slow-disks.md) took 0.6 s off the election, and two runs still had 3.9 and 4.2 s.
 In the second, the upload had waited 0.8 s when the leader died, the election took 0.85 s, the first commit and the site's lookup 0.8 s, and the upload 1.7 s. Each write of the log takes two syncs of 120 ms.
+
+**The second sync is what breaks the limit on saturated disks.** We ran two trial builds five times each, beside the unchanged one, on five shared cores.
+
+| build | longest gaps, in s | the unchanged build beside it |
+| --- | --- | --- |
+| `last-record` is never synced | 1.8 to 2.4 | 3.3 to 3.7 |
+| its sync overlaps the next write of the log | 3.0 to 3.4 | 3.5 to 4.0 |
+
+The first would bring back the lost receipts of [L-1](L-1-the-end-of-a-log-vanishes.md), so this wait is a cost of that fix. The second keeps each record's order of syncs, and gains half a second.
+It still broke the limit in every run, and it changes how every write of the log is acknowledged. So neither was kept.

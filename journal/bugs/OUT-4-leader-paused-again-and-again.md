@@ -29,3 +29,6 @@ Each passed five more runs of five. They stay marked only because of the arithme
 
 **A trace after the second fix of [STALL-9](STALL-9-two-faults-in-a-row.md).** The stuttering leader called itself slow after two pauses and 0.9 s, and stepped down after a third, at 1.4 s. The election took 0.3 s, and the site's wait for late answers 0.3 s more.
 In another run a site sent to the old leader again, and lost a second there. Four runs had gaps of 1.6 to 2.3 s, and two with repeated pauses 1.1 and 1.5 s. No further change was tried, since no run broke the limit.
+
+**A further attempt** had a slow leader step down at its verdict, with no try at a handover. In five runs of each build, side by side on five shared cores, the stuttering leader's gaps were 1.4 to 1.5 s with that, and 1.1 to 2.1 s without.
+It was left out. No run broke the limit either way, and every leader that is slow for another reason would get an election in place of its handover.

@@ -41,3 +41,6 @@ that seed also passed its ten runs before the fixes, and had 3.5 s once before t
 **After the second fix of [STALL-3](STALL-3-reads-on-a-narrow-link.md).** With up to three runs on four cores, 940041 had gaps of 1.4, 1.5 and 2.1 s, and **3.2 s** beside other tests. 6100170 had 1.6 and 1.7 s.
 
 **After the fixes of [STALL-9](STALL-9-two-faults-in-a-row.md) and [STALL-32](STALL-32-log-sent-again-for-each-rejection.md).** With three clusters on six cores, 940041 had gaps of 2.7 and 1.7 s, and 6100170 of 1.9 and 1.7 s. The fourth cause did not show, and still has no attempt.
+
+**An attempt at the fourth cause.** While a peer's pushes were over 0.3 s late, its link dropped the payloads that no receipt waited for, and left them to its repair. In five runs of each build, side by side on five shared cores, 6100170 had gaps of 1.6 to 1.9 s with that, and 1.7 to 2.4 s without.
+No run of either build showed the long wait, so they cannot show that it has gone. The change was left out, since it would also make every slow disk fetch its copies later, which was not measured.

@@ -41,3 +41,6 @@ and limited their reads to 180 to 1,300 kB/s, and once to 71. The later the rece
 **Independent check.** It pointed out the cost to the warnings, which docs/guides/quality.md now states, and that the node itself is unchanged against readers.
 
 **After the second fix of [STALL-9](STALL-9-two-faults-in-a-row.md),** which is aimed at the steps of 0.1 s. With three clusters on six cores, 550100018 had gaps of 2.3 and 2.9 s, and 7400110 of 2.3 and 2.0 s. That is too few runs, and too little slack, to close this.
+
+**A further attempt** made handshakes cheaper, by leaving out the post-quantum half of the key exchange on both ports. In five runs of each build, side by side on five shared cores, which other tests also used, 550100018 had gaps of 2.7 to 4.0 s with that, and 2.8 to 4.8 s without.
+It was better in every pair, but three runs still broke the limit, against four. That does not pay for weaker encryption, so it was left out. Five more runs of the unchanged build had 2.6 to 2.9 s, and once 4.4 s.

@@ -16,3 +16,12 @@ Sixteen saves cause a rewrite of all slots, so at first they were 10 s apart, an
 **What stays open.** From about 200 MB of state, a node that crashes while it does little but apply can still need over 3 s for its log.
 
 **Test.** `TestAnswersResumeInTimeAfterARebootWithASlowReplay`. `TestASmallStateIsSavedAfterEachSecondOfApplying` has the periodic save.
+
+**An attempt** capped the gap at 1 s. Each build ran one node beside its load, both at once on five cores, with 3.2 million live receipts and a state of 175 MB. It was killed three times under load, and then stopped cleanly.
+
+| the gap | until it answered after each kill, in s | after the clean stop |
+| --- | --- | --- |
+| 2 s, as it is | 2.7, 3.8, 4.3 | 3.7 |
+| 1 s | 2.9, 3.6, 4.4 | 4.0 |
+
+So at that size the start itself takes over 3 s on such cores, with no log to apply, and more saves gained nothing. The change was left out. A state of 640 MB, where the gap is 10 s, was not run.

@@ -27,3 +27,5 @@ A follower that does need a snapshot still keeps its requests for up to 3 s befo
 **After the second fix of [STALL-3](STALL-3-reads-on-a-narrow-link.md).** With up to three runs on four cores, the seed had gaps of 2.8 and 2.7 s.
 
 **After the fix of [STALL-32](STALL-32-log-sent-again-for-each-rejection.md).** With three clusters on six cores, two runs had gaps of 2.0 s. They were not traced.
+
+**A further attempt** had a follower that is behind refuse after 1 s in place of 3 s, so that its sites would leave sooner. In five runs of each build, side by side on five shared cores, the gaps were 1.9 to 2.3 s with that, and 1.3 to 2.5 s without. That is no gain, so it was left out.
