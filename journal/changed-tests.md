@@ -938,3 +938,12 @@ A reading by someone who did not make these changes found the same limits and as
 | test | change | verdict |
 | --- | --- | --- |
 | the tests of old logs, disks, backups, exports, spools and agents' folders in `test/compat` | They also run on the fixtures of e5761b12. The list of commands that level 1's logs must have, and the checks of a repeated list, are now shared with level 2's tests. | No assertion on an earlier fixture has changed. |
+
+## A reading of the changes from e5761b12 to 9145d24a
+
+Someone who made none of the changes of the last three sections read their diffs, and found those rows true. No limit was raised, and no seed replaced.
+A test that passed at e5761b12 has not become an expected failure. In the spool's test of LIB-26, a refused upload no longer has to arrive, and every accepted one must.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| the harness of `internal/node` | `administer` repeats a request that gets `no_quorum`, under the same number. The leader is looked for again after the set-up (TEST-44). | Any other refusal still fails at once, and that one after a minute. It only sets scenes, and uploads and reads are not repeated. |

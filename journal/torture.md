@@ -123,6 +123,20 @@ The second batch had 2,125 faults and 2.8 million receipts, and inflicted 91 cla
 210 new seeds, from 192863004 and one other start, broke no rule of safety. Seed 192863015 failed to recover: all reads failed on every node for 7 s, with a scrub that gives up after 2 s, so every state had a bad file and none could repair another.
 It fails in the same way at 14aac4f5, three times of three.
 
+## At level 2
+
+These new seeds ran two or three at a time on five cores of a busy machine, with `TMPDIR=/dev/shm`.
+
+| commit | seeds | with | passed | faults | disasters | receipts | longest gap |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| e5761b12 | 60 from 870400000 | the limit of 3 s | 60 | 519 | 22 | 651,508 | 1.5 s |
+| e5761b12 | 24 from 11870400000 | that limit, zones and changes | 24 | 188 | 5 | 245,939 | 1.3 s |
+| e5761b12 | 40 from 20870400000 | `--max-gap 0`, changes and growth | 40 | 351 | 14 | 426,399 | 1.3 s |
+
+**Seed 11000000001 fails under the race detector if it is short of cores.** Its six nodes and its clients then need about 440 s of processor time in 100 s.
+Alone on five cores it passed. Two at once on those cores both failed, with 821 and 1,424 uploads unanswered, and the clients' own process stood still for up to 7.5 s. Neither broke a rule of safety.
+We had suspected the reads of withheld lists, but they do not show in a profile of the clients. `make test` plays it with no other schedule, on ten cores.
+
 ## Seeds that have failed
 
 The seeds 6100170, 220106007, 220106606, 330108601, 330109013 and 330109104 have failed by a gap or by late labels, as have 940041, 7400110, 550100003 and 550100018. The pages on [narrow links](bugs/STALL-10-narrow-link-that-receipts-need.md), [labels](bugs/STALL-3-reads-on-a-narrow-link.md) and [starved nodes](bugs/STALL-11-starved-majority.md) say which still do.
