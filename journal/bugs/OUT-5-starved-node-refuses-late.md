@@ -30,4 +30,4 @@ Another sent about 9,500 refused requests whose bodies were themselves requests,
 **After the second fix of [STALL-9](STALL-9-two-faults-in-a-row.md).** On one thread a node overdraws less. With up to three clusters on six cores, 10 runs of 11 refused in time, and the other after 5.3 s. The node needs about half a second of running to find that it is starved, and can still overdraw before that.
 
 **A further attempt** looked for a quota every 0.1 s in place of 0.25 s, and refused after 2 s by the clock in place of 2.5 s. In five runs of each build, side by side on five shared cores, it always refused in time, and the unchanged build once took 5.07 s.
-It was left out. One run is no evidence, and with 2 s the longest pause that counts leaves a woken node only 0.25 s to hear its peers.
+It was left out. One run is no evidence, and every node that skips ticks would refuse sooner, also during an election.
