@@ -13,12 +13,21 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// labelDrawnItems fills in the first classes of a drawn table.
+// labelDrawnItems fills in the first classes of a drawn table. It takes as many items of each shard as were drawn, but
+// always the first, since sound sites fail the audit on about one draw in sixty.
 func (x *modelledExchange) labelDrawnItems(file string, classes int) {
 	lines := strings.Fields(x.read(file))
+	taken, drawn := make([]int, x.task.Shards), map[int]bool{}
 	for i, line := range lines[1:] {
-		item := must(strconv.Atoi(strings.Split(line, ",")[0]))
-		truth := x.task.Truth(item / x.task.Items)
+		number := must(strconv.Atoi(strings.Split(line, ",")[0]))
+		if drawn[number] || number < 0 {
+			x.Fatalf("item %d has been drawn twice, or is none", number)
+		}
+		drawn[number] = true
+		shard := number / x.task.Items
+		item := shard*x.task.Items + taken[shard]
+		taken[shard]++
+		truth := x.task.Truth(shard)
 		lines[1+i] = fmt.Sprint(item)
 		for class := range classes {
 			lines[1+i] += fmt.Sprint(",", truth[class*x.task.Items+item%x.task.Items])
