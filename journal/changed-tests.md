@@ -947,3 +947,9 @@ A test that passed at e5761b12 has not become an expected failure. In the spool'
 | test | change | why it is as strict |
 | --- | --- | --- |
 | the harness of `internal/node` | `administer` repeats a request that gets `no_quorum`, under the same number. The leader is looked for again after the set-up (TEST-44). | Any other refusal still fails at once, and that one after a minute. It only sets scenes, and uploads and reads are not repeated. |
+
+## The audit's test no longer depends on the draw
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestAnAuditMutesALiarAndAllOfItOutlastsARestartAndARestore` | It failed once, with right labels said to fit nobody. In 1,500 simulated draws of its items that happens 21 times, and other mutes than the liar's 3 times, at e5761b12 and since. It now labels the first items of each shard, as many as were drawn there; no other choice was tried. It requires the drawn ones to differ. | Every assertion is kept. It no longer loads the very items that were drawn, which `test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers` does. Not yet checked by anyone else. |

@@ -33,3 +33,4 @@ These have none:
 - A wrong column against which only one of several sites speaks does not bring back the trimming.
 - With under 20 audit cases, a wrong column can still mute the first of two sound sites to fail, though [a fifth as often](CORE-32-a-reversing-liar-blamed-the-labels.md) as it did.
 - The judgement is statistical. Beside very weak clinics a sound site was muted in 6 runs of 80, against 4 with right labels.
+  And with three alike sites of AUROC 0.77 and 402 audit items, right labels of one class in four were declared wrong in 21 draws of 1,500. Nothing was tried against that.
