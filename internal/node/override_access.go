@@ -101,6 +101,14 @@ func (n *Node) dateState(next *exchange.Genesis) {
 	}
 }
 
+// dateOwnList gives a list of the node's own state that state's date, in place of that of the operator's list.
+func dateOwnList(next *exchange.Genesis, own *wire.Revocations) {
+	if !next.BackupTime.IsZero() {
+		own.Time = next.BackupTime
+		next.Apply(own)
+	}
+}
+
 // lastDateBefore passes over the acts that a fast clock has dated, by which no time would have been lost.
 func lastDateBefore(now time.Time, log []wire.AuditEntry) time.Time {
 	for _, entry := range slices.Backward(log) {
