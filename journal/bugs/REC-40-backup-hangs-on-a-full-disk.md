@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** A backup whose save has not ended after 8 s is refused as `unavailable`, and the collection goes on. The check's scripts then had that refusal after 8.0 and 8.1 s, and the erasure freed the space.
 
-**Cost.** A backup that meets a very large save, as after a huge expiry, is refused too, and the command asks again.
+**Cost.** A backup that meets a very large save, as after a huge expiry, is refused too, and the command asks again until its time is up. In an independent check, just after 600,000 uploads had expired on disks of 1 MB/s, it failed at the default timeout, and a second try worked.
 
 **Test.** `TestANodeThatCannotSaveItsStateRefusesABackup`.

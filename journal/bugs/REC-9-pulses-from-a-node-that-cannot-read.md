@@ -21,5 +21,6 @@ A request for a payload waits for the node's own disk if no peer can give it, [u
 **Backups and exports** were mended later. On real nodes, a backup waited for as long as the reads of `state/` hung, and the node refused all further backups and freed no payloads meanwhile. With `payloads/` hung, both finished from the peers' copies.
 Each step that reads now runs on another goroutine: the scan of the slots, each piece of the state, and each batch of payloads. It is left behind once sixteen looks in a row, over 8 s, have found a read that hangs. The same backup was then refused after 8.0 s.
 The 2 s of other requests were rejected, since a crowded disk has such reads now and then, and a backup to standard output cannot begin again. The cost is a goroutine for each 32 KiB of state and each 32 uploads.
+By reading, a scan that takes over 8 s is also ended by a hung read of an unrelated file, though it would have finished. That is before the first byte, so the command goes to another node.
 
 **Tests.** `TestABackupThatIsInAHungReadIsToldToAskAgain`, `TestAStreamIsGivenUpOnlyIfItsDiskStaysHung`, `TestRequestsThatAreInAHungReadOfTheStateAreToldToAskAgain`, `TestARequestThatIsInAHungReadIsServedFromAPeersCopy` and `TestAReadThatHangsOnOneFileIsTrouble`. What a slow node does has tests of its own; only the independent check ran the two together.
