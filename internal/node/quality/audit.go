@@ -149,7 +149,7 @@ func (a *audit) round(ctx context.Context, source Source, e *exchange.Exchange, 
 		failing = a.failing(e, slices.Concat(now.Misfits, before.Misfits), byClass)
 		if hasSeenAll && e.Level() >= wire.Level2 && !now.Equal(before) {
 			verdict = &now
-			failing = append(failing, a.mutedLiars(e, before, now)...)
+			failing = a.fitInReport(append(failing, a.mutedLiars(e, before, now)...))
 		}
 	})
 	return failing, verdict
@@ -444,5 +444,9 @@ func (a *audit) failing(e *exchange.Exchange, misfits []uint16, byClass []testim
 	slices.SortFunc(failing, func(x, y exchange.SiteClass) int {
 		return cmp.Compare(a.sites[x.Site].balances[x.Class], a.sites[y.Site].balances[y.Class])
 	})
+	return a.fitInReport(failing)
+}
+
+func (a *audit) fitInReport(failing []exchange.SiteClass) []exchange.SiteClass {
 	return failing[:min(len(failing), max(mutedShardsPerReport/len(a.shards), 1))]
 }

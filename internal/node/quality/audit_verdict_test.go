@@ -2,12 +2,14 @@ package quality
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func auditedTask(seed uint64) *qualitytest.Task {
@@ -240,4 +242,31 @@ func TestAChangeOfTheVerdictFreesNoCrudeLiar(t *testing.T) {
 			t.Error("the set-up is wrong: the verdict has not changed")
 		}
 	})
+}
+
+// About one draw in seventy is like this one.
+func TestAnUnluckyDrawDoesNotDiscreditRightLabels(t *testing.T) {
+	if knownbug.Expect(t, "CORE-51", "right labels are said to fit nobody") {
+		return
+	}
+	n := newNetwork(t, &qualitytest.Task{Classes: 4, Shards: 6, Items: 500, ValidationItems: 2000, Spread: 1.2})
+	n.publish("h1", n.Honest(1, 0.3))
+	n.publish("h2", n.Honest(2, 0.3))
+	n.publish("c1", n.Honest(1, 0.3))
+	draw, audit, byClass := rand.New(rand.NewPCG(69, 0)), new(wire.AuditChange), make([][]byte, n.Classes)
+	for shard := range n.Shards {
+		truth := matrix{n.Truth(shard), n.Classes}
+		for _, item := range slices.Sorted(slices.Values(draw.Perm(n.Items)[:67])) {
+			audit.Items = append(audit.Items, uint64(shard*n.Items+item))
+			for class := range byClass {
+				byClass[class] = append(byClass[class], truth.row(class)[item])
+			}
+		}
+	}
+	audit.Labels = slices.Concat(byClass...)
+	n.administer(exchange.AdminOp{Audit: audit})
+	n.wait(promised)
+	if len(n.exchange().AuditVerdict().Misfits) > 0 {
+		t.Error("right labels are said to fit nobody")
+	}
 }
