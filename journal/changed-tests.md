@@ -952,4 +952,4 @@ A test that passed at e5761b12 has not become an expected failure. In the spool'
 
 | test | change | verdict |
 | --- | --- | --- |
-| `TestAnAuditMutesALiarAndAllOfItOutlastsARestartAndARestore` | It failed once, with right labels said to fit nobody. In 1,500 simulated draws of its items that happens 21 times, and other mutes than the liar's 3 times, at e5761b12 and since. It now labels the first items of each shard, as many as were drawn there; no other choice was tried. It requires the drawn ones to differ. | Every assertion is kept. It no longer loads the very items that were drawn, which `test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers` does. Not yet checked by anyone else. |
+| `TestAnAuditMutesALiarAndAllOfItOutlastsARestartAndARestore` | It failed once, with right labels said to fit nobody. In 1,500 simulated draws of its items that happens 21 times, and other mutes than the liar's 3 times, at e5761b12 and since. It now labels the first items of each shard, as many as were drawn there; no other choice was tried. It requires the drawn ones to differ. | Every assertion is kept. It no longer loads the very items that were drawn, which `test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers` does. An independent reading finds the assertions the same, and the items fixed at 67 of each shard. It no longer meets an unlucky draw, which CORE-51's expected failure now shows. |

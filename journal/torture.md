@@ -132,10 +132,11 @@ These new seeds ran two or three at a time on five cores of a busy machine, with
 | e5761b12 | 60 from 870400000 | the limit of 3 s | 60 | 519 | 22 | 651,508 | 1.5 s |
 | e5761b12 | 24 from 11870400000 | that limit, zones and changes | 24 | 188 | 5 | 245,939 | 1.3 s |
 | e5761b12 | 40 from 20870400000 | `--max-gap 0`, changes and growth | 40 | 351 | 14 | 426,399 | 1.3 s |
+| 0fc7bdd5 | 45 from 20870500000 | the same | 45 | 337 | 12 | 503,013 | 2.8 s, in seed 20870500011 |
 
-**Seed 11000000001 fails under the race detector if it is short of cores.** Its six nodes and its clients then need about 440 s of processor time in 100 s.
-Alone on five cores it passed. Two at once on those cores both failed, with 821 and 1,424 uploads unanswered, and the clients' own process stood still for up to 7.5 s. Neither broke a rule of safety.
-We had suspected the reads of withheld lists, but they do not show in a profile of the clients. `make test` plays it with no other schedule, on ten cores.
+**Seed 11000000001 fails under the race detector if it is short of cores.** Alone on five cores it passed, and kept 4.4 of them busy for 100 s.
+Two at once on those cores both failed, with 821 and 1,424 uploads unanswered, and the clients' own process stood still for up to 7.5 s. Neither broke a rule of safety.
+We had suspected the reads of withheld lists, but they hardly show in a profile of the clients, of which three fifths is the detector's own code. It was not run without them. `make test` plays it with no other schedule, on ten cores.
 
 ## Seeds that have failed
 
