@@ -11,3 +11,5 @@ State: fixed.
 **Fix.** Only a file that loads is dated.
 
 **Test.** `test_a_file_that_is_being_copied_pushes_no_date_out`.
+
+A later check found the same while the cluster refuses the site: after 100 turns of copying, a model of generation 1 was uploaded as of 10. Both paths now ask the same question, and `test_a_file_that_is_being_copied_pushes_no_date_out` has a case for each. Its first case is unchanged.

@@ -11,6 +11,7 @@ from test_agent import SHARDS, make_clinic
 
 from lab import agents, files
 from lab.cluster import Cluster
+from logitx import Reader, SetupError
 from logitx._agent import agent, models, settings
 from logitx._agent.problems import ProblemError
 from logitx._agent.settings import ModelSettings, Preprocess
@@ -151,9 +152,13 @@ def test_an_emptied_model_and_a_lost_record_do_not_renew_its_copy(cluster: Clust
     assert "is stale" in clinic.once(ok=False)
 
 
+@pytest.mark.parametrize("is_refused", [False, True])
 def test_a_file_that_is_being_copied_pushes_no_date_out(
-    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_refused: bool
 ) -> None:
+    def refuse(*_: object) -> None:
+        raise SetupError("the token is revoked")
+
     monkeypatch.setattr("logitx._agent.trainers._DATES_KEPT", 1)
     clinic = make_clinic(cluster, tmp_path, "--generation", "1ms", "--staleness-bound", 8)
     clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "a.onnx"\ngives = "logits"')
@@ -162,6 +167,9 @@ def test_a_file_that_is_being_copied_pushes_no_date_out(
     clinic.pass_generations(12)
     whole = (tmp_path / "a.onnx").read_bytes()
     (tmp_path / "a.onnx").write_bytes(whole[:100])
-    assert not agent.run_once(settings.load(tmp_path / "site.toml"))
+    with monkeypatch.context() as patch:
+        if is_refused:
+            patch.setattr(Reader, "_describe", refuse)
+        assert not agent.run_once(settings.load(tmp_path / "site.toml"))
     (tmp_path / "a.onnx").write_bytes(whole)
     assert "is stale" in clinic.once(ok=False)
