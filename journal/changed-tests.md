@@ -925,6 +925,7 @@ A reading by someone who did not make these changes found the same limits and as
 | `test_a_site_that_reads_image_files` | Item 19 is item 18 in 16 bits, and must get the same labels. | Stricter. The other assertions stay. |
 | `test_site` and `test_a_private_site_reads_its_records_once` | A shard is appended with the class. | Stricter. |
 | the new tests of SITE-131, SITE-136 and SITE-138 | Four cases became expected failures, when their fixes were undone or narrowed. | The assertions are the same, and each is a known issue. |
+| `test_a_file_that_is_being_copied_pushes_no_date_out` | It has a second case, in which the site is refused. | The first is unchanged. |
 | `test_the_datasets_of_release_0_2_are_kept_for_their_own_exchange` | It has a third case, with a full disk at first. | The two others are unchanged. |
 
 ## Blind hospitals in a class with few validation cases
