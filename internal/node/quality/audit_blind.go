@@ -21,35 +21,40 @@ const (
 // A peer is a scored site that answers a class.
 type peer struct {
 	opinion
-	site  int
-	items uint64
+	site int
+	// showsSkill is by the few validation cases.
+	showsSkill bool
 	// fails is of its balance now. hasFailed says that a mute has taken that away.
 	fails, hasFailed bool
 }
 
-// lookBlind gives the sites that fail in a class which is not fitted, and whose models agree with no other.
-// Seconded says that a site fails whose model agrees with one that has failed before.
-func (a *audit) lookBlind(e *exchange.Exchange, class int) (blind []int, seconded bool) {
-	peers := a.peersIn(e, class)
+// lookBlind gives the sites that fail in a class which is not fitted, and look blind. OnlyBlind says
+// that some look blind, and that all do which have failed before.
+func (a *audit) lookBlind(e *exchange.Exchange, class int) (blind []int, onlyBlind bool) {
+	peers, failedBefore := a.peersIn(e, class)
+	// Sound models with unrelated errors do not agree on so few cases, so it means nothing unless those that pass do.
+	passing := slices.DeleteFunc(slices.Clone(peers), func(p peer) bool { return p.fails || p.hasFailed })
+	if !twoAgree(passing) {
+		return nil, false
+	}
+	blindBefore := 0
 	for _, p := range peers {
 		others := slices.DeleteFunc(slices.Clone(peers), func(o peer) bool { return o.site == p.site || len(o.values) != len(p.values) })
-		if !p.fails {
-			continue
-		}
-		if slices.ContainsFunc(others, p.agreesWith) {
-			seconded = seconded || slices.ContainsFunc(others, func(o peer) bool { return o.hasFailed && p.agreesWith(o) })
-			continue
-		}
-		// The only large site may be the only one that knows the class, unless others show that they do.
-		others = slices.DeleteFunc(others, func(o peer) bool { return !p.mayAsk(o.opinion) })
-		if slices.ContainsFunc(others, func(o peer) bool { return 2*o.items >= p.items }) || twoAgree(others) {
+		switch {
+		case !p.fails && !p.hasFailed, p.showsSkill, slices.ContainsFunc(others, p.agreesWith):
+		case !slices.ContainsFunc(others, func(o peer) bool { return p.mayAsk(o.opinion) }):
+		case p.fails:
 			blind = append(blind, p.site)
+		default:
+			blindBefore++
 		}
 	}
-	return blind, seconded
+	return blind, len(blind)+blindBefore > 0 && blindBefore == failedBefore
 }
 
-func (p peer) agreesWith(o peer) bool { return p.opinion.agreesWith(o.opinion) }
+func (p peer) agreesWith(o peer) bool {
+	return len(p.values) == len(o.values) && p.opinion.agreesWith(o.opinion)
+}
 
 func twoAgree(peers []peer) bool {
 	for i, p := range peers {
@@ -61,7 +66,7 @@ func twoAgree(peers []peer) bool {
 }
 
 // peersIn is empty unless a site fails. It has all that fail or have failed, and then hospitals and the largest clinics.
-func (a *audit) peersIn(e *exchange.Exchange, class int) (peers []peer) {
+func (a *audit) peersIn(e *exchange.Exchange, class int) (peers []peer, failedBefore int) {
 	fails := func(id int) bool { return a.sites[id].unshifted(class) <= scoring.FailingBalance }
 	hasFailed := func(id int) bool {
 		return a.sites[id].balances[class] == 0 && a.sites[id].counted > 0 &&
@@ -69,6 +74,9 @@ func (a *audit) peersIn(e *exchange.Exchange, class int) (peers []peer) {
 	}
 	var failed, others []int
 	for id := range a.sites {
+		if hasFailed(id) {
+			failedBefore++
+		}
 		if fails(id) || hasFailed(id) {
 			failed = append(failed, id)
 		} else {
@@ -76,7 +84,7 @@ func (a *audit) peersIn(e *exchange.Exchange, class int) (peers []peer) {
 		}
 	}
 	if !slices.ContainsFunc(failed, fails) || len(failed) > mostFailuresCompared {
-		return nil
+		return nil, 0
 	}
 	size := func(id int) uint64 {
 		if e.Sites[id].Kind == wire.Hospital {
@@ -85,6 +93,8 @@ func (a *audit) peersIn(e *exchange.Exchange, class int) (peers []peer) {
 		return a.sites[id].items
 	}
 	slices.SortStableFunc(others, func(x, y int) int { return cmp.Compare(size(y), size(x)) })
+	labels := matrix{e.Validation.Labels, a.shape.Classes}.row(class)
+	validation := associationOf(labels, labels)
 	for _, id := range slices.Concat(failed, others) {
 		if len(peers) == len(failed)+mostCompared {
 			break
@@ -92,9 +102,10 @@ func (a *audit) peersIn(e *exchange.Exchange, class int) (peers []peer) {
 		for _, card := range e.AppendScorecards(nil, exchange.Stretch{From: id, To: id + 1}) {
 			values := matrix{card.Predictions.Values, a.shape.Classes}.row(class)
 			if card.Predictions.Positives[class] != 0 && len(values) >= itemsToAgreeOn {
-				peers = append(peers, peer{opinionOf(values), id, a.sites[id].items, fails(id), hasFailed(id)})
+				showsSkill := errorsOf(card.Predictions.AUROCs[class], validation.cases, validation.items) >= failedBelowErrors
+				peers = append(peers, peer{opinionOf(values), id, showsSkill, fails(id), hasFailed(id)})
 			}
 		}
 	}
-	return peers
+	return peers, failedBefore
 }

@@ -40,7 +40,7 @@ type testimony struct {
 	crude int
 	// These are as in audit.lookBlind. The failures of those sites are left out.
 	lookBlind []int
-	seconded  bool
+	onlyBlind bool
 }
 
 // add takes the balances in order of site. Unearned is the part of one that takes no knowledge of any item.
@@ -111,7 +111,7 @@ func (a *audit) hear(e *exchange.Exchange) (all testimony, byClass []testimony) 
 	for class, scale := range a.scales {
 		constants[class] = a.gainOfAConstant(scale)
 		if !scale.Fitted && scale.Labelled > 0 {
-			byClass[class].lookBlind, byClass[class].seconded = a.lookBlind(e, class)
+			byClass[class].lookBlind, byClass[class].onlyBlind = a.lookBlind(e, class)
 		}
 	}
 	for id, site := range a.sites {
@@ -179,7 +179,7 @@ func (a *audit) columnIsWrong(e *exchange.Exchange, class int, stood bool, byCla
 		return false
 	case t.failingSites > 1:
 		return true
-	case !a.scales[class].Fitted && t.witnesses > 0 && !t.seconded && (len(t.lookBlind) > 0 || e.HasAuditMutes(uint16(class))):
+	case t.onlyBlind && t.witnesses > 0:
 		return false // or one liar could end the mutes of the blind
 	case (stood || e.HasAuditMutes(uint16(class))) && !t.hasLikeWitness() && t.best < nat: // a mute has taken the first failure away
 		return true

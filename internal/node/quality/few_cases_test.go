@@ -145,10 +145,6 @@ func TestOneBlindHospitalDoesNotHaveTheSoundOnesMutedInTurnByAWrongColumn(t *tes
 func TestAWrongColumnWithFewValidationCasesDoesNotMuteALoneExpert(t *testing.T) {
 	for peer, shards := range map[string]int{"clinic": 1, "hospital": 20} {
 		t.Run("beside a blind "+peer, func(t *testing.T) {
-			// Two hospitals that fail and do not agree are what right labels give if both are blind.
-			if peer == "hospital" && knownbug.Expect(t, "L-13", "the only site that knows the class is muted") {
-				return
-			}
 			n, audit := fewCasesNetwork(t, 0)
 			blind := n.goingBy(1, 1, 0)
 			n.score(peer, blind)
@@ -159,6 +155,39 @@ func TestAWrongColumnWithFewValidationCasesDoesNotMuteALoneExpert(t *testing.T) 
 			if len(n.exchange().SiteStatus(n.site("h-expert").ID).Mutes) > 0 {
 				t.Error("the only site that knows the class is muted")
 			}
+		})
+	}
+}
+
+func TestAWrongColumnWithFewValidationCasesMutesNoSoundHospitalsWhoseErrorsAreUnrelated(t *testing.T) {
+	n, audit := fewCasesNetwork(t, 0)
+	n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+	for i := range uint64(5) {
+		n.publish(fmt.Sprint("h", i), n.goingBy(i, 1+i, 2.5))
+		n.wait(time.Second)
+	}
+	n.wantMuted()
+	n.wantProtected(false, true, true)
+}
+
+func TestAWrongColumnWithFewValidationCasesDoesNotMuteUnscoredHospitalsInTurn(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			if (seed == 12 || seed == 21) && knownbug.Expect(t, "L-13", "are muted, want []") {
+				return
+			}
+			n, audit := fewCasesNetwork(t, seed)
+			n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+			for i := range 3 {
+				n.revisions[fmt.Sprint("c", i)]++
+				n.upload(fmt.Sprint("c", i), n.goingBy(uint64(100+i), 0, 1.5), i, i+1)
+			}
+			for i := range uint64(5) {
+				sound := n.goingBy(i, 0, 1.5)
+				n.inherit(fmt.Sprint("h", i), n.InFirstClass(qualitytest.Mapped(sound, func(logit float64) float64 { return 2*logit + 4 }), sound))
+				n.wait(time.Second)
+			}
+			n.wantMuted()
 		})
 	}
 }
