@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** That rule is part of level 2, so the leader names the liar again in the report that has the verdict. It knows a liar by its own last finding, or by a mute that began under such a verdict.
 
-**Cost.** That counts as a further failure, so the mute is about four times as long. A first verdict under a new leader, or on changed labels, still frees a liar until its next upload has been read.
+**Cost.** That counts as a further failure, so the mute is about four times as long. A first verdict under a new leader, or on changed labels, still frees a liar until its next upload has been read. So does a report that has no room for all liars: with 2,000 shards it holds 16 mutes.
 
 **Test.** `TestAChangeOfTheVerdictFreesNoCrudeLiar`.

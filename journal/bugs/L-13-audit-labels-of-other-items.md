@@ -19,7 +19,7 @@ The only teacher of a class is not muted if it uploads sound values of other ite
 
 **What remains.** Three cases have an expected failure:
 
-- With under 5 validation cases, a lone expert beside large blind sites is taken for one of them. That is the cost of the fix of [L-61](L-61-blind-hospitals-discredit-right-labels.md). `TestAWrongColumnWithFewValidationCasesDoesNotMuteALoneExpert`.
+- With under 5 validation cases, a wrong column muted five unscored hospitals in turn in 2 runs of 24. Those two seeds of `TestAWrongColumnWithFewValidationCasesDoesNotMuteUnscoredHospitalsInTurn` fail at e5761b12 too. Nothing was tried.
 - Before the first upload, `protected` in quality's JSON goes by the number of labels alone. Only `audit_awaits_uploads` says that they are untested. `TestNoClassIsCalledProtectedBeforeAnyUpload`.
   It would be easy to change, and was left on purpose. The guide and the API of release 0.2 say that the number decides, so a script that checks the field after `audit load` would break. Until the first upload there is no label that it could harm.
 - A column whose 0 and 1 are swapped mutes a lone site. That gives the same bytes as a lone site that reverses its values, which must be muted.
@@ -32,5 +32,4 @@ These have none:
   We tried waiting until every class is borne out. That gave none, but right labels of 14 classes then ended the trimming in no run of 30, in place of 27. A doubt for single classes needs a new field in the verdict.
 - A wrong column against which only one of several sites speaks does not bring back the trimming.
 - With under 20 audit cases, a wrong column can still mute the first of two sound sites to fail, though [a fifth as often](CORE-32-a-reversing-liar-blamed-the-labels.md) as it did.
-- The judgement is statistical. Beside very weak clinics a sound site was muted in 6 runs of 80, against 4 with right labels.
-  And with three alike sites of AUROC 0.77 and 402 audit items, right labels of one class in four were declared wrong in 21 draws of 1,500. Nothing was tried against that.
+- The judgement is statistical. Beside very weak clinics a sound site was muted in 6 runs of 80, against 4 with right labels. Right labels can also be [declared wrong](CORE-51-an-unlucky-draw.md).

@@ -9,7 +9,7 @@ The class's AUROC was 0.615, and 0.399 under one hospital's crude lie. Release 0
 
 **Cause.** The losses of blind models do not count against the labels, but with so few cases no score shows that a model is blind. No clinic has enough audit cases to bear the labels out alone. And the audit muted nobody in a class whose labels fit nobody.
 
-**Fix.** Models that know a class agree with each other, and it takes no labels to see that. So in a class that is not fitted, the failure of a model that agrees with no other says nothing of the labels, and it is muted.
+**Fix.** Models that know a class agree with each other, and it takes no labels to see that. So in a class that is not fitted, while two sites that pass agree, the failure of a model that agrees with no other and shows no skill says nothing of the labels, and it is muted.
 Once that has happened, one further failure carries no verdict while another site passes; otherwise one liar could end those mutes. Only the leader's judgement has changed, and no replicated rule.
 Under any verdict, the audit also mutes a scored site that loses more than wrong labels can cost, if its values are spread more widely than its own validation predictions.
 
@@ -19,9 +19,9 @@ On real nodes the case now gives 0.699 with no liar, and at worst 0.699 under a 
 
 | case | what is counted | before | no failure counts | agreement alone | and no single failure beside a witness | **chosen** |
 | --- | --- | --- | --- | --- | --- | --- |
-| right; 8 blind hospitals, 12 sound clinics | wrong verdicts | 50 | 0 | 15 | 1 | 1 |
-| right; 8 blind hospitals, 1 sound clinic | the same | 57 | 0 | 30 | 1 | 1 |
-| right; 8 blind hospitals that agree, 12 clinics | the same | 52 | 0 | 52 | 44 | 51 |
+| right; 8 blind hospitals, 12 sound clinics | wrong verdicts | 50 | 0 | 15 | 1 | 3 |
+| right; 8 blind hospitals, 1 sound clinic | the same | 57 | 0 | 30 | 1 | 35 |
+| right; 8 blind hospitals that agree, 12 clinics | the same | 52 | 0 | 52 | 44 | 52 |
 | right; 4 overconfident hospitals | the same | 51 | 0 | 51 | 48 | 51 |
 | the same | runs with a sound site muted | 3 | 32 | 3 | 6 | 3 |
 | a row off; 8 sound hospitals | the same | 0 | 33 | 0 | 8 | 0 |
@@ -29,16 +29,16 @@ On real nodes the case now gives 0.699 with no liar, and at worst 0.699 under a 
 | a row off; 1 sound hospital | the same | 0 | 42 | 0 | 0 | 0 |
 | a row off; 2 sound hospitals, 12 blind clinics | the same | 1 | 35 | 1 | 22 | 1 |
 | a row off; 1 sound hospital, 4 blind clinics | the same | 1 | 23 | 23 | 23 | 1 |
-| a row off; 1 sound hospital, 7 blind ones | the same | 0 | 19 | 19 | 19 | 5 |
+| a row off; 1 sound hospital, 7 blind ones | the same | 0 | 19 | 19 | 19 | 0 |
 
-To count no failure is what release 0.2 does, and would bring back [L-13](L-13-audit-labels-of-other-items.md). The chosen form also believes the only large site, unless two others agree with each other.
+To count no failure is what release 0.2 does, and would bring back [L-13](L-13-audit-labels-of-other-items.md). A form that did not need two others to agree had 1 in the second row, but muted sound sites.
 Comparing the uploads in place of the predictions did about as well, and reads every shard for each failing site.
 
-Its first form had two faults: [REC-50](REC-50-blind-clinics-hide-a-wrong-column.md) and [REC-51](REC-51-muted-in-turn-beside-a-blind-hospital.md).
+Its first forms had four faults: [REC-50](REC-50-blind-clinics-hide-a-wrong-column.md), [REC-51](REC-51-muted-in-turn-beside-a-blind-hospital.md), [REC-60](REC-60-unscored-hospitals-muted-in-turn.md) and [REC-61](REC-61-unrelated-errors-looked-blind.md).
 
-**Cost.** A wrong column of such a class is not found if only one site knows the class, and other large ones are blind: it was in 60 runs of 60, and now is in none. Beside blind clinics it is found in 38 runs in place of 40, and in 21 in place of 54 in a commoner class with 180 validation items.
+**Cost.** By our reading, a wrong column of such a class can mute sound sites that agree with nobody, if two blind ones that pass agree with each other. The runs above with a wrong column end as they did before.
 
-**What stays open.** Failing models that agree still carry the verdict. Blind ones give the very bytes of sound ones on a wrong column, unless some other site has the cases to bear the labels out.
+**What stays open.** If only one site knows the class, blind ones still carry the verdict. Failing models that agree still carry the verdict. Blind ones give the very bytes of sound ones on a wrong column, unless some other site has the cases to bear the labels out.
 Overconfident ones could be told by their values, which go with the labels. But they would then be muted in turn, as in 32 runs of 60 above.
 
 **Test.** Those of `few_cases_test.go`, `TestAVerdictAgainstTheLabelsSheltersNoCrudeLiar`, and the expected failure `TestBlindHospitalsThatAgreeDoNotDiscreditRightLabelsOfAClassWithFewValidationCases`.

@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** After a blind site's failure, one further failure carried no verdict. Each mute took that failure away, so there were never two: [CORE-13](CORE-13-muted-in-turn.md) again.
 
-**Fix.** A failure counts again if its model agrees with one that has failed before. All 16 runs now end with the verdict, and with no mute.
+**Fix.** A failure counts again once a site has failed that does not look blind. All 16 runs now end with the verdict, and with no mute.
 
 **Cost.** The first sound hospital can still be muted until the second fails. Its uploads then abstain from the class until it uploads again.
 
