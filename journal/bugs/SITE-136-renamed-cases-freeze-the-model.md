@@ -17,6 +17,7 @@ State: partly fixed.
 | To know a case by its content | Not built. It would miss a conversion, which is the usual reason for new names. |
 
 **Cost.** A site that really replaces nearly all its cases, by about as many, is judged by the recorded loss too. If the new ones are easier, a worse model can pass.
+An independent check saw that in 6 draws of 6, where it had been 3 without the fix, and a class lost 0.06 of AUROC. The fix stays, since the first bug cost 0.15, lasted, and made `status` lie. `test_a_kept_head_is_tested_again_on_as_many_other_patients` is expected to fail.
 
 **Test.** `test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names` and `test_a_kept_head_is_tested_again_on_other_patients`.
 

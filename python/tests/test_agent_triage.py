@@ -177,6 +177,13 @@ def test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones(
     assert ("cannot be tested again" in printed) == is_divided_afresh, "it is tested on its own cases"
 
 
+@known_bug("SITE-136: a whole table of new cases looks like a renamed one", symptom="it is not tested again")
+def test_a_kept_head_is_tested_again_on_as_many_other_patients(tmp_path: Path) -> None:
+    listed = [cases.Case(tmp_path / f"{n}.png", (), (1,), held_out=n % 4 == 0) for n in range(80)]
+    saw = {keeper.case_name(case.path, tmp_path) for case in listed[:40] if not case.held_out}
+    assert not keeper._may_have_seen_held_out(saw, listed[40:], tmp_path), "it is not tested again"
+
+
 def test_init_can_be_repeated_after_a_full_disk(cluster: Cluster, tmp_path: Path) -> None:
     write_cases(tmp_path)
     clinic = make_learner(cluster, tmp_path)
