@@ -36,7 +36,8 @@ Comparing the uploads in place of the predictions did about as well, and reads e
 
 Its first forms had four faults: [REC-50](REC-50-blind-clinics-hide-a-wrong-column.md), [REC-51](REC-51-muted-in-turn-beside-a-blind-hospital.md), [REC-60](REC-60-unscored-hospitals-muted-in-turn.md) and [REC-61](REC-61-unrelated-errors-looked-blind.md).
 
-**Cost.** By our reading, a wrong column of such a class can mute sound sites that agree with nobody, if two blind ones that pass agree with each other. The runs above with a wrong column end as they did before.
+**Cost.** Beside clinics that agree, a wrong column of such a class can now be missed. An independent check ran 12 seeds of each case, which e5761b12 found in all, with no mute.
+With one validation case and hospitals whose errors are unrelated, it was called protected in 12, and sound ones were muted in 2. With a blind hospital before the only sound one, that was 9 and 3, and the AUROC fell to 0.49. No test shows these. The runs above with a wrong column end as they did before.
 
 **What stays open.** If only one site knows the class, blind ones still carry the verdict. Failing models that agree still carry the verdict. Blind ones give the very bytes of sound ones on a wrong column, unless some other site has the cases to bear the labels out.
 Overconfident ones could be told by their values, which go with the labels. But they would then be muted in turn, as in 32 runs of 60 above.
