@@ -947,7 +947,7 @@ A test that passed at e5761b12 has not become an expected failure. In the spool'
 
 | test | change | why it is as strict |
 | --- | --- | --- |
-| the harness of `internal/node` | `administer` repeats a request that gets `no_quorum`, under the same number. The leader is looked for again after the set-up (TEST-44). | Any other refusal still fails at once, and that one after a minute. It only sets scenes, and uploads and reads are not repeated. |
+| the harness of `internal/node` | `administer` repeats a request that gets `no_quorum`, under the same number. The leader is looked for again after the set-up (TEST-44). | Any other refusal still fails at once, and that one after a minute. It only sets scenes, and uploads and reads are not repeated. Someone else has read it, and agrees. |
 
 ## The audit's test no longer depends on the draw
 
