@@ -127,6 +127,6 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 
 - Speed: [the bottlenecks in turn](bottlenecks.md), [earlier benchmarks](earlier-benchmarks.md), [separate machines](separate-machines.md), [Flower and FLARE](peers.md), and [the seeds that stalled](stall-runs.md).
 - Learning: [the study](learning-study.md), [real models](real-predictions.md), and [attacks](attacks.md).
-- Independent checks: [the promises](promise-list.md), and then [the first checks](independent-check.md), [the fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md) and [ninth](ninth-check.md).
+- Independent checks: [the promises](promise-list.md), and then [the first checks](independent-check.md), [the fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md) and [tenth](tenth-check.md).
 - Independent readings: of [the ledger](reading-ledger.md), [the payloads](reading-payloads.md) and [the consensus](reading-consensus.md).
 - Records: [every bug](bugs/README.md), [the tests that were changed](changed-tests.md), [the new tests on the old code](tests-on-the-old-code.md), and [what became of each admitted gap](inventory.md).
