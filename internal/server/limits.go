@@ -23,8 +23,10 @@ func listen(address string, limits guard.Limits, log *slog.Logger, wrap func(net
 	if err != nil {
 		return nil, err
 	}
-	if err := guard.LimitUnsent(listener.(*net.TCPListener), unsentBytes); err != nil {
-		log.Info("the kernel will buffer more for callers that do not read", "address", address, "error", err)
+	if tcp, ok := listener.(*net.TCPListener); ok { // a test in virtual time has no kernel under its port
+		if err := guard.LimitUnsent(tcp, unsentBytes); err != nil {
+			log.Info("the kernel will buffer more for callers that do not read", "address", address, "error", err)
+		}
 	}
 	return guard.Limit(wrap(listener), limits), nil
 }

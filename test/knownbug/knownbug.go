@@ -4,14 +4,13 @@
 package knownbug
 
 import (
-	"flag"
 	"fmt"
 	"os"
-	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lanternway/logitx/test/rerun"
 )
 
 // bodyVariable tells a process to run the bodies of marked tests itself. Set it by hand to see the failure.
@@ -41,59 +40,38 @@ func judge(t *testing.T, bug string, symptoms []string, mayPass bool) bool {
 		return false
 	}
 	r := runBody(t, t.Name())
-	if complaint := r.objection(symptoms, mayPass); complaint != "" {
-		t.Fatalf("this test shows the open bug %s, but %s\n%s", bug, complaint, r.output)
+	if complaint := objection(r, symptoms, mayPass); complaint != "" {
+		t.Fatalf("this test shows the open bug %s, but %s\n%s", bug, complaint, r.Output)
 	}
-	if r.exitCode != 0 {
+	if r.ExitCode != 0 {
 		t.Logf("failed as expected, for the open bug %s", bug)
-	} else if r.verdicts[t.Name()] == "SKIP" {
-		t.Skip(r.output) // this machine cannot stage the bug
+	} else if r.Verdicts[t.Name()] == "SKIP" {
+		t.Skip(r.Output) // this machine cannot stage the bug
 	}
-	for _, m := range r.messages {
-		firstLine, _, _ := strings.Cut(m.text, "\n")
+	for _, text := range r.Said() {
+		firstLine, _, _ := strings.Cut(text, "\n")
 		t.Logf("%.300s", firstLine)
 	}
 	return true
 }
 
-func runBody(t *testing.T, test string) report {
-	names := strings.Split(test, "/")
-	for i, name := range names {
-		names[i] = "^" + regexp.QuoteMeta(name) + "$"
-	}
-	body := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.fullpath", "-test.run="+strings.Join(names, "/"),
-		fmt.Sprint("-test.short=", testing.Short()), fmt.Sprint("-test.timeout=", flag.Lookup("test.timeout").Value))
-	body.Env = append(os.Environ(), bodyVariable+"=1")
-	output, err := body.CombinedOutput()
-	if body.ProcessState == nil {
-		t.Fatal(err)
-	}
-	return parse(test, string(output), body.ProcessState.ExitCode())
+func runBody(t *testing.T, test string) rerun.Report {
+	return rerun.RunNamed(t, test, os.Args[0], bodyVariable+"=1")
 }
 
 // objection says what is unexpected about how a marked test's body ended, or nothing.
-func (r report) objection(symptoms []string, mayPass bool) string {
-	const testsFailed = 1 // a panic or a timeout has another exit code
-	verdict := r.verdicts[r.test]
-	switch {
-	case strings.Contains(r.output, "WARNING: DATA RACE"):
-		return "it met a data race"
-	case verdict == "":
-		return "it did not run to its end"
-	case r.exitCode != 0 && (r.exitCode != testsFailed || verdict != "FAIL"):
-		return fmt.Sprint("its process ended with the code ", r.exitCode)
-	case verdict == "PASS" && !mayPass:
+func objection(r rerun.Report, symptoms []string, mayPass bool) string {
+	if breakdown := r.Breakdown(); breakdown != "" {
+		return breakdown
+	}
+	if r.Verdicts[r.Test] == "PASS" && !mayPass {
 		return "it passed. If the bug is fixed, remove the mark here and the entry in the known issues"
 	}
-	for test, verdict := range r.verdicts {
+	for test, verdict := range r.Verdicts {
 		if verdict != "FAIL" {
 			continue
 		}
-		failures := r.failuresOf(test)
-		if len(failures) == 0 && !r.failedBelow(test) {
-			return test + " failed without saying why"
-		}
-		for _, failure := range failures {
+		for _, failure := range r.FailuresOf(test) {
 			if !slices.ContainsFunc(symptoms, func(symptom string) bool { return strings.Contains(failure, symptom) }) {
 				return fmt.Sprintf("%s has a failure that says none of %q: %s", test, symptoms, failure)
 			}

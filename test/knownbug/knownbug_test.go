@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"github.com/lanternway/logitx/test/rerun"
 )
 
 func TestAMarkedTestPassesWhileItsBodyFails(t *testing.T) {
@@ -77,12 +79,12 @@ func TestOnlyTheExpectedFailureIsAccepted(t *testing.T) {
 				return
 			}
 			r := runBody(t, t.Name())
-			if complaint := r.objection([]string{"the symptom"}, c.mayPass); (complaint == "") != c.accepted {
-				t.Errorf("the objection is %q, to:\n%s", complaint, r.output)
+			if complaint := objection(r, []string{"the symptom"}, c.mayPass); (complaint == "") != c.accepted {
+				t.Errorf("the objection is %q, to:\n%s", complaint, r.Output)
 			}
 		})
 	}
-	if runBody(t, "TestThatIsNotThere").objection([]string{"the symptom"}, true) == "" {
+	if objection(runBody(t, "TestThatIsNotThere"), []string{"the symptom"}, true) == "" {
 		t.Error("a test that did not run was accepted")
 	}
 }
@@ -101,9 +103,9 @@ a line of the program's own
 === NAME  T/a
         a ends
 `
-	r := parse("T", output, 1)
+	r := rerun.Parse("T", output, 1)
 	for test, want := range map[string]string{"T/a": "a begins\na goes on\na ends", "T/b": "b begins\nb ends"} {
-		if got := r.failuresOf(test); !slices.Equal(got, []string{want}) {
+		if got := r.FailuresOf(test); !slices.Equal(got, []string{want}) {
 			t.Errorf("%s has said %q", test, got)
 		}
 	}
@@ -116,7 +118,7 @@ func TestAnIndentedVerdictIsNoPartOfTheLastMessage(t *testing.T) {
     --- FAIL: T/a (0.00s)
         --- FAIL: T/a/b (0.00s)
 `
-	if complaint := parse("T", output, 1).objection([]string{"the symptom"}, false); complaint != "" {
+	if complaint := objection(rerun.Parse("T", output, 1), []string{"the symptom"}, false); complaint != "" {
 		t.Error(complaint)
 	}
 }

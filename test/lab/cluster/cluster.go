@@ -2,6 +2,8 @@
 //
 // Each node is the running executable again, entered through RunIfNode. That is the only way to the fault hooks:
 // the server knows nothing of them but server.Env, and "logitx serve" leaves that empty.
+//
+// Inside virtual.Test, each node is a virtual.Process instead. The cluster is used in the same way, and has the same faults.
 package cluster
 
 import (
@@ -25,6 +27,7 @@ import (
 	"github.com/lanternway/logitx/internal/server"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/link"
+	"github.com/lanternway/logitx/test/lab/virtual"
 )
 
 // startTimeout is generous, since a test machine may be very busy.
@@ -140,7 +143,9 @@ func (c *Cluster) makeDirs() error {
 	if c.memoryDir, err = os.MkdirTemp("/dev/shm", "logitx-lab-"); err != nil {
 		c.memoryDir = c.dir
 	}
-	c.switches, err = mapSwitches(c.switchesFile())
+	if c.switches, err = mapSwitches(c.switchesFile()); err == nil && virtual.Active() {
+		c.switches.giveSyncsTheirTime()
+	}
 	return err
 }
 

@@ -73,7 +73,7 @@ func TestTheServerCannotReachTheLab(t *testing.T) {
 
 func TestNoPlanMeansNoHooks(t *testing.T) {
 	plan := []Fault{{Do: Kill}, {Do: Pause}, {Do: Wipe}}
-	env := launch{hooks: hooksFor(Options{Plan: plan})}.env(&config.Node{Name: "node1"}, new(switches))
+	env := launch{hooks: hooksFor(Options{Plan: plan})}.env(&config.Node{Name: "node1"}, new(switches), os.Stderr)
 	if env.FS != vfs.Default || env.Dial != nil || env.WallClock != nil {
 		t.Errorf("a node would run in %+v", env)
 	}
@@ -112,7 +112,7 @@ func TestCrashesAreNoticedAndUsageOutlivesThem(t *testing.T) {
 		t.Errorf("a kill counted as a crash: %v", crashes)
 	}
 
-	ensure(c.nodes[0].process.Kill())
+	ensure(c.nodes[0].process.Signal(os.Kill))
 	eventually(t, "the crash", func() bool { return len(c.Crashes()) == 1 })
 	if err := c.WaitHealthy(patient(t)); err == nil || !strings.Contains(err.Error(), "killed") {
 		t.Errorf("waiting for a crashed node: %v", err)
@@ -145,7 +145,7 @@ func TestOverlappingFaultsHoldUntilTheLastEnds(t *testing.T) {
 		t.Error("the witness outlived a power cut")
 	}
 	ensure(wipe.End())
-	eventually(t, "the new process to be paused", func() bool { return procFields(c.nodes[1].process.Pid, "stat", ") ")[0] == "T" })
+	eventually(t, "the new process to be paused", func() bool { return procFields(c.nodes[1].process.(realProcess).Pid, "stat", ") ")[0] == "T" })
 	ensure(pause.End())
 	ensure(c.WaitHealthy(patient(t)))
 }

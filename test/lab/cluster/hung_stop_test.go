@@ -22,12 +22,12 @@ func TestANodeWhoseDiskHangsEndsWhenAskedToStop(t *testing.T) {
 	defer n.mu.Unlock()
 	n.process.Signal(server.GoingDownSignal)
 	select {
-	case <-n.process.Done:
+	case <-n.process.done():
 	case <-time.After(2 * time.Minute):
 		t.Fatal("the node is still running")
 	}
 	if words := n.logEnd(); !n.process.Failed() || !strings.Contains(words, "has not finished") {
-		t.Errorf("the node ended with %v, and said:\n%s", n.process.Err, words)
+		t.Errorf("the node ended with %v, and said:\n%s", n.process.exitError(), words)
 	}
 	n.process = nil // or its status would be taken for a crash
 }

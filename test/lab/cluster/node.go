@@ -1,18 +1,15 @@
 package cluster
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/server"
+	"github.com/lanternway/logitx/test/lab/virtual"
 )
 
 // A node is one machine, through all the processes that it runs. Faults overlap, so it counts the reasons to be
@@ -29,7 +26,7 @@ type node struct {
 	downs, pauses int
 	// starved counts the Starve faults whose allowance the process has used up for now.
 	starved int
-	process *local.Process
+	process process
 	// ended is what the earlier processes used.
 	ended Usage
 }
@@ -74,13 +71,9 @@ func (n *node) stopOrContinue() {
 	}
 }
 
-func (n *node) start() error {
+func (n *node) start() (err error) {
 	c := n.cluster
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	argument, err := json.Marshal(launch{
+	l := launch{
 		hooks: c.hooks, ConfigFile: n.configFile(), SwitchesFile: c.switchesFile(), UndoDir: n.undoDir(),
 		ProfileDir: c.options.ProfileDir, SkipSyncsIn: c.options.SkipSyncsIn, KeepLogBytes: c.options.KeepLogBytes,
 		SnapshotArchiveBytes: c.options.SnapshotArchiveBytes,
@@ -89,22 +82,15 @@ func (n *node) start() error {
 		SegmentBytes:         c.options.SegmentBytes, MarkerPlace: c.markerPlace(),
 		Link: c.options.Link, Seed: c.options.Seed, DiskBytesPerS: c.options.DiskBytesPerS, DiskBytes: c.options.DiskBytes,
 		DiskOperationsPerS: c.options.DiskOperationsPerS, CacheBytes: c.options.CacheBytes,
-	})
-	if err != nil {
-		return err
-	}
-	// A node that comes back is the same program, even if the file has been built anew meanwhile.
-	cmd := exec.Command("/proc/self/exe", nodeCommand, string(argument))
-	cmd.Args[0] = executable
-	// A node is usually killed, and so would never report its races in its exit status.
-	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1")
-	if os.Getenv("GOMAXPROCS") == "" {
-		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", c.options.coresPerNode()))
 	}
 	n.note("starting")
 	trouble := &c.switches.trouble[n.number]
 	trouble.SyncFailed.Store(false)
-	if n.process, err = local.Start(cmd, n.logFile()); err != nil {
+	start := startReal
+	if virtual.Active() {
+		start = startVirtual
+	}
+	if n.process, err = start(n, l); err != nil {
 		return err
 	}
 	go func(done <-chan struct{}) {
@@ -117,7 +103,7 @@ func (n *node) start() error {
 		if overdue {
 			_ = n.change(func() {}) // a node that fails to start is never healthy, which is noticed
 		}
-	}(n.process.Done)
+	}(n.process.done())
 	return nil
 }
 
@@ -126,18 +112,18 @@ func (n *node) mayStop() bool { return n.cluster.switches.trouble[n.number].Sync
 
 // reap notices a process that has ended by itself.
 func (n *node) reap() {
-	if n.process == nil || !n.process.Ended() {
+	if n.process == nil || !hasEnded(n.process) {
 		return
 	}
 	if !n.mayStop() {
 		n.crashed()
 	}
-	n.ended.add(finalUsage(n.process.State))
+	n.ended.add(n.process.usage())
 	n.process = nil
 }
 
 func (n *node) crashed() {
-	crash := Crash{n.number, time.Now(), fmt.Sprintf("%s ended (%v):\n%s", n.address.Name, n.process.Err, n.logEnd())}
+	crash := Crash{n.number, time.Now(), fmt.Sprintf("%s ended (%v):\n%s", n.address.Name, n.process.exitError(), n.logEnd())}
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()
 	n.cluster.crashes = append(n.cluster.crashes, crash)
@@ -147,16 +133,16 @@ func (n *node) stop(signal syscall.Signal) {
 	if n.process == nil {
 		return
 	}
-	n.ended.add(Usage{PeakRSSBytes: liveUsage(n.process.Pid).PeakRSSBytes})
+	n.ended.add(Usage{PeakRSSBytes: n.process.usage().PeakRSSBytes})
 	n.process.Signal(signal)
 	n.process.Signal(syscall.SIGCONT)
 	select {
-	case <-n.process.Done:
+	case <-n.process.done():
 	case <-time.After(10 * time.Second):
-		n.process.Kill()
-		<-n.process.Done
+		n.process.Signal(syscall.SIGKILL)
+		<-n.process.done()
 	}
-	n.ended.add(finalUsage(n.process.State))
+	n.ended.add(n.process.usage())
 	if n.process.Failed() && !n.mayStop() {
 		n.crashed()
 	}
@@ -176,7 +162,7 @@ func (n *node) announceShutdown() {
 	for {
 		n.process.Signal(server.GoingDownSignal)
 		select {
-		case <-n.process.Done:
+		case <-n.process.done():
 			return
 		case <-timeout:
 			return
@@ -199,7 +185,7 @@ func (n *node) retire() {
 func (n *node) live() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.process != nil && !n.process.Ended() && n.pauses == 0
+	return n.process != nil && !hasEnded(n.process) && n.pauses == 0
 }
 
 // Running reports whether a node has a process, paused or not.

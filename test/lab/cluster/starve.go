@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/test/lab/virtual"
 )
 
 const (
@@ -34,6 +35,9 @@ func (o *Options) coresPerNode() int {
 //
 // It does with signals what the kernel does for a container, and so needs no privileges: a process that has used its
 // allowance is stopped until the next period. What it overdraws between two looks is taken from later periods.
+//
+// In virtual time the process counts as using one core whenever it runs. So it is stopped as often as a busy one, but does
+// all its work in between. Only real processes show what starving does to a node.
 func (n *node) starve(cores float64) (end func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -44,7 +48,11 @@ func (n *node) starve(cores float64) (end func()) {
 		meter := cpuMeter{node: n}
 		stopped := false
 		for pace.Sleep(ctx, starvePoll) {
-			left -= meter.sinceLastLook()
+			if !virtual.Active() {
+				left -= meter.sinceLastLook()
+			} else if !stopped {
+				left -= starvePoll
+			}
 			for ; time.Now().After(refillAt); refillAt = refillAt.Add(starvePeriod) {
 				left = min(left+allowance, allowance)
 			}
@@ -85,9 +93,9 @@ type cpuMeter struct {
 
 func (m *cpuMeter) sinceLastLook() time.Duration {
 	m.node.mu.Lock()
-	process := m.node.process
+	process, running := m.node.process.(realProcess)
 	m.node.mu.Unlock()
-	if process == nil {
+	if !running {
 		return 0
 	}
 	used, ok := processCPU(process.Pid)

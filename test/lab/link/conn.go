@@ -31,7 +31,7 @@ func (c *plainConn) Write(b []byte) (int, error) {
 func (c *plainConn) CloseWrite() error { return closeWrite(c.Conn) }
 
 // SetLinger is that of a TCP socket.
-func (c *plainConn) SetLinger(seconds int) error { return c.Conn.(*net.TCPConn).SetLinger(seconds) }
+func (c *plainConn) SetLinger(seconds int) error { return c.Conn.(lingering).SetLinger(seconds) }
 
 func (c *plainConn) Close() error {
 	c.link.forget(c)
@@ -143,9 +143,12 @@ func (c *shapedConn) SetWriteDeadline(t time.Time) error {
 	return nil
 }
 
+// lingering is a TCP socket, or one in virtual time.
+type lingering interface{ SetLinger(seconds int) error }
+
 // reset closes a socket so that the other end sees an error, not the end of the stream.
 func reset(c net.Conn) {
-	if tcp, ok := c.(*net.TCPConn); ok {
+	if tcp, ok := c.(lingering); ok {
 		tcp.SetLinger(0)
 	}
 	c.Close()

@@ -27,6 +27,8 @@ import (
 
 	"github.com/BurntSushi/toml"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/logitx/test/lab/virtual"
 )
 
 //go:embed bugs.toml
@@ -67,7 +69,7 @@ func (b bug) plant(root string) ([]byte, error) {
 
 // try returns the name of a test that passes without the bug and fails with it.
 func (b bug) try(ctx context.Context) (caughtBy string, err error) {
-	failed, err := b.runTests(ctx)
+	failed, err := b.runTests(ctx, "")
 	if err != nil {
 		return "", err
 	}
@@ -84,7 +86,7 @@ func (b bug) try(ctx context.Context) (caughtBy string, err error) {
 	if err != nil {
 		return "", err
 	}
-	failed, err = b.runTests(ctx, "-overlay", overlay)
+	failed, err = b.runTests(ctx, overlay)
 	if err == nil && failed == "" {
 		err = errors.New("the bug survived")
 	}
@@ -101,7 +103,11 @@ func (b bug) writeOverlay(dir string) (string, error) {
 	if err := os.WriteFile(faultyPath, source, 0o600); err != nil {
 		return "", err
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{b.File: faultyPath}})
+	path, err := filepath.Abs(b.File) // a test in virtual time is built again, from its own directory
+	if err != nil {
+		return "", err
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: faultyPath}})
 	if err != nil {
 		return "", err
 	}
@@ -114,11 +120,11 @@ type testEvent struct{ Action, Test, Output string }
 
 // runTests returns the name of the first test that fails, or "" if all pass.
 // Code that does not compile is an error, since that would pass for a bug being caught.
-func (b bug) runTests(ctx context.Context, flags ...string) (failed string, err error) {
-	args := []string{"test", "-json", "-failfast", "-vet=off", "-timeout=5m", "-run", b.Tests}
-	args = append(args, flags...)
-	args = append(args, "./"+b.Package)
-	output, runErr := exec.CommandContext(ctx, "go", args...).Output()
+func (b bug) runTests(ctx context.Context, overlay string) (failed string, err error) {
+	args := []string{"test", "-json", "-failfast", "-vet=off", "-timeout=5m", "-run", b.Tests, "-overlay=" + overlay, "./" + b.Package}
+	cmd := exec.CommandContext(ctx, "go", args...)
+	cmd.Env = append(os.Environ(), virtual.OverlayVariable+"="+overlay)
+	output, runErr := cmd.Output()
 
 	var lastStarted string
 	var buildOutput strings.Builder
