@@ -24,6 +24,7 @@ type goPackage struct {
 type event struct {
 	Action, Package, Test, Output string
 	Elapsed                       float64
+	Time                          time.Time
 }
 
 // parseEvents takes any line that is no event, such as a complaint of the go command, for output of the package.
@@ -75,6 +76,8 @@ type result struct {
 	action string
 	took   time.Duration
 	output string
+	// began and ended are zero if they are not known. A parallel test waits for a part of that time.
+	began, ended time.Time
 }
 
 // results has an entry for each of the tests, and fails those that gave no verdict. It has one more for the package,
@@ -82,10 +85,14 @@ type result struct {
 func (p goPackage) results(events []event, exit error) (results []result) {
 	said := map[string][]string{}
 	verdicts := map[string]event{}
+	began := map[string]time.Time{}
 	for _, e := range events {
 		test, _, _ := strings.Cut(e.Test, "/")
 		if !strings.HasPrefix(e.Output, "=== ") {
 			said[test] = append(said[test], e.Output)
+		}
+		if e.Action == "run" {
+			began[e.Test] = e.Time
 		}
 		if e.Action == "pass" || e.Action == "skip" || e.Action == "fail" {
 			verdicts[e.Test] = e
@@ -97,6 +104,7 @@ func (p goPackage) results(events []event, exit error) (results []result) {
 		r := result{name: p.dir + " " + test, output: strings.Join(said[test], "")}
 		if verdict, ended := verdicts[test]; ended {
 			r.action = verdict.Action
+			r.began, r.ended = began[test], verdict.Time
 			r.took = time.Duration(verdict.Elapsed * float64(time.Second))
 			explained = explained || r.action == "fail"
 		} else {

@@ -32,12 +32,16 @@ var lanes = []*lane{
 		` (TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrow|TestAFollowerWhoseLargePacketsMissTheLeader)`)},
 
 	// These show the open breaches of time limits, which the race detector would cause by itself.
-	{name: "open-stalls", cores: 11, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStall`)},
+	{name: "open-stalls", cores: 11, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStall|TestReceiptsResumeWithoutTheLeadersProcess)`)},
 
 	// A flood and its nodes keep at most eight cores busy, so more would not make it stronger.
 	// The nodes are built without the race detector in any case, so it would only slow the floods down.
 	{name: "floods", cores: 11, noRace: true, tests: regexp.MustCompile(
 		`^cmd/logitx (TestNoCallerCanStopTheOthers|TestANodeWithAnEmptyDiskRefusesEverySite|TestALargeImportOnModestLinks)`)},
+
+	// Nothing else on the machine can disturb a test in virtual time, so these keep all their cores busy.
+	// They run at the load of a real node, at which the race detector would make each take minutes.
+	{name: "virtual", cores: 8, parallel: 8, noRace: true, tests: regexp.MustCompile(` TestVirtual|^test/lab/virtual `)},
 
 	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
 

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"text/tabwriter"
 	"time"
+
+	"github.com/lanternway/logitx/test/lab/host"
 )
 
 // logDir gets all the output of each lane, and the time of each Go test.
@@ -54,10 +56,15 @@ func runSuite(names []string) (passed bool, err error) {
 		return false, err
 	}
 
+	watch, err := host.Start()
+	if err != nil {
+		return false, err
+	}
+	defer watch.Stop()
 	var mu sync.Mutex
 	var runs []*run
 	schedule(chosen, cores, func(l *lane, cores []int) {
-		r := &run{lane: l, given: cores, startedAfter: time.Since(began)}
+		r := &run{lane: l, given: cores, host: watch, startedAfter: time.Since(began)}
 		fmt.Printf("%s %s starts on the cores %v\n", clock(r.startedAfter), l.name, cores)
 		r.play(all)
 		mu.Lock()
@@ -68,6 +75,7 @@ func runSuite(names []string) (passed bool, err error) {
 			fmt.Printf("\n--- FAIL in the lane %s: %s\n%s\n", l.name, failure.name, abridge(failure.output))
 		}
 	})
+	fmt.Println("\nIn all,", watch.Between(began, time.Now()))
 	return summarize(runs, time.Since(began), len(cores)), nil
 }
 

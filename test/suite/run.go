@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/logitx/test/lab/host"
 )
 
 // processTimeout only ends a test binary that hangs. It is twice as long on a machine that is too small for the lane.
@@ -20,6 +23,7 @@ const processTimeout = 20 * time.Minute
 type run struct {
 	*lane
 	given              []int
+	host               *host.Watch
 	startedAfter, took time.Duration
 
 	mu            sync.Mutex
@@ -44,8 +48,18 @@ func (r *run) play(all []goPackage) {
 		_ = processes.Wait() // a failure is a result
 	}
 	r.took = time.Since(began)
+	r.noteHost(began)
 	if err := r.saveLog(); err != nil {
 		r.add(result{name: "saving the log", action: "fail", output: err.Error()})
+	}
+}
+
+// noteHost says beside each failure what the machine did meanwhile.
+func (r *run) noteHost(laneBegan time.Time) {
+	for i := range r.results {
+		if failure := &r.results[i]; failure.action == "fail" {
+			failure.output += fmt.Sprintln("Meanwhile", r.host.Between(cmp.Or(failure.began, laneBegan), cmp.Or(failure.ended, time.Now())))
+		}
 	}
 }
 

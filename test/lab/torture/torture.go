@@ -13,11 +13,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/test/lab/bench"
 	"github.com/lanternway/logitx/test/lab/check"
 	"github.com/lanternway/logitx/test/lab/cluster"
 	"github.com/lanternway/logitx/test/lab/history"
+	"github.com/lanternway/logitx/test/lab/host"
 	"github.com/lanternway/logitx/test/lab/load"
 )
 
@@ -55,10 +55,12 @@ type Outcome struct {
 	Snapshots int `json:"snapshots"`
 	// Disaster is the one that was played at the end, if any.
 	Disaster Disaster `json:"disaster,omitempty"`
-	// HeldUpS is the longest that this process was kept from running. It excuses nothing, but explains a long wait.
-	HeldUpS    bench.Figure      `json:"held_up_s"`
-	ElapsedS   bench.Figure      `json:"elapsed_s"`
-	Violations []check.Violation `json:"violations"`
+	// HeldUpS is the longest that this process was kept from running, and SlowestSyncS the longest that the host's disk
+	// took over a small sync. They excuse nothing, but explain a long wait.
+	HeldUpS      bench.Figure      `json:"held_up_s"`
+	SlowestSyncS bench.Figure      `json:"slowest_sync_s"`
+	ElapsedS     bench.Figure      `json:"elapsed_s"`
+	Violations   []check.Violation `json:"violations"`
 	// Kept is the directory of a failure.
 	Kept string `json:"kept,omitempty"`
 }
@@ -93,16 +95,20 @@ func (o *Outcome) limitGap(limit time.Duration) {
 	}
 }
 
-// Play plays one schedule. An error means that ctx ended, or that a failure could not be kept.
+// Play plays one schedule. An error means that ctx ended, or that TMPDIR or KeepDir cannot be written.
 // A program that calls it must begin with cluster.RunIfNode.
 func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, error) {
 	began := time.Now()
 	p := &play{Schedule: schedule, Options: options, outcome: Outcome{
 		Seed: schedule.Seed, Name: schedule.Name, Nodes: schedule.Workload.Cluster.Nodes, Violations: []check.Violation{},
 	}}
-	heldUp := watchOwnDelays(ctx)
+	watch, err := host.Start()
+	if err != nil {
+		return p.outcome, err
+	}
+	defer watch.Stop()
 	var keepErr error
-	_, err := bench.Run(ctx, schedule.Workload, bench.Options{
+	_, err = bench.Run(ctx, schedule.Workload, bench.Options{
 		Load: load.Options{
 			Exchange: loadExchange, WithdrawAt: schedule.WithdrawAt, MuteAt: schedule.MuteAt, Changes: schedule.Changes,
 			WithheldLists: options.WithheldLists,
@@ -128,26 +134,11 @@ func Play(ctx context.Context, schedule Schedule, options Options) (Outcome, err
 	if err != nil {
 		p.outcome.violate("record", "incomplete", "%v", err)
 	}
-	p.outcome.HeldUpS, p.outcome.ElapsedS = bench.Figure(heldUp().Seconds()), bench.Figure(time.Since(began).Seconds())
+	delays := watch.Between(began, time.Now())
+	p.outcome.HeldUpS = bench.Figure(delays.Pause.Seconds())
+	p.outcome.SlowestSyncS = bench.Figure(delays.Sync.Seconds())
+	p.outcome.ElapsedS = bench.Figure(time.Since(began).Seconds())
 	return p.outcome, errors.Join(ctx.Err(), keepErr)
-}
-
-// watchOwnDelays measures how late this process wakes, until the result is called for the worst.
-func watchOwnDelays(ctx context.Context) (worst func() time.Duration) {
-	const nap = 20 * time.Millisecond
-	ctx, stop := context.WithCancel(ctx)
-	result := make(chan time.Duration)
-	go func() {
-		var late time.Duration
-		for at := time.Now(); pace.Sleep(ctx, nap); at = time.Now() {
-			late = max(late, time.Since(at)-nap)
-		}
-		result <- late
-	}()
-	return func() time.Duration {
-		stop()
-		return <-result
-	}
 }
 
 type play struct {
