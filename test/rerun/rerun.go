@@ -37,6 +37,9 @@ func RunNamed(t *testing.T, test, binary string, env ...string) Report {
 	if cmd.ProcessState == nil {
 		t.Fatal(err)
 	}
+	if !cmd.ProcessState.Success() {
+		output = fmt.Appendln(output, cmd.ProcessState) // which names the signal, if one has ended it
+	}
 	return Parse(test, string(output), cmd.ProcessState.ExitCode())
 }
 

@@ -1,0 +1,44 @@
+# Whole nodes run in virtual time
+
+## The problem
+
+About 50 mechanisms decide when a node acts, and their combined behaviour was tested only in real time, on a shared machine.
+Such a test measures the host as much as the nodes. So the timed tests needed cores of their own and sometimes the whole disk, and still failed by chance.
+No test held whole nodes to 3 s after a plain kill of the leader. The seeded simulation has a clock of its own, but runs only the replica and the rules.
+
+## The options
+
+| option | why it was or was not chosen |
+|---|---|
+| A clock that is passed to all code | About 300 durations are in use, and Pebble, `net/http` and `crypto/tls` have timers too. |
+| Plain `testing/synctest`, with seams for listening and dialling | A trial ran 68 of 72 tests of `internal/node` this way. It cannot play slow disks, pauses or kills, for the reasons below. |
+| `testing/synctest`, with a small patch of Go's library in the test's build | **Chosen.** |
+
+Plain `synctest` falls short in three ways.
+
+- A goroutine that waits for a mutex stops the clock. Pebble and `crypto/tls` hold mutexes while they wait for a disk or a link, so a modelled delay could hang the test for good. We can mend our own locks, but not theirs.
+- A pause can only be imitated, by holding back a node's reads and writes. Its timers would go on, so it would never skip a tick. Skipped ticks are how a node learns that it was paused.
+- A kill would have to wait for the node's goroutines to end, and they would run what they had deferred. A node also calls `os.Exit` when a sync fails.
+
+## How it works
+
+`virtual.Test` builds the test binary a second time with `go test -overlay`, and runs the one test in it. The installed Go is not changed, and nothing that is shipped is built this way.
+`test/lab/virtual/build.go` has the twelve insertions, and fails with the file's name if a release of Go has moved one.
+
+| the patch makes | so that |
+|---|---|
+| A wait for a mutex count as idle | Time passes while a lock is held across a slow sync. |
+| Each goroutine and timer inherit a process, and wait on waking while that is stopped | A pause is SIGSTOP, and a kill is a pause without an end. |
+| `os.Exit` end only the caller's process | A node stops itself as it really does. |
+| `net.Listen` and `net.Dial` reach a network in memory | Nodes, clients and links need no seam, and none can be forgotten. |
+| Syncs do nothing, and the clocks of processor time stand still | The host's disk and load cannot reach a node's decisions. |
+
+The product changed in one place: it no longer assumes that a listener is the kernel's. The lab's models of links and disks were already written with `time.Sleep`, and are unchanged.
+So every scene, the load and the checker run on either kind of cluster.
+
+## What it does not show
+
+- Computing takes no time. A fault that starves a node stops it as often as on real processes, but the node does all its work in between.
+- It is not fast. A torture schedule of 26 s takes 20 to 40 s of one core, since the nodes, sites and checker still do their work. The gain is that this core may be shared.
+- The order of goroutines is not fixed, so a seed gives the same faults and not the same run.
+- All nodes share their package variables and their heap, so limits on memory need real processes.
