@@ -158,6 +158,11 @@ func (c *Conn) readAndCharge(b []byte) (int, error) {
 	after := c.received.Add(int64(n))
 	before := after - int64(n)
 	costRose := before/receivedStep != after/receivedStep && before*parsedGrowth < maxParsedBytes
+	if before == 0 && c.port.Recognize != nil {
+		if token, ok := c.port.Recognize(b[:n]); ok {
+			c.Vouch(token)
+		}
+	}
 	if before == 0 || costRose {
 		c.port.update(c, func() { c.stage = max(c.stage, greeting) })
 	}
@@ -221,9 +226,10 @@ func (c *Conn) Vouch(token wire.Digest) {
 	})
 }
 
-// Trust takes the connection of another node out of the port's limits altogether. It is not to be used with Vouch.
+// Trust takes the connection of another node out of the port's limits altogether.
 func (c *Conn) Trust() {
 	c.port.update(c, func() {
+		c.port.unprotect(c)
 		c.trusted = true
 		c.protected.Store(true)
 		c.port.open--

@@ -21,12 +21,16 @@ const overloadedRest = 3 * time.Millisecond
 // Thousands may call together, as they do when a node starts or wakes from a pause, and the ledger's heartbeats would
 // otherwise queue behind them all. No handshake is worked out for a caller that has given up waiting.
 func PaceHandshakes(config *tls.Config, atOnce int) *tls.Config {
-	turns := newTurns(atOnce)
+	ofStrangers, ofRecognized := newTurns(atOnce), newTurns(atOnce)
 	config = config.Clone()
 	// A turn lasts from having the caller's hello until the reply is ready, so no caller can draw it out.
 	// If that reply leaves work to do, the handshake has a further turn whenever it is not waiting for its caller.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		c := Of(hello.Conn)
+		turns := ofStrangers
+		if c.vouched.Load() {
+			turns = ofRecognized
+		}
 		// If the handshake's context ends, the TLS library closes the connection.
 		if err := c.awaitTurn(turns); err != nil {
 			return nil, err

@@ -41,6 +41,9 @@ type Limits struct {
 type Port struct {
 	// Overloaded, if it is set before the first Accept, says when handshakes must give way to the callers that are connected.
 	Overloaded func() bool
+	// Recognize, if it is set before the first Accept, may find a token in the first bytes that a caller sends.
+	// The connection is then vouched for, and its handshake waits for no stranger's.
+	Recognize func(first []byte) (token wire.Digest, ok bool)
 
 	net.Listener
 	// Evictions counts the connections that were closed to make room.
@@ -203,6 +206,11 @@ func (p *Port) forget(c *Conn) {
 		return
 	}
 	p.open--
+	p.unprotect(c)
+}
+
+// unprotect gives back the connection's place among those that its token protects, if it has one.
+func (p *Port) unprotect(c *Conn) {
 	if c.protected.Load() {
 		p.protected[c.token]--
 		if p.protected[c.token] == 0 {

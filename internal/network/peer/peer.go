@@ -37,6 +37,7 @@ type Network struct {
 	tls, acceptTLS *tls.Config
 	dial           func(ctx context.Context, node, addr string) (net.Conn, error)
 	handlers       sync.WaitGroup
+	passes         *passes
 	// retirements is what Retire was last given.
 	retirements atomic.Pointer[map[string]uint64]
 
@@ -70,6 +71,7 @@ func Serve(self string, listener net.Listener, tlsConfig *tls.Config, dial func(
 		listener: guard.Limit(listener, guard.Limits{Connections: guard.PeerConnections(), Bytes: strangerBytes}),
 		tls:      tlsConfig.Clone(),
 		dial:     dial,
+		passes:   newPasses(),
 		services: map[string]func(string, net.Conn){},
 		open:     map[net.Conn]struct{}{},
 
@@ -77,6 +79,7 @@ func Serve(self string, listener net.Listener, tlsConfig *tls.Config, dial func(
 		RereadCertificate: func() {},
 	}
 	n.Retire(nil)
+	n.listener.Recognize = n.recognize
 	n.tls.DynamicRecordSizingDisabled = true // small first records only cost system calls here
 	// These turns are apart from the public port's, so that a crowd of sites never delays a peer.
 	n.acceptTLS = guard.PaceHandshakes(n.tls, runtime.GOMAXPROCS(0)/4)
@@ -143,12 +146,14 @@ func (n *Network) Greet(ctx context.Context, raw net.Conn, node, service string)
 func (n *Network) greet(ctx context.Context, raw net.Conn, node, service string, identify func(*conn, string)) (net.Conn, error) {
 	config := n.tls.Clone()
 	config.ServerName = node
+	config.NextProtos = slices.Concat(config.NextProtos, n.passes.show(node))
 	c, err := n.track(tls.Client(&socket{Conn: raw}, config))
 	if err != nil {
 		return nil, err
 	}
 	if err = c.HandshakeContext(ctx); err == nil {
 		identify(c, node)
+		n.passes.give(c)
 		_, err = c.Write(appendName(appendName(nil, n.self), service))
 	}
 	if err != nil {
@@ -205,6 +210,7 @@ func (n *Network) serve(c *conn) {
 		services = n.services
 		c.identify(from)
 		guard.Of(c).Trust()
+		n.passes.hold(c)
 	}
 	service, err := readName(c)
 	if err != nil {

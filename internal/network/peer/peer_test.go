@@ -1,10 +1,14 @@
 package peer_test
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
+	"runtime"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/network/peer"
 	"github.com/lanternway/logitx/internal/network/peer/peertest"
@@ -76,5 +80,55 @@ func TestACallersIntermediateCertificatesAreNotLookedAt(t *testing.T) {
 	}
 	if got, _ := io.ReadAll(conn); len(got) > 0 {
 		t.Errorf("served as %q", got)
+	}
+}
+
+// TEST-101. A stranger's handshake that never gives back its turn stands for a flood that always has one waiting.
+func TestAPeerWaitsForNoStrangersHandshakeOnceItHasBeenCalled(t *testing.T) {
+	authority := peertest.NewAuthority(t)
+	config := authority.TLS("a")
+	own := config.Certificates[0]
+	held, released := make(chan struct{}), t.Context().Done()
+	var strangers atomic.Int64
+	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if hello.ServerName == "flood" {
+			if strangers.Add(1) == int64(max(1, runtime.GOMAXPROCS(0)/4)) {
+				close(held)
+			}
+			<-released
+		}
+		return &own, nil
+	}
+	a, b := listen(t, "a", config), listen(t, "b", authority.TLS("b"))
+	for _, n := range []*peer.Network{a, b} {
+		n.Handle("who", func(from string, c net.Conn) { _, _ = io.WriteString(c, from) })
+	}
+	ask := func(from, to *peer.Network, name string, timeout time.Duration) string {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		conn, err := from.Dial(ctx, name, to.Addr(), "who")
+		if err != nil {
+			return err.Error()
+		}
+		defer conn.Close()
+		got, _ := io.ReadAll(conn)
+		return string(got)
+	}
+	for range runtime.GOMAXPROCS(0) {
+		go func() {
+			_, _ = (&tls.Dialer{Config: &tls.Config{ServerName: "flood"}}).DialContext(t.Context(), "tcp", a.Addr())
+		}()
+	}
+	<-held
+	if got := ask(b, a, "a", 100*time.Millisecond); got == "b" {
+		t.Fatal("the strangers hold up nobody, so this test shows nothing")
+	}
+	if got := ask(a, b, "b", time.Minute); got != "a" {
+		t.Fatalf("the flooded node cannot call out: %s", got)
+	}
+	for range 40 { // more than one pass protects at a time
+		if got := ask(b, a, "a", time.Minute); got != "b" {
+			t.Fatalf("the peer was kept out: %s", got)
+		}
 	}
 }
