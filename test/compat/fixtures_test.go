@@ -29,22 +29,17 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// These are the last releases of the earlier levels, and the commit that has fixed the rules of the present one.
+// These are the last releases of the earlier levels.
 const (
 	level0 = "14aac4f5"
 	level1 = "16fe8aef"
-	level2 = "e5761b12"
+	level2 = "80eb5a67"
 )
 
 var levelOf = map[string]wire.Level{level0: wire.Level0, level1: wire.Level1, level2: wire.Level2}
 
 // forEachLevel runs a test for the last release of each earlier level, in parallel.
 func forEachLevel(t *testing.T, test func(t *testing.T, commit string)) {
-	forEach(t, []string{level0, level1}, test)
-}
-
-// forEachFixture is forEachLevel with the present level too, for a test that needs only what the release wrote.
-func forEachFixture(t *testing.T, test func(t *testing.T, commit string)) {
 	forEach(t, []string{level0, level1, level2}, test)
 }
 

@@ -45,6 +45,7 @@ func needReleases(t *testing.T, commit string) releases {
 var buildEarlier = map[string]func() (string, error){
 	level0: sync.OnceValues(func() (string, error) { return cachedRelease(level0) }),
 	level1: sync.OnceValues(func() (string, error) { return cachedRelease(level1) }),
+	level2: sync.OnceValues(func() (string, error) { return cachedRelease(level2) }),
 }
 
 var buildThis = sync.OnceValue(func() error {

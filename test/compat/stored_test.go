@@ -56,7 +56,7 @@ func TestTheFixturesHaveTheLabelsOfEarlierVersions(t *testing.T) {
 }
 
 func TestTheOldDiskHasEveryKindOfEnding(t *testing.T) {
-	forEachFixture(t, func(t *testing.T, commit string) {
+	forEachLevel(t, func(t *testing.T, commit string) {
 		var all []byte
 		for _, a := range readJSON[recorded](t, unpack(t, commit), "disk/answers.json").Answers {
 			all = append(all, a.JSON...)
@@ -78,7 +78,7 @@ func inABackup(path string, a answer) bool {
 }
 
 func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
-	forEachFixture(t, func(t *testing.T, commit string) {
+	forEachLevel(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		n, old := serveBackupAt(t, filepath.Join(dir, "backup"), wire.NewestLevel), readJSON[recorded](t, dir, "disk/answers.json")
 		n.expectLevel(t, wire.NewestLevel)
@@ -89,7 +89,7 @@ func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
 }
 
 func TestAnOldBackupIsRestoredWhole(t *testing.T) {
-	forEachFixture(t, func(t *testing.T, commit string) {
+	forEachLevel(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		n, old := serveBackup(t, filepath.Join(dir, "backup")), readJSON[recorded](t, dir, "disk/answers.json")
 		n.expect(t, old, inABackup, "history", "used_bytes")

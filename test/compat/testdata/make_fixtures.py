@@ -30,7 +30,7 @@ import numpy as np
 CHECKOUT = Path(sys.argv[1]).resolve()
 BINARY = CHECKOUT / "bin/logitx"
 COMMIT = subprocess.check_output(["git", "rev-parse", "HEAD"], cwd=CHECKOUT, text=True)
-LEVEL = {"33f31e5": None, "14aac4f": 0, "16fe8ae": 1, "e5761b1": 2}[COMMIT[:7]]
+LEVEL = {"33f31e5": None, "14aac4f": 0, "16fe8ae": 1, "80eb5a6": 2}[COMMIT[:7]]
 HOSTS = [f"127.0.0.1:{17900 + i},127.0.0.1:{17910 + i}" for i in (1, 2, 3)]
 SHARDS, ITEMS, CLASSES, VALIDATION_ITEMS = 3, 24, 4, 120
 HOSPITALS = [f"hospital-{i}" for i in range(4)]
