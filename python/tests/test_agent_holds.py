@@ -419,33 +419,6 @@ def test_a_blind_teacher_harms_no_clinic_with_four_cases_of_a_class() -> None:
     assert not harmed, f"the blind teacher harms {harmed} of 20 clinics, by up to {max(losses):.2f} of AUROC"
 
 
-def test_a_hold_can_end_after_the_cluster_has_gone_back_to_release_0_1(
-    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def as_release_0_1(*_: Any) -> None:
-        raise logitx.RefusedError({"reason": "not_found"})
-
-    network = Network(cluster, tmp_path, validated=False)
-    without_cases(network, "own.json")
-
-    def labels_after_a_turn() -> str:
-        turn_with_a_cut(tmp_path)
-        return str(network.notes()["taught"]["c2"]["labels"])
-
-    network.teach(HOSPITALS[:2], confusion=1)
-    first = labels_after_a_turn()
-    network.teach(HOSPITALS[:2], away=True)
-    assert labels_after_a_turn() == first
-    network.teach(HOSPITALS[:2])
-    monkeypatch.setattr(logitx.Reader, "_support_of", as_release_0_1)
-    assert labels_after_a_turn() != first, f"still held: {agents.record(tmp_path / 'own.json')['lesson']}"
-
-
-@pytest.mark.parametrize(("days", "is_held"), [(1, True), (8, False)])
-def test_with_no_counts_other_labels_are_held_back_for_a_week(days: int, is_held: bool) -> None:
-    assert bool(judge(labels_of(2), Evidence(None, is_measured=False, uncounted_s=days * 86400)).hold) == is_held
-
-
 @pytest.mark.parametrize("has_cases", [False, True])
 def test_a_model_that_was_learnt_from_misread_items_is_not_held(
     cluster: Cluster, tmp_path: Path, has_cases: bool
@@ -534,26 +507,6 @@ def test_what_further_hospitals_mended_stays_when_they_leave(tmp_path: Path) -> 
     """These are the rounds of the test above, for the class that is its opposite."""
     good, _ = good_and_poor_logits()
     assert holds_of(tmp_path, (2, -good), (5, good), (2, -good)) == [False, False, True]
-
-
-@known_bug("L-29: with no counts, overconfident labels look like sharp ones", symptom=r"^the model has lost 0\.[01]")
-def test_overconfident_weak_labels_end_no_hold_on_release_0_1(
-    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def as_release_0_1(*_: Any) -> None:
-        raise logitx.RefusedError({"reason": "not_found"})
-
-    network = Network(cluster, tmp_path, validated=False)
-    without_cases(network, "own.json")
-    network.teach(HOSPITALS[:2])
-    turn_with_a_cut(tmp_path)
-    before = network.aurocs()[2]
-    network.teach(HOSPITALS[:2], away=True)
-    network.teach(CLINICS[:1], confusion=1, fault=lambda logits: 5 * logits + 8)
-    monkeypatch.setattr(logitx.Reader, "_support_of", as_release_0_1)
-    turn_with_a_cut(tmp_path)
-    loss = before - network.aurocs()[2]
-    assert loss < 0.01, f"the model has lost {loss:.2f} of AUROC"
 
 
 def test_a_poor_model_from_misread_items_is_not_held(cluster: Cluster, tmp_path: Path) -> None:

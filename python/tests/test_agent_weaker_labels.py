@@ -263,7 +263,7 @@ def test_status_says_when_the_cluster_gives_no_guard(
     assert cli.main() == 0
     printed = capsys.readouterr().out
     assert "no guard against weaker labels" in printed
-    assert "upgrade the cluster" in printed
+    assert "has not said who stands behind the labels" in printed
 
 
 def test_labels_cannot_creep_down_a_little_in_each_round(tmp_path: Path, request: pytest.FixtureRequest) -> None:

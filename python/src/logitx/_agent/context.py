@@ -59,8 +59,8 @@ class Context:
         """The exchange, as the coordinator last described it."""
         self.shards_wanted = settings.shards or self.exchange.shards
         """How many the settings and the coordinator allow. Items that have gone missing do not lower it."""
-        self.gives_support = True
-        """It is False if the cluster has just shown that it is of release 0.1, which never says who teaches."""
+        self.unfetched: set[int] = set()
+        """The shards whose labels, or the counts of whose teachers, could not be had when they were last wanted."""
         self.some_items: Sequence[Item] = ()
         """Reference items to try a function on, once there are any."""
         self._network: models.Network | None = None
@@ -181,6 +181,7 @@ class Context:
 
     def refresh_labels(self, shards: Sequence[int]) -> int:
         """Returns the generation that a model has if it learns from the cached labels."""
+        self.unfetched = set(shards)
         if self.online:
             self.do("fetching the consensus")
         # The generation is asked before the labels, so that they are no older. One from a moment ago will do.
@@ -203,9 +204,11 @@ class Context:
         behind = dict.fromkeys(shards, 0)
         try:
             self.note_speed(self.client.refresh(shards) * self.shard_bytes(), time.monotonic() - began)
+            self.unfetched = set()
         except UnavailableShardsError as error:
             if not self.client._cached([shard for shard in shards if shard not in error.shards]):
                 raise
+            self.unfetched = set(error.shards)
             # Their last labels serve on, unless they would age the model too far or may have a withdrawn site in them.
             passed = max(0, self.generation - (record.labels_generation or 0))
             ages = {s: record.labels_behind[str(s)] + passed for s in error.shards if str(s) in record.labels_behind}
@@ -226,7 +229,8 @@ class Context:
         try:
             return self.client._support_of(shards, versions, _SUPPORT_S if self.online else None)
         except (UnreachableError, RefusedError) as error:
-            self.gives_support = not (isinstance(error, RefusedError) and error.reason == "not_found")
+            if isinstance(error, UnreachableError):
+                self.unfetched.update(shards)
             log.info("%s: it is not known who stands behind the labels: %s", self.exchange.name, error)
             return None
 

@@ -37,14 +37,8 @@ class Holds:
         self.orphaned = lost_teachers(self._classes, noted_marks, self.marks)
 
         self._measured_since = record.lesson.get("measured_since") or (time.time() if teaching.is_measured else None)
-        if self._measured_since:
-            may_wait = abs(time.time() - self._measured_since) < _UNMARKED_FOR_S
-        else:
-            may_wait = context.gives_support
+        may_wait = not self._measured_since or abs(time.time() - self._measured_since) < _UNMARKED_FOR_S
         self._inherited_marks = record.lesson.get("inherited_marks", record.lesson.get("withdrawals", {}))
-        self._uncounted_since = None if teaching.is_measured else record.lesson.get("uncounted_since")
-        if not teaching.is_measured and not context.gives_support:
-            self._uncounted_since = self._uncounted_since or time.time()
         misfits = teaching.misfits(self._taught, head, learnt) if head and learnt else set()
         verdicts = [
             teaching.verdict(
@@ -52,7 +46,6 @@ class Holds:
                 name,
                 is_orphaned=is_orphaned,
                 is_misfit=is_unjudged and name in misfits,
-                uncounted_s=self._uncounted_since and abs(time.time() - self._uncounted_since),
                 awaits_hospitals=may_wait and is_unjudged,
                 is_inherited=self._inherited_marks.get(name) == self.marks.get(name, 0),
             )
@@ -71,7 +64,6 @@ class Holds:
         is_unguarded = bool(renewed.any()) and not self._teaching.is_measured
         return {
             "is_unguarded": is_unguarded,
-            "uncounted_since": self._uncounted_since,
             "inherited_marks": self._inherited_marks,
             "borne_out": self._teaching.borne_out(self._taught),
             "measured_since": None if is_unguarded else self._measured_since,

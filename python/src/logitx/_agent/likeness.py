@@ -58,11 +58,6 @@ class Likeness(NamedTuple):
         return self.concordance > _LEAST_CONCORDANCE
 
     @property
-    def is_as_telling(self) -> bool:
-        is_sharper = self.variance >= self.kept_variance and 2 * self.concordance > 1
-        return is_sharper or self.concordance > _NEARLY_THE_SAME
-
-    @property
     def contradicts(self) -> bool:
         """Labels that are merely poor do not agree either. But sound ones rise with them, by at least their skill."""
         if self.agrees or self.variance < _TINY:

@@ -47,7 +47,6 @@ _UNSKILLED = 0.01
 """Sites with no skill count for so little that one skilled clinic is about as strong as 14 such hospitals."""
 _PROBATION_S = 2 * 86400.0
 """For this long, labels that have become sharper or have contradicted the last ones may be a bad night's."""
-_UNCOUNTED_HOLD_S = 7 * 86400.0
 _WARNED_S = 7 * 86400.0
 """How long flatter labels are reported. They stay flatter for good once a fault has been mended."""
 _VOICES_FOR_A_VOTE = 3
@@ -225,12 +224,8 @@ class Evidence:
     """Whether they contradict those that taught the model."""
     is_seconded: bool = False
     """Whether they agree with the earlier labels that those had contradicted in their turn."""
-    is_as_telling: bool = False
-    """Whether they agree with those that taught the model, and tell the items apart about as well."""
     is_misfit: bool = False
     """Whether the model does not give what it was taught."""
-    uncounted_s: float | None = None
-    """For how long the cluster has been of a release that never says who teaches, if it is."""
 
 
 class Verdict(NamedTuple):
@@ -253,8 +248,6 @@ def judge(before: Strength | None, now: Evidence) -> Verdict:
     if before and before.may_be_a_liars(now):
         return Verdict(is_discredited=True)
     if now.is_misfit or (before is None and not now.awaits_hospitals):
-        return Verdict()
-    if now.uncounted_s is not None and (now.is_as_telling or now.uncounted_s > _UNCOUNTED_HOLD_S):
         return Verdict()
 
     if not now.is_measured:
@@ -353,7 +346,6 @@ class Teaching:
             shards_wanted=self._shards_wanted,
             may_be_mended=not self._bears_out(noted, name) or _is_on_probation(noted),
             contradicts=bool(last and last.contradicts),
-            is_as_telling=bool(last and last.is_as_telling),
             is_seconded=bool(disputed and disputed.agrees),
         )
 

@@ -22,7 +22,7 @@ from .. import _disk as disk
 from .._made_for import MadeFor
 from .._reference import Reference
 from .._version import parse_version
-from . import export, keeper, learner
+from . import export, gap, keeper, learner
 from .context import Context
 from .earlier import EarlierModels, Entry
 from .head import Consensus, Head
@@ -41,7 +41,6 @@ ShardTable = Callable[[Outputs, int], Table | None]
 _SHARDS_AT_ONCE = 64
 _FACTS_OF_A_HOLD = (
     "measured_since",
-    "uncounted_since",
     "inherited_marks",
     "borne_out",
     "doubtful_classes",
@@ -82,6 +81,7 @@ def read_labels(context: Context, shards: Sequence[int], *, skilled_only: bool) 
             kept=context.settings.labels_folder,
             borne_out=record.lesson.get("borne_out"),
         )
+        gap.note(context, labels)
 
 
 def sum_up(teaching: Teaching, outputs: Outputs, shard_table: ShardTable, width: int) -> Consensus:
@@ -109,11 +109,10 @@ def learn_if_due(
     def inputs() -> str:
         stamp = settings.export.exists() and keeper.export_stamp(settings.export)
         is_held = EarlierModels(context.settings, settings).is_held()
-        # While the items are still arriving, it learns again whenever they have doubled.
-        return fingerprint(outputs.network.key, context.exchange.classes, stamp, is_held, len(shards).bit_length())
+        return fingerprint(outputs.network.key, context.exchange.classes, stamp, is_held)
 
     is_due = context.online and (renew or context.is_due() or keeper.has_orphaned_class(context))
-    if not is_due and record.lesson.get("inputs") == inputs():
+    if not is_due and record.lesson.get("inputs") == inputs() and not gap.is_closing(context, shards):
         return
     began = time.time()
     if facts := learn(context, settings, outputs, reference, shards, shard_table):
