@@ -133,7 +133,7 @@ class Supply:
             self._context.warn(f"The validation items are not here, {unscored}: {error}")
             return None
 
-    def gather(self, kind: str) -> bool:
+    def gather(self, kind: str, before_fetching: Callable[[], None] = lambda: None) -> bool:
         """Fetches the assigned shards that are not here. Returns True if it stopped only because the time was up."""
         context, reference = self._context, self.reference
         here = {shard for shard in range(context.exchange.shards) if self.stock.holds(reference, shard)}
@@ -141,6 +141,8 @@ class Supply:
             self._no_room = None
         self._assign(kind, here)
         lacking = [shard for shard in context.record.assigned if shard not in here]
+        if lacking:
+            before_fetching()
         failed = context.record.failed_shards = [shard for shard in context.record.failed_shards if shard in lacking]
         failures = 0
         is_time_up = self._left_s <= 0
