@@ -97,7 +97,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "If the archive of receipts grows as it has, {{ $labels.instance }} will lack room for a snapshot within two days."}
-      # A node that is cut off has an old view of these three, so only the nodes that are ready count.
+      # A node that is cut off has an old view of these, so only the nodes that are ready count.
       - alert: LogitxExchangeIsSilent
         expr: max by (exchange) (logitx_exchange_silent and on (instance) logitx_ready == 1) == 1
         for: 5m
@@ -108,6 +108,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} regions of {{ $labels.exchange }} have been silent for so long that their uploads may expire. logitx status names them."}
+      - alert: LogitxClusterIsClosed
+        expr: max(logitx_closed and on (instance) logitx_ready == 1) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Sites and readers wait after a restore or an override. Repeat what was undone, and run logitx open."}
       - alert: LogitxBackupIsOld
         expr: quantile(0.5, logitx_backup_age_seconds and on (instance) logitx_ready == 1) > 36 * 3600
         for: 15m

@@ -147,6 +147,17 @@ tests:
       - {expr: &oldBackup 'count(ALERTS{alertstate="firing", alertname="LogitxBackupIsOld"})', eval_time: 25m, exp_samples: *once}
       - {expr: *oldBackup, eval_time: 55m, exp_samples: []}
 
+  - name: a closed cluster is reported until it is opened, whatever a node that is cut off says
+    interval: 1m
+    input_series:
+      - {series: 'logitx_ready{instance="a"}', values: 1x20}
+      - {series: 'logitx_ready{instance="b"}', values: 0x20}
+      - {series: 'logitx_closed{instance="a"}', values: 1x10 0x10}
+      - {series: 'logitx_closed{instance="b"}', values: 1x20}
+    promql_expr_test:
+      - {expr: &closed 'count(ALERTS{alertstate="firing", alertname="LogitxClusterIsClosed"})', eval_time: 8m, exp_samples: *once}
+      - {expr: *closed, eval_time: 15m, exp_samples: []}
+
   - name: full disks are reported while they fill and once uploads are refused
     interval: 1m
     input_series:

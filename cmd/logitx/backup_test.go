@@ -59,6 +59,7 @@ func TestABackupUnderLoadRestoresAsANewHistory(t *testing.T) {
 		nodes := d.serveAll()
 		d.run("verify", "6 versions", "18 uploads")
 		d.run("audit-log", "began a backup", "restored from backup")
+		d.run("open --timeout 2m")
 		d.run("export --exchange x cut")
 		counts, m := d.counts("cut"), must(export.ReadManifest(d.file("cut")))
 		if round == 0 {

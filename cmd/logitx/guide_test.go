@@ -105,6 +105,7 @@ func TestAConsortiumRunsByTheGuide(t *testing.T) {
 	}
 	d.serveAll()
 	d.run("verify")
+	d.run("open --timeout 2m")
 	if _, err := read(leaver); !refused(err, wire.BadToken) {
 		t.Errorf("the site that was revoked after the backup gets %v", err)
 	}

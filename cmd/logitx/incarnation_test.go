@@ -46,6 +46,7 @@ func TestRestoringTwiceFromOneSetUpDirectoryUsesNoReceiptIDAgain(t *testing.T) {
 		d.loseMemory(1)
 		d.run("create --config node1.json --backup " + old.file("monday"))
 		node := d.serve(1)
+		d.run("open --timeout 2m")
 		issued = append(issued, d.upload(site, 0, 0, revision))
 		end(node, syscall.SIGKILL)
 	}

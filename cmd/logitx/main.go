@@ -38,6 +38,7 @@ The exit status is 0 on success and 1 otherwise.`,
 		backupKeyCommand(),
 		revocationsCommand(),
 		restoreCommand(),
+		openCommand(),
 	)
 	group(root, "Administer it:",
 		statusCommand(),

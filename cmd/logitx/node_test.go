@@ -92,6 +92,7 @@ func TestOverrideAfterTwoOfThreeDisksAreLost(t *testing.T) {
 	d.fails("node override node1 --confirm --config absent.json", "needs the file of node1")
 	d.fails("node override node1 --confirm --config node2.json", "needs the file that node1 runs with")
 	d.run("node override node1 --confirm", "Done")
+	d.run("open --timeout 2m")
 	d.survives(1)
 	d.kill(d.pid(1))
 	settle(d, senders, 2)

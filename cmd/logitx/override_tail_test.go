@@ -51,12 +51,12 @@ func TestAnOverrideGivesNoSecondMeaningToANumberOfTheOldHistory(t *testing.T) {
 		end(nodes[other], syscall.SIGKILL)
 	}
 	d.serve(leader + 1)
-	d.overrideAt(leader + 1)
+	d.overrideAndStayClosedAt(leader + 1)
 	v, err := insist(d, func() (*wire.Version, error) {
 		return admin.VersionAt(t.Context(), leader, "xray", client.Query{Labels: wire.NoLabels, List: true}, new(bytes.Buffer))
 	})
 	ensure(err)
-	d.run("status --timeout 2m", "--confirm-repeated")
+	d.run("status --timeout 2m", "logitx open")
 	if v.Number == receipt.Version && len(v.List) == 0 {
 		t.Errorf("version %d has two meanings: it had the receipt %s, and now lists nothing", v.Number, receipt.ID)
 	}

@@ -15,14 +15,18 @@ import (
 )
 
 // foundThree sets up three nodes by hand, starts them, and enrols a site.
-func (d desk) foundThree() (nodes []*local.Process) {
+func (d desk) foundThree() []*local.Process { return d.foundThreeAt(wire.NewestLevel) }
+
+func (d desk) foundThreeAt(level wire.Level) (nodes []*local.Process) {
 	hosts := ""
 	for _, a := range must(local.Addresses(3)) {
 		hosts += " " + a.Public + "," + a.Peer
 	}
 	d.run("init --dir . --data-dir {name}" + hosts)
 	for node := 1; node <= 3; node++ {
-		d.run(fmt.Sprintf("create --config node%d.json", node))
+		name := fmt.Sprintf("node%d.json", node)
+		d.write(name, strings.Replace(d.read(name), fmt.Sprint(`"founding_level": `, wire.NewestLevel), fmt.Sprint(`"founding_level": `, level), 1))
+		d.run("create --config " + name)
 	}
 	for node := 1; node <= 3; node++ {
 		nodes = append(nodes, d.serve(node))

@@ -25,6 +25,8 @@ The new cluster begins a new history. Receipts issued after the backup are gone,
 number or receipt id is ever used twice. Clocks number the history, so this machine's and the nodes' must be right.
 The number is noted in the authority's file, and a later restore refuses a clock that is behind it.
 
+It starts closed to sites and readers, who keep their work and wait. Repeat what was undone, and then run "logitx open".
+
 The cluster starts at this release's level of the rules, whatever the backup's. To go back to an earlier release,
 run that release's "logitx restore".
 
@@ -99,6 +101,7 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 			cmd.Printf("The new history will be numbered above %d. All that happened after %s is undone, %s.\n",
 				restore.Incarnation, s.Time.Format(time.RFC3339), revocations)
 			cmd.Println(`No user's token will work: "logitx user rotate" gives each a new one, the backup job too.`)
+			cmd.Println(`The cluster starts closed to sites and readers. Once it runs, repeat what was undone, and then run "logitx open".`)
 		}
 		return err
 	}

@@ -88,7 +88,9 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 		d.serve(node + 1)
 	}
 
-	// These are the first requests that the new cluster gets.
+	d.run("open --timeout 2m")
+
+	// These are the first requests of sites and readers that the new cluster gets.
 	read := func(c *client.Client) (*wire.Version, error) {
 		return insist(d, func() (*wire.Version, error) {
 			return c.Version(t.Context(), "x", client.Query{Labels: wire.ExactLabels, List: true})
@@ -151,6 +153,7 @@ func TestAnOverrideKeepsTheRevocationsOfAListInForce(t *testing.T) {
 		_, _, err := d.try("node override node3 --confirm --revocations list.json --credentials leaked.json")
 		return err == nil
 	})
+	d.run("open --timeout 2m")
 	read := func(file string) (*wire.Version, error) {
 		return insist(d, func() (*wire.Version, error) {
 			return d.client(file).Version(t.Context(), "x", client.Query{List: true})
@@ -192,6 +195,7 @@ func TestAnOverrideThatIsPastItsListObeysTheCorrectionsInIt(t *testing.T) {
 		_, _, err := d.try("node override node3 --confirm --revocations list.json")
 		return err == nil
 	})
+	d.run("open --timeout 2m")
 	read := func(file string) (*wire.Version, error) {
 		return insist(d, func() (*wire.Version, error) {
 			return d.client(file).Version(t.Context(), "x", client.Query{List: true})

@@ -169,6 +169,7 @@ func TestShiftedModelsAreCalibratedAndStaySoThroughAnExportAndARestore(t *testin
 		d.run(fmt.Sprintf("create --config node%d.json --backup %s", node+1, old.file("monday")))
 	}
 	d.serveAll()
+	d.run("open --timeout 2m")
 	if restored := d.published(0); !reflect.DeepEqual(restored, before) {
 		t.Errorf("the restore has changed the newest version")
 	}

@@ -35,7 +35,7 @@ What it says the cluster can survive takes account of hung and full disks, missi
 and of nodes whose certificates these credentials do not trust.
 A failure that raises no error, such as a hung disk, shows within about 3 s.
 The exit status is 1 if none answers, or with --wait, if the cluster is not healthy in time.
-With --check it is also 1 if the cluster is not healthy, an exchange or a region is silent, or the last backup is over 36 hours old.
+With --check it is also 1 if the cluster is not healthy or is closed, an exchange or a region is silent, or the last backup is over 36 hours old.
 docs/troubleshooting.md says what to do about each thing that it can report.`,
 	}
 	asJSON := jsonFlag(cmd)

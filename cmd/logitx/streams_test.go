@@ -61,6 +61,7 @@ func TestABackupGoesThroughPipesAndTheRestoredClusterPassesTheBench(t *testing.T
 	if exists(d.file("node1/restoring")) {
 		t.Error("what an interrupted restore left is still there")
 	}
+	d.run("open")
 	d.installLab()
 	d.run("bench "+must(filepath.Abs("../../test/lab/bench/testdata/steady.toml"))+" --duration 1s --cluster admin.json", " 0 violations")
 }

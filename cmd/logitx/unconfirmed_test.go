@@ -14,6 +14,7 @@ func TestAPinThatAppendsAfterARestoreSaysThatSitesWait(t *testing.T) {
 	d.run("create --config node1.json --backup " + old.file("monday"))
 	d.serve(1)
 	d.run("status --wait --timeout 2m")
+	d.run("open")
 	x := must(d.client("admin.json").Exchange(t.Context(), "xray"))
 	ensure(os.Mkdir(d.file("items"), 0o700))
 	addItems := func(shards uint32) {

@@ -121,6 +121,7 @@ func TestOverrideAfterTwoZonesLoseTheirVoters(t *testing.T) {
 			return strings.Contains(stdout, "Done")
 		})
 	})
+	d.run("open --timeout 2m")
 	d.survives(1)
 	d.kill(d.pid(1), d.pid(4))
 	settle(d, senders, 2)

@@ -98,7 +98,7 @@ func (s *State) recogniseUploader(u *Upload) *wire.Refusal {
 		e.testSettings()
 		site := e.uploader(u.Site, u.Revision)
 		needsModels := e.ForbidFixedModels || len(site.Models.Branched) > 0
-		if site.Serial == u.Serial && !e.Deleted && !site.Withdrawn && !needsModels && len(site.Mutes)+len(site.WithdrawnUploads)+len(site.PerhapsErased) == 0 {
+		if site.Serial == u.Serial && !e.Deleted && !s.IsClosed() && !site.Withdrawn && !needsModels && len(site.Mutes)+len(site.WithdrawnUploads)+len(site.PerhapsErased) == 0 {
 			return nil
 		}
 	}

@@ -51,6 +51,8 @@ type AdminOp struct {
 	AddUser        *wire.NewUser     `json:",omitempty"`
 	ChangeUser     *ChangeUser       `json:",omitempty"`
 	BackedUp       *wire.SavedBackup `json:",omitempty"`
+	// Open ends a Closure.
+	Open *struct{} `json:",omitempty"`
 	// RevokeAdmins, beside AdminTokenHash, also revokes every user who is an administrator. It needs level 2.
 	RevokeAdmins bool `json:",omitempty"`
 	// AwaitsUploads, beside Audit, keeps the trimming until the verdict even if there is no upload yet. It needs level 2.
@@ -88,6 +90,7 @@ func (s *State) Found(g Genesis) {
 	if s.Admin.TokenHash != g.AdminTokenHash {
 		s.rememberEnded(s.Admin.TokenHash)
 	}
+	s.close(&g)
 	s.carryWindowsInto(&g)
 	s.noteResumption(&g)
 	s.noteAncestor()
@@ -109,6 +112,7 @@ func (s *State) Found(g Genesis) {
 		// The audit log has any step that is refused.
 		_ = s.repeatRevocations(g.Time)
 		_ = s.mergeRevocations(g.Revocations, "the override", g.Time, g.KeepsCorrections)
+		s.doubtExchanges(false)
 	}
 }
 
@@ -119,10 +123,15 @@ func (s *State) beginIncarnation(c *BeginIncarnation) *wire.Refusal {
 	s.IncarnationRaisedBy += c.Incarnation - s.Incarnation
 	s.noteAncestor()
 	s.Incarnation = c.Incarnation
+	endsRestore := s.IncarnationIsProvisional
 	s.IncarnationIsProvisional = false
 	s.log(&AdminOp{Time: c.Time, By: Principal{Name: "the cluster"}}, fmt.Sprintf(beganHistory+", %s", c.Incarnation, c.Why))
 	s.endInvitations(c.Time)
-	return s.repeatRevocations(c.Time)
+	refusal := s.repeatRevocations(c.Time)
+	if endsRestore {
+		s.doubtExchanges(true)
+	}
+	return refusal
 }
 
 // Administer carries out an operation, and logs it if it changed anything.
@@ -184,6 +193,8 @@ func (s *State) carryOut(a *AdminOp) (what string, refusal *wire.Refusal) {
 		return s.replaceOwnToken(a.By, *a.AdminTokenHash)
 	case a.BackedUp != nil:
 		return s.noteBackup(a.BackedUp), nil
+	case a.Open != nil:
+		return s.open(), nil
 	case a.AddUser != nil:
 		return s.addUser(a.AddUser, a.Time)
 	case a.ChangeUser != nil:
@@ -194,7 +205,7 @@ func (s *State) carryOut(a *AdminOp) (what string, refusal *wire.Refusal) {
 	case refusal != nil:
 		return "", refusal
 	case a.Change != nil:
-		return e.change(a.Change)
+		return e.changeOrRepeat(a.Change)
 	case a.Delete != nil:
 		if a.KeepsMuted {
 			e.noteMutedUploads()

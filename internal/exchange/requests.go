@@ -45,7 +45,7 @@ func (a *AdminOp) subject() string {
 	switch {
 	case a.Node != "":
 		return path("nodes")
-	case a.Note != "", a.BackedUp != nil:
+	case a.Note != "", a.BackedUp != nil, a.Open != nil:
 		return ""
 	case a.AddUser != nil:
 		return path("users", a.AddUser.Name)

@@ -169,7 +169,8 @@ func (c *cluster) load(b backupOf) *cluster {
 	return next
 }
 
-// restore and override give the cluster that follows c. The list may be nil.
+// restore and override give the cluster that follows c, at level 2 or at the backup's if that is higher. The list may be nil.
+// From level 3 that cluster is closed.
 func (c *cluster) restore(b backupOf, list *wire.Revocations) *cluster {
 	c.t.Helper()
 	next, genesis := c.succeededBy(b, list)

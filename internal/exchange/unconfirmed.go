@@ -6,8 +6,9 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// A restore with no list may have undone classes, shards and validation sets, and others can then take their places.
+// A restore may have undone classes, shards and validation sets, and others can then take their places.
 // Where a site cannot tell them apart, only the operator can, so that site waits until the operator has confirmed them.
+// From level 3, to append them while the cluster is closed confirms them, and the doubt ends when the undone uploads are stale.
 
 // Unconfirmed has the numbers of classes and shards that are certain. It is empty once the operator has confirmed the rest.
 type Unconfirmed struct{ Classes, Shards uint32 }
@@ -18,6 +19,27 @@ func (e *Exchange) presentCounts() Unconfirmed {
 
 // IsUnconfirmed is true from such a restore until the operator has confirmed that the lost changes have been repeated.
 func (e *Exchange) IsUnconfirmed() bool { return e.Unconfirmed != Unconfirmed{} }
+
+// changeOrRepeat is change, by the operator. What is appended while the cluster is closed is a repeat, and so is certain,
+// unless it follows appends that were in doubt already. e must not be used again.
+func (e *Exchange) changeOrRepeat(c *wire.ExchangeChange) (string, *wire.Refusal) {
+	isRepeat, lengthenedIn := e.state.IsClosed() && e.UnconfirmedAppends() == nil, e.LengthenedIn
+	what, refusal := e.change(c)
+	if next := e.state.Exchanges[e.ID]; isRepeat && next.UnconfirmedAppends() != nil {
+		next.Unconfirmed = next.presentCounts()
+		next.LengthenedIn = lengthenedIn
+		next.saveProgress()
+	}
+	return what, refusal
+}
+
+// confirmIfStale ends the doubt once no upload of a lost incarnation can count. The caller must save the progress.
+func (e *Exchange) confirmIfStale() {
+	if e.IsUnconfirmed() && e.state.Level >= wire.Level3 && e.oldestAccepted() > max(e.mostReached(), e.GivenBack.Below) {
+		e.Unconfirmed = Unconfirmed{}
+		e.LengthenedIn = 0
+	}
+}
 
 // UnconfirmedAppends is as in wire.Exchange.
 func (e *Exchange) UnconfirmedAppends() *wire.Appends {

@@ -13,6 +13,9 @@ const oldestBackup = 36 * time.Hour
 
 // attentionNotes says what needs a person although no node is at fault.
 func attentionNotes(s *exchange.State, now time.Time) (notes []string) {
+	if closed := s.DescribeClosure(); closed != nil {
+		notes = append(notes, closedNote(closed))
+	}
 	for _, e := range s.Existing() {
 		switch silence := e.Silence(); {
 		case e.Awaited != nil:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -11,11 +12,12 @@ import (
 
 // planAccess gives what the command of an override says about tokens and revocations, and the same in sentences.
 // Its arguments are those of Override. It may put another list into the request.
-func (n *Node) planAccess(request *wire.Override, newToken *wire.Digest) (next exchange.Genesis, detail string, err error) {
+func (n *Node) planAccess(ctx context.Context, request *wire.Override, newToken *wire.Digest) (next exchange.Genesis, detail string, err error) {
 	list := request.Revocations
 	if list != nil && list.Authority != n.Authority {
 		return next, "", refuseList("the revocations are another cluster's")
 	}
+	closing := n.planClosing(ctx, &next)
 	n.Machine.View(func(s *exchange.State) {
 		if list, detail, err = n.planList(s, &next, list); err != nil {
 			return
@@ -38,6 +40,10 @@ func (n *Node) planAccess(request *wire.Override, newToken *wire.Digest) (next e
 			detail += " The built-in administrator's token may have been replaced, so it ends. Run `logitx admin recover` afterwards."
 		case newToken != nil:
 			detail += " Your token has been replaced, and will not work. Use the newer one afterwards, or run `logitx admin recover`."
+		}
+		detail += closing
+		if next.Level > s.Level {
+			detail += fmt.Sprintf(" That takes the cluster to level %d, so every node then needs this release.", next.Level)
 		}
 	})
 	if size := len(exchange.Command{Genesis: &next}.Encode()); err == nil && size > maxCommandBytes {
@@ -64,11 +70,7 @@ func (n *Node) planList(s *exchange.State, next *exchange.Genesis, list *wire.Re
 		return nil, "", refuseList(fmt.Sprintf("with the state of %s as the backup, %v", n.Self.Name, err))
 	}
 	next.Apply(list)
-	detail = fmt.Sprintf(" The revocations up to line %d of the audit log stay in force.", list.AuditEntries)
-	if next.Level > s.Level {
-		detail += fmt.Sprintf(" That takes the cluster to level %d, so every node then needs this release.", next.Level)
-	}
-	return list, detail, nil
+	return list, fmt.Sprintf(" The revocations up to line %d of the audit log stay in force.", list.AuditEntries), nil
 }
 
 // givesUpTail says whether an override that applies a list must do without the commands that are in doubt.

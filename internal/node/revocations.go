@@ -43,15 +43,18 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 // restoreNotes are lines for the summary, about each exchange whose sites wait for the operator after a restore.
 func (n *Node) restoreNotes() (lines []string) {
 	n.Machine.View(func(s *exchange.State) {
+		if s.IsClosed() { // which comes first, and may end these waits
+			return
+		}
 		for _, e := range s.Existing() {
 			if highest := e.MayReturnTo(); highest != 0 {
 				lines = append(lines, fmt.Sprintf(`A restore has put exchange %s back to generation %d, and it may have reached %d. Uploads that would be stale by then wait, `+
 					`for at most 11 minutes from the first site's call. If you know that it got no further, run "logitx exchange set %[1]s --settle-generation".`,
 					e.Name, e.Generation, highest))
 			}
-			if e.IsUnconfirmed() {
-				lines = append(lines, fmt.Sprintf(`Exchange %s has had a restore or an override with no list from level 2, so some sites wait if they use later classes, shards or validation sets. `+
-					`Once you have repeated any such changes exactly, run "logitx exchange set %[1]s --confirm-repeated".`, e.Name))
+			if e.UnconfirmedAppends() != nil {
+				lines = append(lines, fmt.Sprintf(`Classes or shards have been appended to exchange %s since a restore or an override, so uploads that may be for undone ones wait until they are stale. `+
+					`If nothing has taken the place of other classes or items, run "logitx exchange set %[1]s --confirm-repeated".`, e.Name))
 			}
 			if sites, highest := e.AwaitingBacking(); sites > 0 {
 				lines = append(lines, fmt.Sprintf(`A restore has put exchange %s back to generation %d, and it refuses %d of its sites, which had seen up to %d. `+

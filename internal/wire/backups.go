@@ -37,6 +37,13 @@ type Revocations struct {
 	Former []ExchangeAccess `json:"former,omitempty"`
 }
 
+// Closure says that a restore or an override may have undone the acts after a line of the audit log.
+type Closure struct {
+	AuditEntries uint64 `json:"after_act"`
+	// Time is the last at which the cluster is known to have had every act.
+	Time time.Time `json:"after,omitzero"`
+}
+
 // AuditPoint is a length of the audit log in an incarnation.
 type AuditPoint struct {
 	Incarnation  uint32 `json:"history" hash:"History"`

@@ -152,8 +152,8 @@ class Cluster:
         self.restart(node)
         self.healthy_leader()
 
-    def restore(self, backup: Path, *flags: object) -> None:
-        """Ends every node, and starts a cluster from the backup at the same addresses."""
+    def restore(self, backup: Path, *flags: object, closed: bool = False) -> None:
+        """Ends every node, starts a cluster from the backup at the same addresses, and opens it unless told not to."""
         self._end_nodes()
         hosts = self._hosts()
         old, self.directory = self.directory, self.directory.with_name(self.directory.name + "-restored")
@@ -165,6 +165,8 @@ class Cluster:
         for node in self._pids:
             self.restart(node)
         self.healthy_leader()
+        if not closed:
+            self.run("open")
 
     def _start(self, *args: object) -> subprocess.Popen[bytes]:
         with (self.directory.parent / f"{self.directory.name}.log").open("ab") as log:

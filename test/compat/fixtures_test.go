@@ -183,7 +183,9 @@ func serveBackupWith(t *testing.T, path string, level wire.Level, later *wire.Re
 	cfg, admin := setUpNode(t, func(n *config.Node) { n.Restore = &restore })
 	cfg.FoundingLevel = level
 	require(t, server.RestoreWithRevocations(cfg, env, bytes.NewReader(must(os.ReadFile(path))), later))
-	return serve(t, cfg, admin)
+	n := serve(t, cfg, admin)
+	require(t, n.admin.Open(bounded(t)))
+	return n
 }
 
 func serve(t *testing.T, cfg *config.Node, admin wire.Credentials) *node {

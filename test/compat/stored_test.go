@@ -123,6 +123,7 @@ func TestAnOldListOfRevocationsIsRepeated(t *testing.T) {
 	source := []string{"--backup", filepath.Join(dir, "backup"), "--revocations", filepath.Join(dir, "revocations.json")}
 	c := newCluster(t, r, 1)
 	c.found(1, c.new, append([]string{"restore", "--new-authority"}, source...), c.new, source...)
+	c.run(c.new, "open")
 	n := &node{admin: must(client.New(c.admin(), client.Options{}))}
 	defer n.admin.Close()
 	n.expectListRepeated(t, dir)

@@ -126,6 +126,9 @@ func (n *node) found(command string, flags ...string) *api.Client {
 	check(n.t, process.Start())
 	n.stop = func() { process.Process.Kill(); process.Wait() }
 	n.t.Cleanup(n.stop)
+	if command == "restore" {
+		n.run(n.binary, "open", "--timeout", "2m", "--credentials", filepath.Join(dir, "admin.json"))
+	}
 	admin, err := api.Open(filepath.Join(dir, "admin.json"))
 	check(n.t, err)
 	return admin

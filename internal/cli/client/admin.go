@@ -100,6 +100,11 @@ func (c *Client) RotateAdmin(ctx context.Context, hash wire.Digest) error {
 	return c.Call(ctx, http.MethodPut, "/v1/admin/token", map[string]wire.Digest{"token_hash": hash}, nil)
 }
 
+// Open lets sites and readers in after a restore or an override.
+func (c *Client) Open(ctx context.Context) error {
+	return c.Call(ctx, http.MethodPut, "/v1/open", nil, nil)
+}
+
 // AuditLog lists every administrative operation, oldest first.
 func (c *Client) AuditLog(ctx context.Context) ([]wire.AuditEntry, error) {
 	log, err := call[wire.AuditLog](ctx, c, http.MethodGet, "/v1/audit-log", nil)

@@ -37,6 +37,7 @@ func TestAnOverrideCountsWhatItWillLoseAndThenDeclaresIt(t *testing.T) {
 	}
 	_, err := l.admin.OverrideAt(l.ctx, 0, l.ConfirmedOverride(1))
 	l.must(err)
+	l.must(l.admin.Open(l.ctx))
 	for _, id := range ids {
 		l.awaitLoss(1, id)
 	}
@@ -67,6 +68,7 @@ func TestABadSectorDoesNotKeepTheSurvivorOfAnOverrideFromServing(t *testing.T) {
 		_, err := l.admin.OverrideAt(l.ctx, 0, l.ConfirmedOverride(1))
 		return err
 	})
+	l.must(l.admin.Open(l.ctx))
 	l.uploadSome(1, 1)
 
 	// Nothing was given up: the uploads are all there when the disk reads them again.
@@ -97,6 +99,7 @@ func TestAnOverrideLosesNoMoreThanItsPlanSaysWhenACopyHasRotted(t *testing.T) {
 	if plan.LostUploads != 1 {
 		t.Fatalf("the only copy of one upload has rotted, and the plan was: %s", plan.Detail)
 	}
+	l.must(l.admin.Open(l.ctx))
 	l.awaitLoss(1, id)
 }
 

@@ -97,6 +97,7 @@ func (a *API) routes() []route {
 		{"GET /v1/backup", backups, a.backup},
 		{"PUT /v1/backup/saved", backups, a.noteBackup},
 		{"GET /v1/revocations", backups, a.revocations},
+		{"PUT /v1/open", admin, a.open},
 		{"GET /v1/upgrade", viewers, a.upgrade},
 		{"PUT /v1/upgrade", admin, a.finalize},
 		{"PUT /v1/admin/token", admin, a.rotateAdmin},

@@ -14,17 +14,19 @@ import (
 func (a *API) reportAttention(r metrics.Report) {
 	silences := map[string]exchange.Silence{}
 	var backupAge time.Duration
-	var intact bool
+	var intact, closed bool
 	a.node.Machine.View(func(s *exchange.State) {
 		for _, e := range s.Existing() {
 			silences[e.Name] = e.Silence()
 		}
 		backupAge = s.BackupAge(a.node.WallClock())
+		closed = s.IsClosed()
 		intact = s.CheckIntact() == nil
 	})
 	if !intact {
 		return
 	}
+	r.Flag("closed", "1 from a restore or an override until the operator opens the cluster to sites and readers.", closed)
 	r.Gauge("backup_age_seconds", "The age of the last backup that was saved, or of the cluster if there is none. It is 0 at level 0.", backupAge.Seconds())
 	for name, s := range silences {
 		r := r.With("exchange", name)

@@ -29,6 +29,9 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 	if err != nil && (rt.pattern == overrideRoute || rt.pattern == vouchRoute) && !wire.IsFinal(err) && a.node.FileNamesToken(hash) {
 		return node.Caller{}, nil // the node may have missed a rotation, or its file may have; the handler demands the proof
 	}
+	if wire.IsRefusal(err, wire.BadToken) && slices.ContainsFunc(rt.roles, func(role wire.Role) bool { return !role.IsClusterWide() }) {
+		err = a.node.UnlessClosed(hash, err)
+	}
 	if err != nil {
 		return node.Caller{}, err
 	}

@@ -23,7 +23,7 @@ func (c *Cluster) override(ctx context.Context, node int) error {
 		err := run(c.binary, "node", "override", nodeName(node), "--confirm", "--credentials", filepath.Join(c.dir, "admin.json"))
 		if err == nil || ctx.Err() != nil {
 			c.keep(err)
-			return c.await(ctx)
+			return c.open(ctx)
 		}
 		time.Sleep(time.Second)
 	}
@@ -38,6 +38,14 @@ func (c *Cluster) Restore(ctx context.Context, backup string) error {
 	c.keep(err)
 	c.dir = dir
 	c.found([]string{"restore", "--authority", filepath.Join(c.root, "authority.json")}, "--backup", backup)
+	return c.open(ctx)
+}
+
+// open is the last step of an override or a restore. It does not wait for every node, so that load meets a cluster that is still recovering.
+func (c *Cluster) open(ctx context.Context) error {
+	if c.Err == nil {
+		c.keep(run(c.binary, "open", "--timeout", "3m", "--credentials", filepath.Join(c.dir, "admin.json")))
+	}
 	return c.await(ctx)
 }
 

@@ -192,6 +192,7 @@ def long_lists(rig):
     rig.command("backup", rig.folder / "backup")
     torrent.expect_receipts("after the backup")
     undone = [(taken, recoveries.restore(rig, rig.folder / "backup"))]
+    recoveries.step(rig, "open")
     time.sleep(4)
     far, cut = zone(rig, 1) + zone(rig, 2), time.time() - 1
     rig.stop(far)

@@ -230,6 +230,7 @@ def override(rig):
     time.sleep(5)  # a node that has only just started refuses an override
     rig.command("node", "override", "node1", "--confirm")
     time.sleep(DECLARED_S)
+    rig.command("open")
     rig.expect(state_of_rejected() == ["diverged"], "the node that differs stops", state_of_rejected())
     rig.expect(rig.get(2, f"{X}/shards/0")[0] == 0, "it closes its port for clients")
 

@@ -84,6 +84,7 @@ def override(rig, node, *flags):
     step(rig, "node", "override", name(node), limit_s=30)
     began = time.time()
     step(rig, "node", "override", name(node), "--confirm", *flags, limit_s=10)
+    step(rig, "open", limit_s=60)
     return began
 
 
@@ -397,6 +398,8 @@ def restored(rig):
     rig.expect(rig.get(0, T, old)[0] == 401, "the old administrator's token no longer works")
     step(rig, "site", "revoke", "t0", "--exchange", "t")
     rig.expect(rig.get(0, T, torrent.tokens["t0"])[0] == 401, "the revocation holds once it is repeated")
+    rig.expect(rig.get(0, T, torrent.tokens["t1"])[0] == 503, "the other sites wait until the cluster is opened")
+    step(rig, "open")
     torrent.expect_receipts("after the restore")
     crowd.settle("Y6 OP11")
     torrent.finish(undone)

@@ -60,6 +60,7 @@ def restore(rig, again):
         subprocess.run([rig.binary, "create", "--config", rig.config(node), *backup], check=True, capture_output=True)
     rig.start(rig.nodes)
     rig.await_health()
+    rig.command("open")
     return between_incarnations
 
 
@@ -73,6 +74,7 @@ def override(rig, node, *flags):
 
     if await_true(done, 30) is None:
         raise RuntimeError(results[-1].stdout + results[-1].stderr)
+    rig.command("open", "--timeout", "2m")
 
 
 def restless(rig):

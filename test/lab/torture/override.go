@@ -252,6 +252,7 @@ func (r *recovery) override() (plan wire.OverridePlan) {
 		}
 		return errors.Join(err, ctx.Err())
 	})
+	r.step("the cluster is opened", r.admin.Open)
 	return plan
 }
 

@@ -19,6 +19,7 @@ const waits = new Chart("waits");
 
 function verdictOf(status) {
   if (!status) return { tone: "neutral", words: "Unknown", brief: "The cluster's state is unknown" };
+  if (status.serving && status.closed) return { tone: "bad", words: "Closed to sites and readers", brief: "The cluster is closed until you open it" };
   if (status.healthy) return { tone: "good", words: "Healthy", brief: "The cluster is running" };
   if (status.serving) return { tone: "warn", words: "Serving, needs attention", brief: "The cluster needs attention" };
   return { tone: "bad", words: "Not serving", brief: "The cluster is not serving" };
