@@ -49,8 +49,8 @@ refused, and those that were accepted count until they are stale.`,
 	// that has only a vendor's model could then not contribute. Turn it on if the patients or the labels have changed, and those
 	// models have not. See journal/site-agent.md.
 	forbid := f.Bool("forbid-fixed-models", false, "refuse the uploads of fixed models; --forbid-fixed-models=false allows them again")
-	f.BoolVar(&change.ConfirmRepeated, "confirm-repeated", false, "after a restore with no list: all lost classes, shards and validation sets are back as they were")
-	f.BoolVar(&change.SettleGeneration, "settle-generation", false, "after a restore with no list: stop waiting for sites that may have seen a later generation")
+	f.BoolVar(&change.ConfirmRepeated, "confirm-repeated", false, "after a restore: all lost classes, shards and validation sets are back as they were")
+	f.BoolVar(&change.SettleGeneration, "settle-generation", false, "after a restore: stop waiting for sites that may have seen a later generation")
 	cmd.MarkFlagsOneRequired("staleness-bound", "half-life", "generation", "horizon", "window", "add-class", "shards", "site-quota", "archives", "forbid-fixed-models",
 		"confirm-repeated", "settle-generation")
 	asJSON := jsonFlag(cmd)

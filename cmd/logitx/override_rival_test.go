@@ -23,7 +23,7 @@ func (d desk) overrideTwiceAndRemoveEachOther(between func()) {
 func (d desk) goOnAlone(survivor, credentials string, others ...string) {
 	flags := " --timeout 2m --credentials " + credentials
 	await(d.T, "the override", func() bool { _, _, err := d.try("node override --confirm " + survivor + flags); return err == nil })
-	d.run("open" + flags)
+	d.run("open --timeout 2m --credentials " + strings.Fields(credentials)[0])
 	for _, other := range others {
 		d.run("node remove " + other + flags)
 	}

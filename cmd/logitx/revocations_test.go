@@ -153,6 +153,7 @@ func TestAnOverrideKeepsTheRevocationsOfAListInForce(t *testing.T) {
 		_, _, err := d.try("node override node3 --confirm --revocations list.json --credentials leaked.json")
 		return err == nil
 	})
+	d.run("admin recover --dir . --timeout 2m")
 	d.run("open --timeout 2m")
 	read := func(file string) (*wire.Version, error) {
 		return insist(d, func() (*wire.Version, error) {

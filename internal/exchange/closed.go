@@ -76,13 +76,16 @@ func (s *State) doubtExchanges(isRestore bool) {
 	}
 }
 
+// Opened is the audit log's entry for an opening.
+const Opened = "opened the cluster to sites and readers"
+
 // open returns words for the audit log.
 func (s *State) open() string {
 	if !s.IsClosed() {
 		return ""
 	}
 	s.Closed = Closure{}
-	return "opened the cluster to sites and readers"
+	return Opened
 }
 
 // followRestore is part of each step of the clock. It leaves the progress for the caller to save.

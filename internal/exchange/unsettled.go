@@ -6,9 +6,10 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// After a restore with no list from level 2, only the sites know how far the generation had got, and one that knows
+// After a restore, only the sites know how far the generation had got, and one that knows
 // little may call first. So the generation stands still, and whatever may be stale waits, until the exchange has heard from
 // enough sites, or has waited long enough, or the operator ends the wait. See journal/waiting-after-a-restore.md.
+// At level 2, a list of that level is taken to have the last generation.
 
 // The wait is one period, in which those that keep the generations going must call. But it is no shorter than a client's
 // longest backoff, and no longer than that and the time for which an idle client asks nothing.

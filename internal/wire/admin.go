@@ -90,7 +90,7 @@ type Exchange struct {
 	EarlierManifests []EarlierManifest `json:"earlier_manifests,omitempty"`
 	// LengthenedIn is the incarnation in which shards were last appended without a manifest, since level 2.
 	LengthenedIn uint32 `json:"lengthened_in,omitempty"`
-	// UnconfirmedAppends are those since a restore with no list, until the operator confirms that they take the place of no others.
+	// UnconfirmedAppends are those since a restore or an override, until the operator confirms that they take the place of no others.
 	UnconfirmedAppends *Appends `json:"unconfirmed_appends,omitempty"`
 	// ReturnedTo is the last generation to which the exchange has skipped after a restore or an override, since level 2.
 	ReturnedTo uint32 `json:"returned_to,omitempty"`

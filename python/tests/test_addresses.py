@@ -164,6 +164,7 @@ def rehearse(cluster: Cluster, retired: dict[str, str], folder: Path) -> None:
     cluster.directory, cluster.admin = rehearsal, rehearsal / "admin.json"
     cluster.restart("node1")
     cluster.healthy_leader()
+    cluster.run("open")
 
 
 def test_a_restore_that_is_rehearsed_on_a_retired_host_gets_no_site(tmp_path: Path) -> None:

@@ -259,6 +259,8 @@ def test_an_agent_of_level_0_keeps_its_models_date_after_a_restore(
     assert before >= 9
     own.run("revocations", "--out", tmp_path / "list")
     own.restore(tmp_path / "backup", *(("--revocations", tmp_path / "list") if has_list else ()))
+    if has_list:
+        own.run("exchange", "set", clinic.exchange, WAIT_IS_OVER)
     if is_first:
         date_after_a_turn()
     with logitx.Site(mover) as site:

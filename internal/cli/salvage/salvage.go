@@ -62,8 +62,8 @@ func missingAuditEntries(ctx context.Context, m *fsm.Machine, cluster *client.Cl
 	}
 	auditEntries, err = m.AuditEntries()
 	return slices.DeleteFunc(auditEntries, func(ours wire.AuditEntry) bool {
-		// An incarnation that the disk began is nothing for an operator to repeat.
-		return strings.HasPrefix(ours.What, "began history ") || slices.ContainsFunc(theirs, func(a wire.AuditEntry) bool {
+		// An incarnation that the disk began, or its opening, is nothing for an operator to repeat.
+		return strings.HasPrefix(ours.What, "began history ") || ours.What == exchange.Opened || slices.ContainsFunc(theirs, func(a wire.AuditEntry) bool {
 			return a.Time.Equal(ours.Time) && a.Exchange == ours.Exchange && a.What == ours.What
 		})
 	}), err
