@@ -40,6 +40,8 @@ type Row struct {
 	// Line is the line of the file on which the row begins.
 	Line  int
 	cells []string
+	// untrimmed is nil unless the row has several lines.
+	untrimmed []string
 }
 
 // Cell gives a cell without the spaces around it. It is empty if the column is -1, or the row ends before it.
@@ -68,20 +70,21 @@ func Read(content io.Reader, path string, keys ...string) (*Table, error) {
 	}
 	t := &Table{path: path}
 	var rest *csv.Reader
+	var headingRow Row
 	for _, separator := range separators {
 		r := csv.NewReader(strings.NewReader(text))
 		r.Comma, r.FieldsPerRecord = separator, -1
 		r.TrimLeadingSpace = separator != '\t' // it would swallow the tab of an empty cell
 		if headings := findHeadings(r, keys); len(headings.cells) > len(t.Headings) {
 			t.Headings, t.headingLine = headings.cells, headings.Line
-			rest = r
+			rest, headingRow = r, headings
 		}
 	}
 	if rest == nil {
 		first, _, _ := strings.Cut(text, "\n")
 		return nil, fmt.Errorf("%s has no column %q; it begins with %.80q\nNext: put headings above the columns, and save it as \"CSV UTF-8\"", path, keys[0], first)
 	}
-	t.readRows(rest)
+	t.readRows(rest, headingRow)
 	return t, nil
 }
 
@@ -116,25 +119,41 @@ func nextRow(r *csv.Reader) (Row, error) {
 	if err != nil {
 		return Row{}, err
 	}
+	var untrimmed []string
+	if slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\n") }) {
+		untrimmed = slices.Clone(cells)
+	}
 	for i, cell := range cells {
-		cells[i] = strings.TrimFunc(cell, func(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) })
+		cells[i] = trimmed(cell)
 	}
 	for len(cells) > 0 && cells[len(cells)-1] == "" {
 		cells = cells[:len(cells)-1]
 	}
 	line, _ := r.FieldPos(0)
-	return Row{line, cells}, nil
+	return Row{line, cells, untrimmed}, nil
 }
 
-func (t *Table) readRows(r *csv.Reader) {
+func trimmed(cell string) string {
+	return strings.TrimFunc(cell, func(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) })
+}
+
+func (t *Table) readRows(r *csv.Reader, headings Row) {
+	var long []Row
+	if headings.untrimmed != nil {
+		long = append(long, headings)
+	}
 	for {
 		row, err := nextRow(r)
+		if row.untrimmed != nil {
+			long = append(long, row)
+		}
 		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
 			t.Fault(broken.StartLine, "%v", broken.Err)
 			continue
 		}
 		switch {
 		case err != nil:
+			t.checkQuotes(long, string(r.Comma))
 			return
 		case len(row.cells) == 0 || slices.Equal(row.cells, t.Headings): // tables that were joined repeat their headings
 		case len(row.cells) > len(t.Headings):

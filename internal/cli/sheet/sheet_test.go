@@ -101,3 +101,31 @@ func TestAFindingsAbsenceIsNotItsColumn(t *testing.T) {
 		t.Errorf("tb is read from column %d: %v", got[0], table.Err())
 	}
 }
+
+func TestStrayQuotesThatCloseEachOtherAreAFault(t *testing.T) {
+	for name, text := range map[string]string{
+		"far apart":        "name,kind,note\na,clinic,\"annex\nb,clinic,\nc,clinic,17\"\n",
+		"in the middle":    "name,note,kind\na,\"annex,clinic\nb,17\",hospital\n",
+		"ditto marks":      "name;kind;note\na;clinic;\"\nb;hospital;\"\n",
+		"a short row":      "name,kind,region,note\na,clinic,North,\"annex\nb,clinic,South\"\n",
+		"in the headings":  "name,kind,\"note\na,clinic,17\"\nb,clinic,\n",
+		"in the only cell": "name\n\"a\nb\"\nc\n",
+	} {
+		if table, err := open(t, text); err != nil || table.Err() == nil || !strings.Contains(table.Err().Error(), "closed only in a later line") {
+			t.Errorf("%s: %v, %+v", name, err, table)
+		}
+	}
+}
+
+func TestARemarkMayHaveSeveralLinesAndCommas(t *testing.T) {
+	for _, text := range []string{
+		"name,kind,note\na,clinic,\"1 High Street, Old Town, North\nring first, please\"\nb,clinic,\n",
+		"name,note,x,y\na,\"two\nlines\",1,0\nb,,0,1\n",
+		"note,name,x\n\"two\nlines\",a,1\n,b,1\n",
+		"name,\"kind\n(of site)\",note\na,clinic,\nb,clinic,\"ends in a break\n\"\n",
+	} {
+		if table, err := open(t, text); err != nil || table.Err() != nil || len(table.Rows) != 2 {
+			t.Errorf("%q: %v, %+v", text, err, table)
+		}
+	}
+}

@@ -90,19 +90,43 @@ def parse(file: Path, content: bytes, keys: Sequence[str]) -> Sheet:
             f'{file} has no column "{keys[0]}"; it begins with {text[:60]!r}. Put headings above the columns, and '
             'save it as "CSV UTF-8".'
         )
-    rows = {}
-    for line, cells in _rows(file, lines, separator, heading_line):
+    rows, long = {}, {}
+    for line, untrimmed in _rows(file, lines, separator, heading_line):
+        if any("\n" in cell for cell in untrimmed):
+            long[line] = untrimmed
+        cells = _trimmed(untrimmed)
         if len(cells) > len(headings):
             raise ProblemError(
                 f"Row {line} of {file} has {cells[-1]!r:.40} with no heading above it. Several findings go into one "
                 f"cell, with | between them, and a cell with {separator!r} in it needs quotes."
             )
-        # Two stray quotes close each other. A remark may have several lines, but not a whole row's separators.
-        if any("\n" in cell and cell.count(separator) >= len(headings) - 1 for cell in cells):
-            raise _open_quote(file, line)
         if cells and cells != headings:  # tables that were joined repeat their headings
             rows[line] = cells + [""] * (len(headings) - len(cells))
+    values = {placed for cells in rows.values() for placed in enumerate(cells) if placed[1]} if long else set()
+    for line, untrimmed in long.items():
+        if _has_rows(untrimmed, separator, len(headings), values):
+            raise _open_quote(file, line)
     return Sheet(file, headings, rows)
+
+
+def _has_rows(cells: Sequence[str], separator: str, columns: int, values: set[tuple[int, str]]) -> bool:
+    """Two stray quotes close each other. A remark may have several lines too, but those do not look like rows.
+
+    Rows are as wide as the table, or have `values` that other rows have in the same column.
+    """
+    lines = separator.join(cells).split("\n")
+    inner = (line.split(separator) for cell in cells for line in cell.split("\n")[1:] if separator in line)
+    return sum(bool(line.strip()) and line.count(separator) >= columns - 1 for line in lines) > 1 or any(
+        not values.isdisjoint(enumerate(_trimmed(parts))) for parts in inner
+    )
+
+
+def _trimmed(row: Sequence[str]) -> list[str]:
+    """Without the spaces around its cells, and the empty cells at its end."""
+    cells = [cell.strip().strip(_INVISIBLE).strip() for cell in row]
+    while cells and not cells[-1]:
+        cells.pop()
+    return cells
 
 
 def _headings(lines: Sequence[str], separator: str, keys: Sequence[str]) -> tuple[int, list[str]]:
@@ -110,22 +134,19 @@ def _headings(lines: Sequence[str], separator: str, keys: Sequence[str]) -> tupl
     first = next((i for i, line in enumerate(lines) if line.strip(f"{_SEPARATORS} \n")), 0)
     for line in range(first + 1, first + 1 + _MOST_TITLE_ROWS):
         with suppress(ProblemError, StopIteration):
-            _, cells = next(_rows(Path(), lines[: line + _MOST_TITLE_ROWS], separator, line))
+            cells = _trimmed(next(_rows(Path(), lines[: line + _MOST_TITLE_ROWS], separator, line))[1])
             if any(fold(cell) in map(fold, keys) for cell in cells):
                 return line, cells
     return 0, []
 
 
 def _rows(file: Path, lines: Sequence[str], separator: str, first: int) -> Iterator[tuple[int, list[str]]]:
-    """Each from that line on, with the line on which it begins, and without the empty cells at its end."""
+    """Each from that line on, with the line on which it begins."""
     reader = csv.reader(lines[first - 1 :], delimiter=separator, skipinitialspace=True, strict=True)
     line = first
     try:
         for row in reader:
-            cells = [cell.strip().strip(_INVISIBLE).strip() for cell in row]
-            while cells and not cells[-1]:
-                cells.pop()
-            yield line, cells
+            yield line, row
             line = first + reader.line_num
     except csv.Error as error:
         raise ProblemError(
@@ -134,4 +155,7 @@ def _rows(file: Path, lines: Sequence[str], separator: str, first: int) -> Itera
 
 
 def _open_quote(file: Path, line: int) -> ProblemError:
-    return ProblemError(f'Row {line} of {file} has a quote (") that is closed only in a later row. Remove it.')
+    return ProblemError(
+        f"Row {line} of {file} has a quote (\") that is closed only in a later row. Remove it, or put that cell's "
+        "text on one line."
+    )
