@@ -43,11 +43,26 @@ func newItemFlags(cmd *cobra.Command) *itemFlags {
 	return &items
 }
 
-func (items *itemFlags) list(root string) ([]string, error) {
-	if items.table == "" {
-		return manifest.ListFolder(root, items.match)
+func (items *itemFlags) list(cmd *cobra.Command, root string) ([]string, error) {
+	if items.table != "" {
+		return manifest.ListCSV(items.table, items.column)
 	}
-	return manifest.ListCSV(items.table, items.column)
+	found, err := manifest.ListFolder(root, items.match)
+	tellLeftOut(cmd, found.Litter, "as trash, snapshots, thumbnails or the like", "if any of that is meant for the sites, rename it")
+	tellLeftOut(cmd, found.Links, "as links to folders", "to take their items, list all the items with --csv")
+	return found.Items, err
+}
+
+func tellLeftOut(cmd *cobra.Command, names []string, why, remedy string) {
+	const mostShown = 20
+	if len(names) == 0 {
+		return
+	}
+	listed := fmt.Sprintf("%q", names[:min(len(names), mostShown)])
+	if len(names) > mostShown {
+		listed += fmt.Sprintf(" and %d more", len(names)-mostShown)
+	}
+	cmd.PrintErrf("logitx: warning: left out %s: %s; %s\n", why, listed, remedy)
 }
 
 func manifestBuildCommand() *cobra.Command {
@@ -69,7 +84,7 @@ The items are in the order of their paths, or of the rows of --csv. No cluster i
 	asJSON := jsonFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("items-per-shard"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		items, err := chosen.list(args[0])
+		items, err := chosen.list(cmd, args[0])
 		if err != nil {
 			return err
 		}
@@ -120,7 +135,7 @@ must be that of the set's labels. Then run "logitx manifest pack", "logitx excha
 		if err != nil {
 			return err
 		}
-		items, err := chosen.list(args[0])
+		items, err := chosen.list(cmd, args[0])
 		if err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ Then run "logitx manifest pack", and "logitx manifest pin", which appends the sh
 		if err != nil {
 			return err
 		}
-		items, err := chosen.list(args[0])
+		items, err := chosen.list(cmd, args[0])
 		if err != nil {
 			return err
 		}

@@ -127,3 +127,33 @@ def test_numbers_that_still_tell_the_patients_apart_stop_no_site(tmp_path: Path,
     """Each patient has two cases. The last table has one patient, whose number is whole."""
     rows = "".join(f"{n}.png,{123_456_789_000 + n // 2 * step:{form}},1\n" for n in range(40))
     assert len(read(tmp_path, f"file,patient,nodule\n{rows}")) == 40
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'file;label;note\na;nodule;"\nb;;"\n',
+        'file,patient,label,note\na,1,nodule,"annex\nb,2,nodule"\n',
+        'file,label,"note\na,nodule,17"\nb,,\n',
+    ],
+)
+def test_stray_quotes_that_close_each_other_are_refused(tmp_path: Path, text: str) -> None:
+    (tmp_path / "cases.csv").write_text(text)
+    with pytest.raises(ProblemError, match="closed only in a later row"):
+        cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("nodule",), 1, 1))
+
+
+def test_a_remark_may_have_several_lines_and_commas(tmp_path: Path) -> None:
+    (tmp_path / "cases.csv").write_text('file,label,note\na,nodule,"small, round, left\nsee again, soon"\nb,,\n')
+    assert len(cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("nodule",), 1, 1))) == 2
+
+
+def test_rows_of_deleted_files_and_thumbnails_are_left_out_and_named(tmp_path: Path) -> None:
+    listed = Path(__file__).parents[2] / "internal/cli/manifest/testdata/litter.txt"
+    for name in listed.read_text().splitlines():
+        rows = (f"/mnt/.snapshot/monday/{file},1\n" for file in ("d/a.png", name, "thumbs/b.png"))
+        (tmp_path / "cases.csv").write_text("".join(["file,nodule\n", *rows]))
+        notes: list[str] = []
+        found = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("nodule",), 1, 1), notes.append)
+        assert [case.path.name for case in found] == ["a.png", "b.png"], name
+        assert "in row 3" in notes[0]

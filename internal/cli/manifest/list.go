@@ -12,28 +12,57 @@ import (
 	"github.com/lanternway/logitx/internal/cli/sheet"
 )
 
-// ListFolder gives the files under root whose names match the pattern, in the byte order of their paths.
-// Hidden files and folders, the manifest, and the further files of WFDB records are left out.
-func ListFolder(root, pattern string) (items []string, err error) {
+// Listing is what a folder has.
+type Listing struct {
+	// Items are in the byte order of their paths.
+	Items []string
+	// Litter has the folders and files that were left out as trash, snapshots, thumbnails or the like.
+	Litter []string
+	// Links has the links to folders. They are not followed, since they may lead to what is not meant for the sites.
+	Links []string
+}
+
+// ListFolder gives the files under root whose names match the pattern.
+// Hidden files and folders, the manifest, and the further files of WFDB records are left out with no mention.
+func ListFolder(root, pattern string) (found Listing, err error) {
 	err = fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || name == "." {
 			return err
 		}
-		skip := name == Folder || strings.HasPrefix(entry.Name(), ".")
-		if skip && entry.IsDir() {
+		matches, err := path.Match(pattern, entry.Name())
+		switch {
+		case err != nil:
+			return err
+		case name == Folder || strings.HasPrefix(entry.Name(), "."):
+		case litter.MatchString(entry.Name()) || entry.IsDir() && trashFolder.MatchString(entry.Name()):
+			if matches || entry.IsDir() {
+				found.Litter = append(found.Litter, name)
+			}
+		case entry.IsDir():
+			return nil
+		case entry.Type()&fs.ModeSymlink != 0 && isFolder(filepath.Join(root, name)):
+			found.Links = append(found.Links, name)
+		case matches:
+			found.Items = append(found.Items, name)
+		}
+		if entry.IsDir() {
 			return fs.SkipDir
 		}
-		matches, err := path.Match(pattern, entry.Name())
-		if matches && !skip && !entry.IsDir() {
-			items = append(items, name)
-		}
-		return err
+		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("listing %s: %w", root, err)
+		return Listing{}, fmt.Errorf("listing %s: %w", root, err)
 	}
-	slices.Sort(items)
-	return withoutPartsOfRecords(root, items), nil
+	slices.Sort(found.Items)
+	items, thumbnails := withoutThumbnails(found.Items)
+	found.Items = withoutPartsOfRecords(root, items)
+	found.Litter = append(found.Litter, thumbnails...)
+	return found, nil
+}
+
+func isFolder(name string) bool {
+	info, err := os.Stat(name)
+	return err == nil && info.IsDir()
 }
 
 // withoutPartsOfRecords leaves out the files that a WFDB header among the items names, such as its segments' headers.
@@ -90,6 +119,11 @@ func ListCSV(file, heading string) (items []string, err error) {
 			t.Fault(row.Line, "it has no path under %q", heading)
 		}
 		items = append(items, path.Clean(strings.ReplaceAll(t.Text(row, column), `\`, "/")))
+	}
+	for i, part := range litterIn(items) {
+		if part != "" {
+			t.Fault(t.Rows[i].Line, "%.80q is a system's name for trash, a snapshot, a thumbnail or the like; delete the row", part)
+		}
 	}
 	return items, t.Err()
 }

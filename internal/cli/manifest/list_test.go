@@ -1,7 +1,10 @@
 package manifest
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -12,8 +15,47 @@ func TestTheSegmentsAndSignalsOfARecordAreNoItems(t *testing.T) {
 	put(t, root, "d/r_1.hea", "r_1 1 500 500\nr_1.dat 16\n")
 	put(t, root, "d/s.hea", "s 1 500 500\ns.dat 16\n")
 	for _, pattern := range []string{"*.hea", "*"} {
-		if items, err := ListFolder(root, pattern); err != nil || !slices.Equal(items, []string{"d/r.hea", "d/s.hea"}) {
-			t.Errorf("%s gave %q, %v", pattern, items, err)
+		if found, err := ListFolder(root, pattern); err != nil || !slices.Equal(found.Items, []string{"d/r.hea", "d/s.hea"}) {
+			t.Errorf("%s gave %q, %v", pattern, found.Items, err)
 		}
+	}
+}
+
+func TestLitterIsNoItem(t *testing.T) {
+	text, err := os.ReadFile("testdata/litter.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range strings.SplitSeq(strings.TrimSpace(string(text)), "\n") {
+		root := folder(t, "d/a.png", "e/b.png", name)
+		found, err := ListFolder(root, "*")
+		isHidden := strings.Contains("/"+name, "/.")
+		if err != nil || !slices.Equal(found.Items, []string{"d/a.png", "e/b.png"}) || len(found.Litter) != 1 && !isHidden {
+			t.Errorf("beside %s it found %q, %v", name, found, err)
+		}
+		put(t, root, "list.csv", "path\nd/a.png\n"+name+"\ne/b.png\n")
+		if _, err := ListCSV(filepath.Join(root, "list.csv"), "path"); err == nil || !strings.Contains(err.Error(), "line 3") {
+			t.Errorf("a table with %s gave %v", name, err)
+		}
+	}
+}
+
+func TestATableMayListASnapshotOnPurpose(t *testing.T) {
+	root := folder(t)
+	put(t, root, "list.csv", "path\n.snapshot/monday/trash/a.png\n.snapshot/monday/thumbs/a.png\n")
+	if items, err := ListCSV(filepath.Join(root, "list.csv"), "path"); err != nil || len(items) != 2 {
+		t.Error(items, err)
+	}
+}
+
+func TestThumbnailsAreToldFromThumbsAndLinksAreNamed(t *testing.T) {
+	root := folder(t, "a.png", "a_thumb.png", "Thumbnails/a.png.jpg", "Thumbnails/gone.jpg", "thumbs/b.png", "left_thumb.png", "Trash/c.png")
+	if err := os.Symlink(folder(t, "d.png"), filepath.Join(root, "more")); err != nil {
+		t.Fatal(err)
+	}
+	found, err := ListFolder(root, "*g")
+	if err != nil || !slices.Equal(found.Items, []string{"a.png", "left_thumb.png", "thumbs/b.png"}) ||
+		!slices.Equal(found.Litter, []string{"Trash", "Thumbnails", "a_thumb.png"}) || !slices.Equal(found.Links, []string{"more"}) {
+		t.Errorf("%q, %v", found, err)
 	}
 }

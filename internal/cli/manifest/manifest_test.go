@@ -27,7 +27,8 @@ func folder(t *testing.T, names ...string) string {
 
 func TestTheDigestCoversEveryItemInOrder(t *testing.T) {
 	root := folder(t, "b/1.png", "a.png", "b.png", "c d.png", ".hidden.png", ".git/x.png", "README")
-	items, err := ListFolder(root, "*.png")
+	found, err := ListFolder(root, "*.png")
+	items := found.Items
 	if want := []string{"a.png", "b.png", "b/1.png", "c d.png"}; err != nil || !slices.Equal(items, want) {
 		t.Fatalf("listed %q, %v; want %q", items, err, want)
 	}

@@ -16,9 +16,9 @@ import numpy as np
 from .._errors import BadInputError
 from .._exchange import Exchange
 from .._values import Doubles, places
-from . import items, records, sheet
+from . import items, litter, records, sheet
 from .models import stamps
-from .problems import ProblemError
+from .problems import ProblemError, count
 
 _FILE = "file", "path", "filename", "image", "image index"
 _PATIENT = "patient", "patient id", "patient code", "patient number", "patient no", "patients"
@@ -53,7 +53,14 @@ def read(file: Path, exchange: Exchange, warn: Callable[[str], None] = lambda _:
     if table.ignored:
         warn(f"These columns of {file} are not used, since they are no class: {table.ignored!r:.400}.")
     by_file: dict[str, _Row] = {}
-    for row in map(table.row, table.lines):
+    rows = [*map(table.row, table.lines)]
+    if littered := litter.among([row.path for row in rows]):
+        first = next(row for row in rows if row.path in littered)
+        warn(
+            f"{file} names {count(len(littered), 'file')} in the trash, in a snapshot, among thumbnails or the like, "
+            f"such as {first.path} in row {first.line}. Those are left out. Delete their rows, or move the files."
+        )
+    for row in (row for row in rows if row.path not in littered):
         key = os.path.normcase(os.path.normpath(file.parent / row.path))
         by_file[key] = table.joined(by_file[key], row) if key in by_file else row
     _refuse_rounded_patients(file, [row.patient for row in by_file.values()])
