@@ -18,6 +18,7 @@ from test_agent_misread import SIGNAL, write_record
 from lab import files
 from lab.known_bug import known_bug
 from logitx._agent import items, models, records, settings
+from logitx._agent.leads import differ
 from logitx._agent.problems import ProblemError, UnreadableError
 from logitx._agent.settings import ModelSettings, Preprocess
 
@@ -323,8 +324,8 @@ def test_segments_with_other_leads_are_not_joined(tmp_path: Path, has_layout: bo
 
 @pytest.mark.parametrize("swapped", [("ECG Lead II", "ECG Lead I"), ("D2", "D1")])
 def test_further_spellings_of_leads_show_their_order(swapped: tuple[str, str]) -> None:
-    assert records.leads_differ(swapped, ("I", "II"))
-    assert not records.leads_differ(swapped, ("II", "I"))
+    assert differ(swapped, ("I", "II"))
+    assert not differ(swapped, ("II", "I"))
 
 
 def test_a_presentation_table_is_applied(tmp_path: Path) -> None:

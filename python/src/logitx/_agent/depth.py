@@ -51,9 +51,9 @@ class WhiteOf15Error(HalfError):
 
 
 def tell(path: Path, doubt: str) -> None:
-    """Sound sites have many such images, and to refuse them has stopped those. So the first of each kind is named."""
+    """Sound sites have many such files, and to refuse them has stopped those. So the first of each kind is named."""
     if doubt not in _first_in_doubt and _first_in_doubt.setdefault(doubt, path) is path:
-        log.warning("%s %s. Further such images are not named.", path, doubt)
+        log.warning("%s %s. Further such files are not named.", path, doubt)
 
 
 def reach(values: Any) -> float:

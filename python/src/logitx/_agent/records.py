@@ -18,6 +18,7 @@ from .. import _disk as disk
 from .._errors import ManifestError
 from .._reference import FOLDER, File, Item
 from .._values import Floats
+from . import depth, leads
 from .problems import ProblemError, need
 from .settings import ExchangeSettings, Preprocess
 
@@ -33,7 +34,6 @@ _NO_VOLTAGE = re.compile(
 """Such units are taken as they are."""
 _NO_UNIT = re.compile(r"nu|a\.?u\.?|adu|none|n/?a|\?")
 """So are these, except in a lead of an ECG, whose size matters."""
-_ECG_LEAD = re.compile(r"(?:ECG|EKG)?(?:LEAD)?(?:D|ML)?(I{1,3}|AV[RLF]|V[1-9]R?)")
 _NUMBER = r"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?"
 _BLOCK_BYTES = 4096
 _LEAST_FILLED = 0.9
@@ -44,6 +44,22 @@ FORMS = f"{FOLDER}/record-forms.json"
 _MOST_FORMS = 100
 _LARGEST_STEP = 1000
 """Of the ratio by which a record is resampled."""
+_USUAL_RATES_HZ = 50, 100, 125, 128, 150, 200, 250, 256, 300, 360, 400, 500, 512, 600, 800, 1000, 1024, 2000
+_ALIKE_LENGTH = 0.85
+_MOST_ZEROS = 1 / 2
+_SAY_PAD = 'If the model was made for records that are filled with 0, write fit = "pad" under [preprocess]'
+_FILLED = (
+    "has fewer samples than the model takes, so it is filled with 0 at its end. Check that rate_hz under [preprocess] "
+    'is the rate that the model was made for, and then write fit = "pad" there'
+)
+_CUT = (
+    "has more samples than the model takes, so only its beginning is used. Check that rate_hz under [preprocess] is "
+    'the rate that the model was made for, and then write fit = "crop" there'
+)
+_TAKEN_IN_ORDER = (
+    "has leads whose names do not show their order. They are taken to be in that of the other records. To state it, "
+    f'give both names of each under [preprocess], as in leads = ["I{leads.OR}ch1", "II{leads.OR}ch2"]'
+)
 
 Form = tuple[tuple[str, ...], float]
 """A record's leads and its rate."""
@@ -64,62 +80,80 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
     per_frame = _samples_per_frame(headers, None)
     # By default wfdb gives the mean of each frame's samples.
     record = need("wfdb", "wfdb", f"Reading {path}").rdrecord(str(path.with_suffix("")), smooth_frames=per_frame == 1)
-    names = [name or "" for name in record.sig_name]
-    chosen = [_place_of(lead, names) for lead in preprocess.leads] if preprocess.leads else range(len(names))
-    _check_gains(path, [] if preprocess.standardise else [names[i] for i in chosen])
-    units, leads = _units(path, record), []
+    names = _names(record)
+    chosen = [leads.find(lead, names) for lead in preprocess.leads or ()] or [(i, 1) for i in range(len(names))]
+    _check_gains(path, [] if preprocess.standardise else [names[i] for i, _ in chosen])
+    units, rows = _units(path, record), []
     rate_hz = preprocess.rate_hz or record.fs * _samples_per_frame(headers, preprocess.leads)
-    for i, wanted in zip(chosen, preprocess.leads or names, strict=True):
+    for i, sign in chosen:
         lead = record.p_signal[:, i] if per_frame == 1 else record.e_p_signal[i]
-        lead = lead * _millivolts(units[i], names[i]) * _sign(names[i]) * _sign(wanted)
+        lead = lead * _millivolts(units[i], names[i], is_of_ecg=leads.is_standard(leads.plain(names)[i])) * sign
         if np.isnan(lead).all():
             raise ValueError(f"its lead {names[i] or i + 1} has no valid sample")
-        lead = np.nan_to_num(lead)[None]  # a lead that came off for a moment is NaN
         own_hz = record.fs * (1 if per_frame == 1 else record.samps_per_frame[i])
-        leads.append(lead if own_hz == rate_hz else _resampled(lead, rate_hz / own_hz))
-    length = min(lead.shape[1] for lead in leads)
-    signal = np.vstack([lead[:, :length] for lead in leads])
+        rows.append((lead, own_hz))
+    if min(np.isnan(lead).mean() for lead, _ in rows) >= _MOST_ZEROS and preprocess.fit != "pad":
+        raise ValueError(f"half of its samples or more are invalid, and would be 0. {_SAY_PAD}")
+    # A lead that came off for a moment is NaN.
+    alike = [_resampled(np.nan_to_num(lead)[None], rate_hz / own_hz) for lead, own_hz in rows]
+    length = min(lead.shape[1] for lead in alike)
+    signal = np.vstack([lead[:, :length] for lead in alike])
     if preprocess.size:
         samples = preprocess.size[-1]
-        signal = np.pad(signal[:, :samples], ((0, 0), (0, max(0, samples - signal.shape[1]))))
+        _check_length(path, length, rate_hz, samples, preprocess)
+        signal = np.pad(signal[:, :samples], ((0, 0), (0, max(0, samples - length))))
     return np.asarray(signal, np.float32)
+
+
+def _check_length(path: Path, length: int, rate_hz: float, samples: int, preprocess: Preprocess) -> None:
+    """A network states how many samples it takes, and not at which rate. So another length may mean another rate."""
+    if _ALIKE_LENGTH < length / samples < 1 / _ALIKE_LENGTH or preprocess.fit == (
+        "pad" if length < samples else "crop"
+    ):
+        return
+    lengths = f"it has {length:,} samples at {rate_hz:g} Hz, and the model takes {samples:,}"
+    fitting_hz = rate_hz * samples / length
+    if not preprocess.rate_hz and any(math.isclose(fitting_hz, hz, rel_tol=0.03) for hz in _USUAL_RATES_HZ):
+        raise ValueError(
+            f"{lengths}, which it would have at {fitting_hz:.0f} Hz. Set rate_hz under [preprocess] to the rate "
+            "that the model was made for"
+        )
+    if length <= (1 - _MOST_ZEROS) * samples:
+        raise ValueError(f"{lengths}, so half or more would be 0. Check rate_hz under [preprocess]. {_SAY_PAD}")
+    depth.tell(path, _FILLED if length < samples else _CUT)
 
 
 def _resampled(signal: Any, ratio: float) -> Any:
     """It goes on along a line at each end. To take the record for periodic would turn a drift into a step."""
+    if ratio == 1:
+        return signal
     step = Fraction(ratio).limit_denominator(_LARGEST_STEP)
     resample = need("scipy.signal", "wfdb", "Resampling a record").resample_poly
     resampled = resample(signal, step.numerator, step.denominator, axis=1, padtype="line")
     return resampled[:, : round(signal.shape[1] * ratio)]
 
 
-def _place_of(lead: str, names: Sequence[str]) -> int:
-    for spelt in (str.upper, _plain):
-        if spelt(lead) in (spellings := [spelt(name) for name in names]):
-            return spellings.index(spelt(lead))
-    raise ValueError(f"it has no lead {lead}, only {', '.join(names)}")
-
-
-def _plain(lead: str) -> str:
-    """Machines spell the leads of an ECG in many ways, such as II, DII, D2, MLII and ECG II."""
-    joined = re.sub(r"[-_ \u2212\u2013]", "", lead.upper())
-    standard = _ECG_LEAD.fullmatch(re.sub(r"^D([123])$", lambda limb: "I" * int(limb[1]), joined))
-    return standard[1] if standard else lead.upper()
-
-
-def _sign(lead: str) -> int:
-    """The Cabrera layout has -aVR, or aVR-. The hyphen of ECG-II is no minus."""
-    return -1 if re.search(r"^\s*[-\u2212\u2013]|[ _(][-\u2212\u2013]\w|\w\s*[-\u2212\u2013]\s*$", lead) else 1
-
-
 def _samples_per_frame(headers: Iterable[Any], used: Sequence[str] | None) -> int:
     """Those of the fastest of the `used` leads, or of all."""
     most = 1
     for header in headers:
-        for lead, samples in zip(header.sig_name or (), getattr(header, "samps_per_frame", None) or (), strict=False):
-            if not used or _plain(lead or "") in map(_plain, used):
-                most = max(most, samples or 1)
+        per_frame = getattr(header, "samps_per_frame", None) or ()
+        for place in _places(used, _names(header)) if per_frame else ():
+            most = max(most, per_frame[place] or 1)
     return most
+
+
+def _names(header: Any) -> list[str]:
+    return [name or "" for name in header.sig_name or ()]
+
+
+def _places(used: Sequence[str] | None, names: Sequence[str]) -> list[int]:
+    """Those of the `used` leads that a record has, or of all its leads."""
+    places = []
+    for lead in used or ():
+        with suppress(ValueError):  # that is reported when it is read
+            places.append(leads.find(lead, names)[0])
+    return places if used else [*range(len(names))]
 
 
 def _lines(header: Path) -> list[list[str]]:
@@ -132,8 +166,8 @@ def _check_segments(record: Any, *segments: Any) -> None:
     """wfdb joins them by the places of their leads. If the first is a layout, it drops those that that lacks."""
     for segment in segments[1:]:
         first, own = segments[0].sig_name or [], segment.sig_name or []
-        names = [[name or "" for name in leads] for leads in (first, own)]
-        if leads_differ(*names) if record.seg_len[0] else not set(own) <= set(first):
+        names = _names(segments[0]), _names(segment)
+        if leads.differ(*names) if record.seg_len[0] else not set(own) <= set(first):
             raise ValueError(f"its segments have different leads: {' and '.join(map(', '.join, names))}")
 
 
@@ -165,15 +199,15 @@ def _check_gains(path: Path, calibrated: Sequence[str]) -> None:
     """wfdb takes a gain of 0 for 200. Before Python 3.11 it takes the unit for millivolts if a gain is malformed."""
     for file, header in _headers(path).items():
         signals = _lines(file)[1:]
-        leads = header.sig_name if getattr(header, "file_name", None) else ()  # a list of segments has none
-        for fields, lead in zip(signals, leads, strict=False):
+        names = _names(header) if getattr(header, "file_name", None) else []  # a list of segments has none
+        for fields, lead, plain in zip(signals, names, leads.plain(names), strict=False):
             if len(fields) < 3 or fields[0] == _NO_FILE:
                 continue
             if not (gain := _GAIN.fullmatch(fields[2])):
                 raise ValueError(f"its gain {fields[2]!r:.40} is not written as in 200.5(0)/mV")
             if fields[3:] and (fields[2].endswith("/") or _is_unit(fields[3])):
                 raise ValueError(f"its gain {' '.join(fields[2:4])!r:.40} is not written as in 200.5(0)/mV")
-            if not float(gain[1]) and lead in calibrated and _ECG_LEAD.fullmatch(_plain(lead)):
+            if not float(gain[1]) and lead in calibrated and leads.is_standard(plain):
                 raise ValueError(f"its lead {lead} has a gain of 0, which means that it is not calibrated")
 
 
@@ -205,12 +239,12 @@ def _units(path: Path, record: Any) -> list[str]:
     return [min(units_of.get(name, {"mV"})) for name in record.sig_name]
 
 
-def _millivolts(unit: str, lead: str) -> float:
+def _millivolts(unit: str, lead: str, *, is_of_ecg: bool) -> float:
     """How many there are in a unit. One that is known to be no voltage counts as 1."""
     name = re.sub(r"[-_]?v(olts?)?$", "v", unit.lower())
     if name in _MILLIVOLTS:
         return _MILLIVOLTS[name]
-    if _NO_VOLTAGE.fullmatch(name) or (_NO_UNIT.fullmatch(name) and not _ECG_LEAD.fullmatch(_plain(lead))):
+    if _NO_VOLTAGE.fullmatch(name) or (_NO_UNIT.fullmatch(name) and not is_of_ecg):
         return 1.0
     raise ValueError(
         f"the unit {unit} of its lead {lead} is not known: write V, mV or uV, or leave it out of leads in the settings"
@@ -243,8 +277,8 @@ def _form_of(path: Path, used: Sequence[str] | None) -> Form | None:
     """It is None if the header cannot be read, which is reported when the record is."""
     try:
         headers = list(_headers(path).values())
-        leads = next(header.sig_name for header in headers if header.sig_name)
-        return tuple((name or "").upper() for name in leads), float(headers[0].fs) * _samples_per_frame(headers, used)
+        names = next(filter(None, map(_names, headers)))
+        return tuple(name.upper() for name in names), float(headers[0].fs) * _samples_per_frame(headers, used)
     except ProblemError:
         raise
     except Exception:
@@ -266,7 +300,7 @@ def check_reference(
         return
     try:
         saved = {
-            digest: {(tuple(leads), hz): name for leads, hz, name in forms}
+            digest: {(tuple(names), hz): name for names, hz, name in forms}
             for digest, forms in json.loads(file.read_bytes()).get(str(preprocess.leads), {}).items()
         }
     except (OSError, ValueError, TypeError, AttributeError):
@@ -293,11 +327,10 @@ def _listed_forms(root: Path, used: Sequence[str] | None) -> list[tuple[Form, Pa
     found = []
     with suppress(OSError, ValueError, TypeError, LookupError, AttributeError, RecursionError, OverflowError):
         for listed in json.loads((root / FORMS).read_bytes())[:_MOST_FORMS]:
-            leads = tuple(lead.upper() for lead in listed["leads"])
-            rates = zip(leads, listed["rates_hz"], strict=True)
-            rates_hz = [float(hz) for lead, hz in rates if not used or _plain(lead) in map(_plain, used)]
-            if rates_hz and "".join([*leads, listed["item"]]).isprintable():
-                found.append(((leads, max(rates_hz)), root / listed["item"]))
+            names = tuple(lead.upper() for lead in listed["leads"])
+            rates_hz = [float(listed["rates_hz"][place]) for place in _places(used, names)]
+            if rates_hz and "".join([*names, listed["item"]]).isprintable():
+                found.append(((names, max(rates_hz)), root / listed["item"]))
     return found
 
 
@@ -322,9 +355,9 @@ def _compare(records: Iterable[tuple[Form | None, Path]], preprocess: Preprocess
     for form, path in records:
         if form:
             examples.setdefault(form, path)
-    for ((leads, rate_hz), path), ((its_leads, its_rate_hz), other) in itertools.combinations(examples.items(), 2):
-        if not preprocess.leads and leads_differ(leads, its_leads):
-            setting, what, its = "leads", f"the leads {', '.join(leads)}", ", ".join(its_leads)
+    for ((names, rate_hz), path), ((its_names, its_rate_hz), other) in itertools.combinations(examples.items(), 2):
+        if not preprocess.leads and not _are_in_one_order((names, path), (its_names, other)):
+            setting, what, its = "leads", f"the leads {', '.join(names)}", ", ".join(its_names)
         elif not preprocess.rate_hz and rate_hz != its_rate_hz:
             setting, what, its = "rate_hz", f"{rate_hz:g} Hz", f"{its_rate_hz:g} Hz"
         else:
@@ -332,13 +365,27 @@ def _compare(records: Iterable[tuple[Form | None, Path]], preprocess: Preprocess
         raise ProblemError(
             f"{path} has {what}, but {other} has {its}. Set {setting} under [preprocess] to what the model was made "
             "for, and the agent brings every record into that form."
+            + f' If it does not know the name of a lead, give both, as in "I{leads.OR}ch1".'
+            * (setting == "leads")
         )
 
 
-def leads_differ(leads: Sequence[str], others: Sequence[str]) -> bool:
-    """Two names may be spellings of one lead, unless both are standard or one has another place in the other record."""
-    ours, theirs = [*map(_plain, leads)], [*map(_plain, others)]
-    return [*map(_sign, leads)] != [*map(_sign, others)] or any(
-        our != their and (our in theirs or their in ours or all(map(_ECG_LEAD.fullmatch, (our, their))))
-        for our, their in zip(ours, theirs, strict=True)
-    )
+def _are_in_one_order(*pair: tuple[Sequence[str], Path]) -> bool:
+    """Names that leave it open are tested on the signals, since four limb leads follow from the other two."""
+    (unknown, path), (known, other) = sorted(pair, key=lambda one: sum(map(leads.is_standard, leads.plain(one[0]))))
+    if leads.differ(unknown, known):
+        return False
+    if not leads.could_be_swapped(unknown, known):
+        return True
+    obeys = _obeys_limb_laws(path, known) if _obeys_limb_laws(other, known) else None
+    if obeys is False or not (obeys or leads.are_only_numbered(unknown)):
+        return False
+    depth.tell(path, _TAKEN_IN_ORDER)
+    return True
+
+
+def _obeys_limb_laws(path: Path, names: Sequence[str]) -> bool | None:
+    try:
+        return leads.obeys_limb_laws(read(path, Preprocess()), names)
+    except Exception:
+        return None  # it is of a shard that is not here, or is reported when it is read

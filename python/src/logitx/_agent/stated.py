@@ -9,7 +9,7 @@ from typing import Any, TypeGuard
 
 import numpy as np
 
-from . import records
+from .leads import differ
 from .problems import ProblemError
 from .settings import ModelSettings, Preprocess
 from .sheet import fold
@@ -37,7 +37,7 @@ def check(metadata: Mapping[str, str], model: ModelSettings, preprocess: Preproc
     if not isinstance(steps, dict):
         return
     leads, fit = steps.get("leads"), steps.get("fit")
-    if _are_names(leads) and records.leads_differ(leads, preprocess.leads or ()):
+    if _are_names(leads) and differ(leads, preprocess.leads or ()):
         raise refuse("preprocess", "leads", leads)
     if fit in ("stretch", "crop", "pad") and fit != preprocess.fit:
         raise refuse("preprocess", "fit", fit)
