@@ -26,10 +26,9 @@ type lane struct {
 
 // lanes start as far as cores are free, in this order, which packs 32 cores best.
 var lanes = []*lane{
-	// These time reads and receipts on bad links, one cluster at a time and with nodes at their real speed.
-	// Slow syncs use up their slack, so they come first, while no other lane has writes on their way to the disk.
-	{name: "narrow-links", cores: 7, alone: true, noRace: true, tests: regexp.MustCompile(
-		` (TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrow|TestAFollowerWhoseLargePacketsMissTheLeader)`)},
+	// This times receipts beside a starved node, with the others at their real speed.
+	// Slow syncs use up its slack, so it comes first, while no other lane has writes on their way to the disk.
+	{name: "quiet-disk", cores: 7, alone: true, noRace: true, tests: regexp.MustCompile(` TestANodeReturnsInTimeBesideAStarvedOne`)},
 
 	// These show the open breaches of time limits, which the race detector would cause by itself.
 	{name: "open-stalls", cores: 11, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStall|TestReceiptsResumeWithoutTheLeadersProcess)`)},
@@ -69,8 +68,8 @@ var lanes = []*lane{
 
 	{name: "packages", cores: 6, processes: 5, parallel: 4},
 
-	// These overload their nodes' disks, and are timed like the other open stalls.
-	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStallOfAFailureUnderOverload|TestOverload)`)},
+	// This overloads its nodes, and is timed like the other open stalls.
+	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfAFailureUnderOverload`)},
 
 	// Each of these has a time limit that it would miss beside other tests.
 	{name: "held-up", cores: 8, tests: regexp.MustCompile(

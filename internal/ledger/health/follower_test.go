@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/cluster"
+	"github.com/lanternway/logitx/test/lab/virtual"
 )
 
 type oneUpload struct {
@@ -30,7 +31,11 @@ func (b *oneUpload) Tried(a client.Attempt) {
 
 // The follower can still pass a read barrier, so it answers the site's lookup, and seems to be only busy.
 // A site leaves a frozen follower after 1.3 s. Its model's score may have waited a second at the same node before that.
-func TestAFollowerWhoseLargePacketsMissTheLeaderIsNoWorseThanAFrozenOne(t *testing.T) {
+func TestVirtualFollowerWhoseLargePacketsMissTheLeaderIsNoWorseThanAFrozenOne(t *testing.T) {
+	virtual.Test(t, uploadThroughAFollowerWhoseLargePacketsMissTheLeader)
+}
+
+func uploadThroughAFollowerWhoseLargePacketsMissTheLeader(t *testing.T) {
 	const limit = 2 * time.Second
 	c := cluster.StartTest(t, cluster.Options{Nodes: 3, AllFaults: true})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -85,24 +86,32 @@ type undoLog struct {
 	dir  string
 	keep time.Duration
 
-	mu          sync.Mutex
-	last, began stamp
-	records     *os.File
-	buffer      []byte
-	kept        int
-	expiring    sync.WaitGroup
+	mu       sync.Mutex
+	began    stamp
+	records  *os.File
+	buffer   []byte
+	kept     int
+	expiring sync.WaitGroup
 }
 
 // stamp returns a time later than every record so far, and earlier than every one to come.
 func (l *undoLog) stamp() stamp {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.tick()
+	return tick()
 }
 
-func (l *undoLog) tick() stamp {
-	l.last = max(l.last+1, now())
-	return l.last
+// lastStamp is shared by all logs of the process. In virtual time, one can take over from another with no time passing.
+var lastStamp atomic.Int64
+
+// tick returns a stamp that is later than any before it.
+func tick() stamp {
+	for {
+		last := lastStamp.Load()
+		if next := max(last+1, int64(now())); lastStamp.CompareAndSwap(last, next) {
+			return stamp(next)
+		}
+	}
 }
 
 // append writes records that share one fate. They need no sync: only the process will die, not the machine.
@@ -112,7 +121,7 @@ func (l *undoLog) append(records ...record) error {
 	if err := l.rotate(); err != nil {
 		return err
 	}
-	t := l.tick()
+	t := tick()
 	l.buffer = l.buffer[:0]
 	for _, r := range records {
 		r.Stamp, r.DataLength = t, int64(len(r.data))
@@ -140,7 +149,7 @@ func (l *undoLog) rotate() error {
 	if l.records != nil && now()-l.began < segmentLength {
 		return nil
 	}
-	began := l.tick()
+	began := tick()
 	segment := filepath.Join(l.dir, fmt.Sprintf("%020d", int64(began)))
 	if err := os.MkdirAll(segment, 0o700); err != nil {
 		return err

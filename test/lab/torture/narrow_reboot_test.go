@@ -11,18 +11,36 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/bench"
 	"github.com/lanternway/logitx/test/lab/cluster"
+	"github.com/lanternway/logitx/test/lab/virtual"
 )
 
-func TestReceiptsGoOnThroughARebootBesideANarrowLink(t *testing.T) {
-	playInTime(t, threeNodes(
+func TestVirtualReceiptsGoOnThroughARebootBesideANarrowLink(t *testing.T) {
+	playVirtually(t, threeNodes(
 		cluster.Fault{At: time.Second, For: 12 * time.Second, Do: cluster.Throttle, Target: "3", Kbit: 1000},
 		cluster.Fault{At: 5 * time.Second, For: 200 * time.Millisecond, Do: cluster.CleanReboot, Target: "1"},
-	), noSymptom)
+	))
 }
 
 // Beside a dead node, one that has rebooted is healthy again within about a second.
-func TestANodeReturnsInTimeBesideANarrowLink(t *testing.T) {
-	returnsInTime(t, 5, cluster.Fault{Do: cluster.Throttle, Target: "5", Kbit: 1000})
+func TestVirtualNodeReturnsInTimeBesideANarrowLink(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		returnsInTime(t, 5, cluster.Fault{Do: cluster.Throttle, Target: "5", Kbit: 1000})
+	})
+}
+
+func TestVirtualNodeCatchesUpInTimeOnceItsNarrowLinkHasHealed(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		healthyInTime(t, 3, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
+			narrow, err := c.Begin(ctx, cluster.Fault{Do: cluster.Throttle, Target: "3", Kbit: 1000})
+			if err != nil {
+				return 0, nil, err
+			}
+			pace.Sleep(ctx, 10*time.Second)
+			return 3, func() error { return nil }, narrow.End()
+		})
+	})
 }
 
 func TestANodeReturnsInTimeBesideAStarvedOne(t *testing.T) {
@@ -31,7 +49,7 @@ func TestANodeReturnsInTimeBesideAStarvedOne(t *testing.T) {
 
 // returnsInTime reboots the last node but one, while a fault slows the last.
 func returnsInTime(t *testing.T, nodes int, slowing cluster.Fault) {
-	healthyInTime(t, nodes, gapLimit, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
+	healthyInTime(t, nodes, func(ctx context.Context, c *cluster.Cluster) (node int, end func() error, err error) {
 		slow, err := c.Begin(ctx, slowing)
 		if err != nil {
 			return 0, nil, err
@@ -46,8 +64,7 @@ func returnsInTime(t *testing.T, nodes int, slowing cluster.Fault) {
 }
 
 // healthyInTime times how long a node needs to be healthy once setBack has returned, and then calls end.
-// A wait between the limit and the ceiling is the symptom of a known bug.
-func healthyInTime(t *testing.T, nodes int, ceiling time.Duration, setBack func(context.Context, *cluster.Cluster) (node int, end func() error, err error)) {
+func healthyInTime(t *testing.T, nodes int, setBack func(context.Context, *cluster.Cluster) (node int, end func() error, err error)) {
 	skipIfShort(t)
 	w := threeNodes().Workload
 	w.Cluster.Nodes = nodes
@@ -77,9 +94,7 @@ func healthyInTime(t *testing.T, nodes int, ceiling time.Duration, setBack func(
 	o.takeVerdict(r)
 	judgeOutcome(t, o, noSymptom)
 	t.Logf("the node was sound after %v", took)
-	if took > ceiling {
-		t.Errorf("that is more than %v", ceiling)
-	} else if took > gapLimit {
-		t.Errorf("%s: that is more than %v", asKnown, gapLimit)
+	if took > gapLimit {
+		t.Errorf("that is more than %v", gapLimit)
 	}
 }

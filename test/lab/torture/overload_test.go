@@ -8,11 +8,12 @@ import (
 	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/lab/bench"
 	"github.com/lanternway/logitx/test/lab/load"
+	"github.com/lanternway/logitx/test/lab/virtual"
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
-// These tests show the open waits in overload. Their modelled disks are so slow that they set the pace on any machine,
-// and leave its processors nearly idle.
+// These tests show the open waits in overload. Their modelled disks are so slow that they set the pace, and processors would
+// be nearly idle. So virtual time shows all that matters.
 
 // runOverloaded plays eight seconds of a workload. However long the waits, no promise of safety may break, and receipts must go on.
 func runOverloaded(t *testing.T, file string, scale float64, change func(*workload.Workload)) *bench.Result {
@@ -48,45 +49,49 @@ func floodSlowDisks(w *workload.Workload) {
 
 var killOfTheLeader = []workload.Event{{At: 3 * time.Second, For: 3 * time.Second, Do: workload.Kill, Target: workload.Leader}}
 
-func TestOverloadHoldsUpNoLightSite(t *testing.T) {
+func TestVirtualOverloadHoldsUpNoLightSite(t *testing.T) {
 	skipIfShort(t)
-	if knownbug.Expect(t, "L-31", "light sites waited") {
+	t.Parallel()
+	if knownbug.Expect(t, "L-31", asKnown) {
 		return
 	}
-	r := runOverloaded(t, "overload.toml", 0.05, floodSlowDisks)
-	if p99 := r.Groups["light"].P99Ms; p99 > bench.Figure(load.Target.Milliseconds()) {
-		t.Errorf("light sites waited for a p99 of %.0f ms", p99)
-	}
+	virtual.Test(t, func(t *testing.T) {
+		r := runOverloaded(t, "overload.toml", 0.05, floodSlowDisks)
+		judgeWait(t, "the p99 of light sites", r.Groups["light"].P99Ms/1000, load.Target, 9*time.Second)
+	})
 }
 
-func TestOverloadAndAKillHoldUpNoSite(t *testing.T) {
+func TestVirtualOverloadAndAKillHoldUpNoSite(t *testing.T) {
 	skipIfShort(t)
-	if knownbug.Expect(t, "KNOWN-A10", "waited for a receipt") {
+	t.Parallel()
+	if knownbug.Expect(t, "KNOWN-A10", asKnown) {
 		return
 	}
-	r := runOverloaded(t, "overload.toml", 0.05, func(w *workload.Workload) {
-		floodSlowDisks(w)
-		w.Events = killOfTheLeader
+	virtual.Test(t, func(t *testing.T) {
+		r := runOverloaded(t, "overload.toml", 0.05, func(w *workload.Workload) {
+			floodSlowDisks(w)
+			w.Events = killOfTheLeader
+		})
+		judgeWait(t, "the longest wait for a receipt", r.LongestGapS, gapLimit, 12*time.Second)
 	})
-	if float64(r.LongestGapS) > gapLimit.Seconds() {
-		t.Errorf("%s waited for a receipt for %.2f s", r.LongestGapSite, r.LongestGapS)
-	}
 }
 
-func TestOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader(t *testing.T) {
+func TestVirtualOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader(t *testing.T) {
 	skipIfShort(t)
-	if knownbug.Expect(t, "L-32", "readers waited") {
+	t.Parallel()
+	if knownbug.Expect(t, "L-32", asKnown) {
 		return
 	}
-	r := runOverloaded(t, "small-full.toml", 0.2, func(w *workload.Workload) {
-		w.Cluster.DiskMBPerS, w.Cluster.DiskOperationsPerS = 26, 600
-		w.Exchange.Shards, w.Cluster.CacheMB = 8, 10
-		w.Exchange.ValidationItems = 0
-		w.Readers = w.Readers[:1]
-		w.Readers[0].Rate = 25
-		w.Events = killOfTheLeader
+	virtual.Test(t, func(t *testing.T) {
+		r := runOverloaded(t, "small-full.toml", 0.2, func(w *workload.Workload) {
+			w.Cluster.DiskMBPerS, w.Cluster.DiskOperationsPerS = 26, 600
+			w.Exchange.Shards, w.Cluster.CacheMB = 8, 10
+			w.Exchange.ValidationItems = 0
+			w.Readers = w.Readers[:1]
+			w.Readers[0].Rate = 25
+			w.Events = killOfTheLeader
+		})
+		t.Logf("RESULT reads %v", r.ReadsPerS)
+		judgeWait(t, "the p99 of reads", r.ReadP99Ms/1000, load.Target, 12*time.Second)
 	})
-	if r.ReadP99Ms > bench.Figure(load.Target.Milliseconds()) {
-		t.Errorf("readers waited for a p99 of %.0f ms", r.ReadP99Ms)
-	}
 }

@@ -63,6 +63,17 @@ func judgeOutcome(t *testing.T, o Outcome, known symptom) {
 	}
 }
 
+// judgeWait takes a wait between the limit and the ceiling for the symptom of a known bug.
+func judgeWait(t *testing.T, what string, tookS bench.Figure, limit, ceiling time.Duration) {
+	t.Logf("%s was %.2f s", what, tookS)
+	switch took := float64(tookS); {
+	case !(took <= ceiling.Seconds()):
+		t.Errorf("%s is over %v", what, ceiling)
+	case took > limit.Seconds():
+		t.Errorf("%s: %s is over %v", asKnown, what, limit)
+	}
+}
+
 func TestASymptomExplainsNothingElse(t *testing.T) {
 	symptoms := map[string]symptom{
 		"gap":       gapUpTo(6 * time.Second),
