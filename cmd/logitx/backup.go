@@ -18,7 +18,8 @@ import (
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "backup FILE | DIR --keep N | -", Short: "Save the whole cluster, as of one instant, to a file or to standard output", Args: console.Arguments(1),
+		Use: "backup FILE | DIR --keep N | - | --follow DIR | --replay DIR OUT | --unfollow", Args: checkBackupForm,
+		Short: "Save the whole cluster as of one instant, or keep saving its log",
 		Long: `Save the whole cluster, as of one instant, to a new file. Sites go on uploading meanwhile.
 
 The file has every exchange, site, receipt and live upload, the validation labels and the audit log. It is about
@@ -29,23 +30,35 @@ for every site. "logitx verify FILE" checks that a copy is still whole, and "log
 With --keep it goes into DIR, under a name that has the time. Once it is whole, the oldest such files there are deleted.
 
 With - the backup goes to standard output, and the summary to standard error. A stream cannot begin again if its node
-fails, so check the exit status. What a failure leaves has no checksum at its end, and "logitx verify -" refuses it.`,
-		Example: "  logitx backup /backups/monday\n  logitx backup /backups --keep 14 --encrypt-to age1...\n  set -o pipefail; logitx backup - | gpg --encrypt --recipient KEY > monday.gpg",
+fails, so check the exit status. What a failure leaves has no checksum at its end, and "logitx verify -" refuses it.` + logBackupHelp,
+		Example: "  logitx backup --follow /backups --encrypt-to age1...\n  logitx backup --replay /backups replayed.backup --identity backup.key\n" +
+			"  logitx backup /backups/monday\n  logitx backup /backups --keep 14 --encrypt-to age1...\n  set -o pipefail; logitx backup - | gpg --encrypt --recipient KEY > monday.gpg",
 	}
 	console.AllowStream(cmd, "")
 	// This saves what is left when some uploads are on no node that answers. That gain was not measured. It is off because such a
 	// backup lacks uploads that have receipts. Turn it on only when the nodes that had them will not return. See
 	// journal/reading-payloads.md.
-	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads or replaced receipts are on no node that answers")
+	allowMissing := cmd.Flags().Bool("allow-missing", false, "save it even if some uploads or replaced receipts are on no node that answers, or a log to replay is damaged")
 	// These keep a stolen backup unreadable, and a folder from filling. They are off because a lost key loses the backup, and
 	// --keep deletes files. Turn both on for a timer's backups. See journal/revocations-after-a-backup.md.
 	keys := cmd.Flags().StringArray("encrypt-to", nil, "encrypt it in the age format, to this public `KEY`; may be repeated")
-	keep := cmd.Flags().Int("keep", 0, "save it in a folder, and keep only the newest `N` backups there")
+	keep := cmd.Flags().Int("keep", 0, "save it in a folder, and keep only the newest `N` backups there (default 14 with --follow)")
 	asJSON := jsonFlag(cmd)
-	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, timeout time.Duration, args []string) error {
+	flags := &backupFlags{keys: keys, keep: keep, allowMissing: allowMissing, asJSON: asJSON, identity: identityFlag(cmd)}
+	flags.follow = cmd.Flags().String("follow", "", "keep a log backup in `DIR`, until this is stopped")
+	flags.fullEvery = cmd.Flags().Duration("full-every", 24*time.Hour, "with --follow: how often to take a full backup")
+	unfollow := cmd.Flags().Bool("unfollow", false, "confirm acts without waiting for a log backup")
+	flags.replay = cmd.Flags().String("replay", "", "make a backup of the log backup in `DIR`")
+	flags.revocations = cmd.Flags().String("revocations", "", "with --replay: write the list for an override to this new `FILE`")
+	online := withPatientClient(cmd, func(ctx context.Context, c *client.Client, timeout time.Duration, args []string) error {
 		recipients, err := backup.ParseRecipients(*keys)
-		if err != nil {
+		switch {
+		case err != nil:
 			return console.Misuse(cmd, err)
+		case *flags.follow != "":
+			return followLog(ctx, cmd, c, timeout, flags)
+		case *unfollow:
+			return unfollowLog(ctx, cmd, c, timeout)
 		}
 		path, inSeries := args[0], cmd.Flags().Changed("keep")
 		var series backup.Series
@@ -95,7 +108,14 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 			err = series.Prune(*keep)
 		}
 		return errors.Join(printBackup(cmd, path, s, *asJSON), err)
-	})
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *flags.replay != "" {
+			return replayLog(cmd, args, flags)
+		}
+		return online(cmd, args)
+	}
+	return cmd
 }
 
 func streamBackup(ctx context.Context, cmd *cobra.Command, c *client.Client, timeout time.Duration, allowMissing bool, recipients []age.Recipient) (s backup.Summary, _ error) {
@@ -138,7 +158,9 @@ func printBackup(cmd *cobra.Command, path string, s backup.Summary, asJSON bool)
 	}
 	cmd.Printf("%s is a whole backup, taken at %s by %s in history %d, with %d live uploads\nchecksum %s\n",
 		path, s.Time.Format(time.RFC3339), s.Node, s.Incarnation, s.Uploads, s.Checksum)
-	if s.Missing > 0 {
+	if s.Missing > 0 && s.Replayed {
+		cmd.Printf("%d of them came after the last full backup: a restored cluster declares them lost, and their sites send them again\n", s.Missing)
+	} else if s.Missing > 0 {
 		cmd.Printf("%d of them were on no node: their shards have no labels until they are replaced or expire\n", s.Missing)
 	}
 	if s.MissingReceipts > 0 {

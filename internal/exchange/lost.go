@@ -14,6 +14,9 @@ import (
 // inquiryLastsMs is how long an inquiry stays open if the node that opened it never concludes it.
 const inquiryLastsMs = 60_000
 
+// mostLossesNamed bounds a line of the audit log from level 3, since a restore can lose millions of uploads.
+const mostLossesNamed = 100
+
 // OpenInquiry says that every member has once answered that it lacks these payloads. Package inquiry
 // describes the round that it is part of.
 type OpenInquiry struct {
@@ -48,6 +51,8 @@ type Losses struct {
 	// LastLostMs is the ledger's clock when the last of them was, and LastLost is that receipt.
 	LastLostMs uint64         `json:",omitempty"`
 	LastLost   wire.ReceiptID `json:",omitzero"`
+	// UnsavedPayloads has a bit for each live receipt, in the order of EachLive: see MarkUnsaved. It is empty in a cluster that serves.
+	UnsavedPayloads []byte `json:",omitempty"`
 }
 
 // Inquiry lists payloads that a node may be about to declare lost.
@@ -87,6 +92,9 @@ func (s *State) IsLive(u *Upload) bool {
 
 // openInquiry takes the place of any inquiry by the same node, and returns the new one's number.
 func (s *State) openInquiry(c *OpenInquiry) uint64 {
+	if s.IncarnationIsProvisional && s.Level >= wire.Level3 { // a loss makes versions, and none may be numbered yet
+		return 0
+	}
 	s.closeInquiries(func(q Inquiry) bool { return q.By == c.By })
 	s.LastInquiry++
 	s.Inquiries = append(slices.Clip(s.Inquiries), Inquiry{
@@ -141,12 +149,17 @@ func (s *State) declareLost(c *DeclareLost) []wire.ReceiptID {
 		}
 	}
 	s.closeInquiries(concluded)
+	return s.lose(gone, c.Time)
+}
+
+// lose ends every use of some payloads, and returns the receipts that were live.
+func (s *State) lose(gone map[wire.Digest]bool, at time.Time) []wire.ReceiptID {
 	if len(gone) == 0 {
 		return nil
 	}
 	var lost []wire.ReceiptID
 	for _, e := range s.Exchanges {
-		lost = append(lost, e.loseReceipts(gone, c.Time)...)
+		lost = append(lost, e.loseReceipts(gone, at)...)
 		// A node would otherwise wait for these payloads, and not be in sync, until their windows closed.
 		// A receipt that had ended before keeps its status.
 		e.releaseEarly(func(p Payload) bool { return gone[p.Digest] }, s.KeptUntilMs(), 0)
@@ -161,7 +174,7 @@ func (s *State) declareLost(c *DeclareLost) []wire.ReceiptID {
 
 // loseReceipts takes the live receipts whose content is gone out of their shards, in one new version of each.
 func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost []wire.ReceiptID) {
-	bySite := map[uint32][]string{}
+	named, counts := map[uint32][]string{}, map[uint32]int{}
 	for number := range e.Shards {
 		sh := &e.shards[number]
 		before := len(lost)
@@ -175,18 +188,24 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 			e.end(number, i, Lost)
 			id := wire.ReceiptID{Exchange: e.Name, Shard: number, Version: r.Version, Site: e.testedName(r.Site)}
 			lost = append(lost, id)
-			bySite[r.Site] = append(bySite[r.Site], id.String())
+			counts[r.Site]++
+			if counts[r.Site] <= mostLossesNamed || e.state.Level < wire.Level3 {
+				named[r.Site] = append(named[r.Site], id.String())
+			}
 		}
 		// The new version is of this generation, so it must not list what was kept past the staleness bound.
 		if len(lost) > before && sh.mayHoldStale {
 			e.expire(number)
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(bySite)) {
-		site, receipts := e.testedSite(id), bySite[id]
-		site.LostReceipts += uint64(len(receipts))
+	for _, id := range slices.Sorted(maps.Keys(named)) {
+		site, receipts := e.testedSite(id), named[id]
+		site.LostReceipts += uint64(counts[id])
 		e.saveSite(id)
 		what := fmt.Sprintf("%s: lost, because no node has the content: %s", site.Name, strings.Join(receipts, ", "))
+		if more := counts[id] - len(receipts); more > 0 {
+			what += fmt.Sprintf(" and %d more", more)
+		}
 		e.state.log(&AdminOp{Time: at, By: Principal{Name: "the cluster"}, Exchange: e.Name}, what)
 	}
 	return lost

@@ -68,25 +68,35 @@ func CheckFile(path string, identities ...age.Identity) (Summary, error) {
 	return s, nil
 }
 
-// Save writes a backup to a new file that only its owner can read. That appears checked and synced, or not at all.
-// timeout is how long the cluster may be silent or refuse. With recipients, no plaintext reaches the disk.
+// Save writes a backup to a new file, as Create does. It checks the backup as it arrives.
+// timeout is how long the cluster may be silent or refuse.
 func Save(ctx context.Context, c *client.Client, path string, timeout time.Duration, allowMissing bool, recipients ...age.Recipient) (s Summary, err error) {
+	err = Create(path, recipients, func(begin func() (io.Writer, error)) (err error) {
+		s, err = fetch(ctx, c, timeout, allowMissing, begin)
+		return err
+	})
+	return s, err
+}
+
+// Create makes a new file that only its owner can read. That appears whole and synced, or not at all.
+// fill calls begin for each try. With recipients, no plaintext reaches the disk.
+func Create(path string, recipients []age.Recipient, fill func(begin func() (io.Writer, error)) error) error {
 	if _, err := os.Lstat(path); err == nil {
-		return s, fmt.Errorf("%s exists already, and a backup never replaces a file", path)
+		return fmt.Errorf("%s exists already, and a backup never replaces a file", path)
 	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
-		return s, err
+		return err
 	}
 	defer dir.Close()
 	f, err := os.CreateTemp(dir.Name(), filepath.Base(path)+".partial-")
 	if err != nil {
-		return s, err
+		return err
 	}
 	defer os.Remove(f.Name())
 	defer f.Close()
 	var out io.WriteCloser
-	s, err = fetch(ctx, c, timeout, allowMissing, func() (_ io.Writer, err error) {
+	err = fill(func() (_ io.Writer, err error) {
 		if err := f.Truncate(0); err != nil {
 			return nil, err
 		}
@@ -94,12 +104,12 @@ func Save(ctx context.Context, c *client.Client, path string, timeout time.Durat
 		return out, err
 	})
 	if err != nil {
-		return s, err
+		return err
 	}
 	if err := errors.Join(out.Close(), f.Sync()); err != nil {
-		return s, err
+		return err
 	}
-	return s, errors.Join(os.Rename(f.Name(), path), dir.Sync())
+	return errors.Join(os.Rename(f.Name(), path), dir.Sync())
 }
 
 // fetch checks a backup as it passes it on. It calls begin for each try.

@@ -63,10 +63,10 @@ func Open(path string, identities []age.Identity) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	plain, err := decrypt(bufio.NewReader(f), identities)
+	plain, err := Decrypt(path, f, identities)
 	if err != nil {
 		f.Close()
-		return nil, fmt.Errorf("%s is encrypted, and %w\nNext: give --identity the file with its secret key", path, err)
+		return nil, err
 	}
 	return struct {
 		io.Reader
@@ -74,16 +74,21 @@ func Open(path string, identities []age.Identity) (io.ReadCloser, error) {
 	}{plain, f}, nil
 }
 
-func decrypt(r *bufio.Reader, identities []age.Identity) (io.Reader, error) {
+// ErrNoKey says that a file is encrypted, and that no key was given which opens it.
+var ErrNoKey = errors.New("give --identity the file with its secret key")
+
+// Decrypt passes on what is not encrypted. name is for its errors.
+func Decrypt(name string, from io.Reader, identities []age.Identity) (io.Reader, error) {
+	r := bufio.NewReader(from)
 	if start, _ := r.Peek(len(ageMagic)); string(start) != ageMagic {
 		return r, nil
 	}
 	if len(identities) == 0 {
-		return nil, errors.New("no key was given")
+		return nil, fmt.Errorf("%s is encrypted, and no key was given\nNext: %w", name, ErrNoKey)
 	}
 	plain, err := age.Decrypt(r, identities...)
 	if err != nil {
-		return nil, fmt.Errorf("the key does not open it: %w", err)
+		return nil, fmt.Errorf("%s is encrypted, and the key does not open it: %w\nNext: %w", name, err, ErrNoKey)
 	}
 	return plain, nil
 }

@@ -1,0 +1,283 @@
+package logbackup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/fsm"
+	"github.com/lanternway/logitx/internal/fsm/state"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A replay saves its rows once it has changed so many, or applied so much log. That bounds its memory, beside that of the state.
+const (
+	mostUnsavedRows  = 500_000
+	mostUnsavedBytes = 64 << 20
+)
+
+// ReplayOptions tell Replay what to do.
+type ReplayOptions struct {
+	// Dir is a follower's folder, or one of its chains.
+	Dir        string
+	Identities []age.Identity
+	// Out is the new backup, which is encrypted to Recipients. With no Out, only the list is made.
+	Out        string
+	Recipients []age.Recipient
+	// Scratch is where the state's rows lie meanwhile, in a folder of their own.
+	Scratch string
+	// AllowMissing stops at the last whole part of a log that is damaged. Confirmed acts may then be undone.
+	AllowMissing bool
+	Progress     func(entries uint64)
+}
+
+// Replayed describes the outcome of a replay.
+type Replayed struct {
+	backup.Summary
+	// From is the full backup that it began with, and Entries is how many it applied to that.
+	From    string `json:"from"`
+	Entries uint64 `json:"entries"`
+	// Acts is the length of the audit log at the end.
+	Acts uint64 `json:"acts"`
+	// Warnings say what was passed over.
+	Warnings []string `json:"warnings,omitempty"`
+	// List is for an override.
+	List wire.Revocations `json:"-"`
+}
+
+// A replay applies the log to one full backup.
+type replay struct {
+	ReplayOptions
+	Replayed
+	authority wire.Digest
+	// chains begins with the one whose backup it is.
+	chains []*chain
+	// lastGood is the last index at which nothing was known to be wrong. No record that ends after stopAt is applied.
+	lastGood, stopAt uint64
+	unsavedBytes     int
+
+	store  *state.Store
+	state  *exchange.State
+	cursor *ledger.Cursor
+	parts  *wire.PartReader
+}
+
+var (
+	// errBadBackup marks what an earlier full backup may get past, and errBadLog what none can.
+	errBadBackup = errors.New("is not a usable backup")
+	errBadLog    = errors.New("the log cannot be replayed to its end")
+)
+
+// Replay applies a folder's log to its newest full backup or, if that is damaged, to an earlier one that the log reaches back to.
+// It fails unless it comes to the last record on whose strength acts may have been confirmed.
+func Replay(ctx context.Context, o ReplayOptions) (Replayed, error) {
+	chains, err := chainsToReplay(o.Dir)
+	if err != nil {
+		return Replayed{}, err
+	}
+	var failures []error
+	for i, c := range slices.Backward(chains) {
+		if !c.hasFull() {
+			continue
+		}
+		r := &replay{ReplayOptions: o, chains: chains[i:], stopAt: math.MaxUint64}
+		err := r.run(ctx)
+		if errors.Is(err, errBadLog) && o.AllowMissing {
+			failures = append(failures, err)
+			r = &replay{ReplayOptions: o, chains: chains[i:], stopAt: r.lastGood}
+			err = r.run(ctx)
+		}
+		if err == nil {
+			for _, failure := range failures {
+				r.Warnings = append(r.Warnings, failure.Error())
+			}
+			return r.Replayed, nil
+		}
+		if errors.Is(err, errBadLog) {
+			err = fmt.Errorf("%w\nNext: use another copy of the folder, or pass --allow-missing to replay the part that is whole, which may undo confirmed acts", err)
+		}
+		failures = append(failures, err)
+		if !errors.Is(err, errBadBackup) {
+			break
+		}
+	}
+	if len(failures) == 0 {
+		return Replayed{}, fmt.Errorf("%s has no chain with a full backup\nNext: name the folder that \"logitx backup --follow\" wrote to. Its first full backup may not have been finished", o.Dir)
+	}
+	return Replayed{}, errors.Join(failures...)
+}
+
+func chainsToReplay(dir string) ([]*chain, error) {
+	if _, err := os.Stat(filepath.Join(dir, chainFile)); err == nil {
+		return []*chain{openChain(dir, 0)}, nil
+	}
+	return listChains(dir)
+}
+
+func (r *replay) run(ctx context.Context) (err error) {
+	r.From, _ = r.chains[0].full()
+	r.authority = r.chains[0].Authority
+	full, err := backup.Open(r.From, r.Identities)
+	if errors.Is(err, backup.ErrNoKey) {
+		return err
+	} else if err != nil {
+		return r.blameBackup(err)
+	}
+	defer full.Close()
+	scratch, err := os.MkdirTemp(r.Scratch, "logitx-replay-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	if r.store, err = state.Open(vfs.Default, scratch, slog.New(slog.DiscardHandler)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.store.Close()) }()
+	defer context.AfterFunc(ctx, r.store.AbandonFlushes)()
+	if err := r.load(full); err != nil {
+		return r.blameBackup(err)
+	}
+	saved := map[wire.Digest]struct{}{}
+	r.state.EachLive(func(row exchange.Row) { saved[row.Digest] = struct{}{} })
+	if err := r.applyLog(ctx); err != nil {
+		return err
+	}
+	if err := r.makeList(); err != nil || r.Out == "" {
+		return err
+	}
+	return r.writeBackup(ctx, saved)
+}
+
+// blameBackup leaves out a full disk and the like, which an earlier backup would meet too.
+func (r *replay) blameBackup(err error) error {
+	if failed, ok := errors.AsType[*os.PathError](err); ok && failed.Path != r.From {
+		return err
+	}
+	return fmt.Errorf("%s %w: %w", r.From, errBadBackup, err)
+}
+
+// load reads the full backup up to its payloads. The state has a checksum of its own.
+func (r *replay) load(full io.Reader) (err error) {
+	if r.parts, err = wire.NewPartReader(full, wire.MediaBackup, &r.Backup); err != nil {
+		return err
+	}
+	if err := r.Level.Check(); err != nil {
+		return err
+	}
+	var at state.Position
+	if r.state, at, err = r.store.Restore(r.parts.Reader(wire.PartState)); err != nil {
+		return err
+	}
+	r.lastGood = at.Index
+	r.cursor, err = ledger.NewCursor(ledger.Mark(at))
+	return err
+}
+
+// applyLog goes on to the end of the folder, since only what lies beyond a break tells whether that matters.
+func (r *replay) applyLog(ctx context.Context) error {
+	var broken error
+	for i, c := range r.chains {
+		if i > 0 && broken == nil && (c.damage == nil && !c.Continues || c.number != r.chains[i-1].number+1) {
+			broken = fmt.Errorf("%s does not go on from entry %d, where the log before it ends", c.dir, r.cursor.Index())
+		}
+		for record, err := range c.records() {
+			switch {
+			case ctx.Err() != nil:
+				return ctx.Err()
+			case r.cursor.Index() == r.stopAt:
+				return nil
+			case err != nil:
+				return fmt.Errorf("%w: %w", errBadLog, err)
+			case broken != nil, record.End.Index <= r.cursor.Index():
+			case record.AfterIndex > r.cursor.Index():
+				broken = holeBefore(&record, r.cursor.Index())
+			default:
+				if err := r.apply(&record); err != nil {
+					return err
+				}
+			}
+			if broken != nil && record.Confirms {
+				return fmt.Errorf("%w: %w", errBadLog, broken)
+			}
+		}
+	}
+	if broken != nil {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%v; no act was confirmed on the strength of what follows", broken))
+	} else if torn := r.chains[len(r.chains)-1].describeTornEnd(); torn != "" {
+		r.Warnings = append(r.Warnings, torn)
+	}
+	return nil
+}
+
+func (r *replay) apply(record *record) error {
+	bad := func(err error) error {
+		return fmt.Errorf("%w: up to entry %d, in %s: %w", errBadLog, record.End.Index, record.segment, err)
+	}
+	batch, err := record.batch(r.Identities)
+	if err != nil {
+		return bad(err)
+	}
+	before := r.cursor.Index()
+	entries, err := r.cursor.Advance(runOf(&batch))
+	if err != nil {
+		return bad(err)
+	}
+	for _, entry := range entries {
+		command, err := fsm.CommandOf(entry)
+		if err != nil {
+			return bad(fmt.Errorf("%w; a later release may read it", err))
+		}
+		r.state.Apply(command)
+		r.state.TakeUses()
+	}
+	if refusal := r.state.CheckIntact(); refusal != nil {
+		return errors.New("the state has changed in this machine's memory\nNext: repeat the command on another machine")
+	}
+	if want := batch.State; want != nil {
+		got := r.state.LogState()
+		if got.Time = want.Time; got != *want {
+			return bad(errors.New("the state differs from the one that the cluster had there"))
+		}
+		r.Time = want.Time
+	}
+	r.authority, r.lastGood = batch.Authority, r.cursor.Index()
+	r.Entries += r.cursor.Index() - before
+	r.Progress(r.Entries)
+	r.unsavedBytes += len(batch.Entries)
+	if r.state.Unsaved() < mostUnsavedRows && r.unsavedBytes < mostUnsavedBytes {
+		return nil
+	}
+	return r.saveRows()
+}
+
+func (r *replay) saveRows() error {
+	r.unsavedBytes = 0
+	return r.store.Save(r.state.TakeChanges(), state.Position(r.cursor.Mark()))
+}
+
+func (r *replay) makeList() error {
+	if err := r.saveRows(); err != nil {
+		return err
+	}
+	log, err := r.store.AuditEntries()
+	if err != nil {
+		return err
+	}
+	r.Acts, r.Incarnation, r.Level = r.state.AuditEntries, r.state.Incarnation, r.state.LoggedLevel()
+	r.List = wire.Revocations{Format: wire.Format, Authority: r.authority, Time: r.Time}
+	err = exchange.ListRevocations(&r.List, func(read func(*exchange.State) error) error { return read(r.state) })
+	exchange.CompleteFromAuditLog(&r.List, log)
+	return err
+}
