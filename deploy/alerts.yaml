@@ -113,6 +113,16 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "No backup has been saved for {{ $value | humanizeDuration }}."}
+      - alert: LogitxLogBackupIsBehind
+        expr: quantile(0.5, logitx_log_backup_lag_seconds and on (instance) logitx_ready == 1) > 60
+        for: 3m
+        labels: {severity: warning}
+        annotations: {summary: "The log backup is {{ $value }} s behind, so no administrator's act is confirmed. Check logitx-log-backup.service."}
+      - alert: LogitxLogBackupIsOff
+        expr: quantile(0.5, logitx_log_backup_interrupted and on (instance) logitx_ready == 1) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The log backup has been off since a restore or an override. logitx status says how to begin it again."}
       - alert: LogitxSiteIsAtItsQuota
         expr: max by (exchange) (logitx_sites_near_quota) > 0
         for: 15m

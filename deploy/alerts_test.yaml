@@ -147,6 +147,27 @@ tests:
       - {expr: &oldBackup 'count(ALERTS{alertstate="firing", alertname="LogitxBackupIsOld"})', eval_time: 25m, exp_samples: *once}
       - {expr: *oldBackup, eval_time: 55m, exp_samples: []}
 
+  - name: a log backup that is behind or off is reported, and neither a restart of the follower nor one node that lags is
+    interval: 1m
+    input_series:
+      - {series: 'logitx_ready{instance="a"}', values: 1x130}
+      - {series: 'logitx_ready{instance="b"}', values: 1x130}
+      - {series: 'logitx_ready{instance="c"}', values: 0x130}
+      - {series: 'logitx_log_backup_lag_seconds{instance="a"}', values: 3x9 70 130 3x17 60+60x9 0x90}
+      - {series: 'logitx_log_backup_lag_seconds{instance="b"}', values: 3x9 70 130 3x17 60+60x9 0x90}
+      - {series: 'logitx_log_backup_lag_seconds{instance="c"}', values: 900x130}
+      - {series: 'logitx_log_backup_interrupted{instance="a"}', values: 0x39 1x79 0x10}
+      - {series: 'logitx_log_backup_interrupted{instance="b"}', values: 0x39 1x79 0x10}
+      - {series: 'logitx_log_backup_interrupted{instance="c"}', values: 1x130}
+    promql_expr_test:
+      - {expr: &logBehind 'count(ALERTS{alertstate="firing", alertname="LogitxLogBackupIsBehind"})', eval_time: 11m, exp_samples: []}
+      - {expr: *logBehind, eval_time: 25m, exp_samples: []}
+      - {expr: *logBehind, eval_time: 36m, exp_samples: *once}
+      - {expr: *logBehind, eval_time: 45m, exp_samples: []}
+      - {expr: &logOff 'count(ALERTS{alertstate="firing", alertname="LogitxLogBackupIsOff"})', eval_time: 90m, exp_samples: []}
+      - {expr: *logOff, eval_time: 105m, exp_samples: *once}
+      - {expr: *logOff, eval_time: 125m, exp_samples: []}
+
   - name: full disks are reported while they fill and once uploads are refused
     interval: 1m
     input_series:

@@ -11,7 +11,7 @@ install -D "out/logitx-linux-$architecture" "$root/usr/bin/logitx"
 install -D -m 644 LICENSE "$root/usr/share/doc/logitx/copyright"
 install -D -m 644 deploy/alerts.yaml "$root/usr/share/logitx/alerts.yaml"
 mkdir -p "$root/usr/lib/systemd/system" "$root/DEBIAN"
-for unit in deploy/logitx.service deploy/logitx-backup.* deploy/logitx-revocations.*; do
+for unit in deploy/logitx.service deploy/logitx-log-backup.service deploy/logitx-backup.* deploy/logitx-revocations.*; do
     sed 's|/usr/local/bin/|/usr/bin/|' "$unit" >"$root/usr/lib/systemd/system/${unit#deploy/}"
 done
 
