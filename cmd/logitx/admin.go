@@ -75,6 +75,7 @@ func rotateAdmin(ctx context.Context, c *client.Client, path string, next wire.C
 		}
 		return next, cmp.Or(refused, err)
 	}
+	c.NoteOwnRotation(next.Token, refused != nil)
 	return next, os.Rename(pending, path)
 }
 

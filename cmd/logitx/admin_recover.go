@@ -38,8 +38,9 @@ Administrators whom a thief has added can bring each other back, so --revoke-adm
 			return err
 		}
 		path := filepath.Join(*dir, "admin.json")
+		unsaved := unsavedActs(cmd)
 		replace := func() error {
-			hash, err := recoverAdmin(ctx, signer, path, *revokeAdmins)
+			hash, err := recoverAdmin(ctx, signer, path, *revokeAdmins, unsaved)
 			if err != nil {
 				return err
 			}
@@ -51,19 +52,20 @@ Administrators whom a thief has added can bring each other back, so --revoke-adm
 			return nil
 		}
 		// Other commands lock the file, but two recoveries may have none to lock.
-		return withSetUpLock(ctx, *dir, func() error {
+		err = withSetUpLock(ctx, *dir, func() error {
 			if _, err := os.Stat(path); err != nil {
 				return replace()
 			}
 			return withLock(ctx, path, replace)
 		})
+		return errors.Join(err, unsaved.Await(cmd.Context(), *timeout))
 	}
 	return cmd
 }
 
 // recoverAdmin replaces the file at path only once the new token works. A repeat goes on with the token of an
 // attempt that got no answer, since that request may yet arrive.
-func recoverAdmin(ctx context.Context, signer *config.Signer, path string, revokeAdmins bool) (wire.Digest, error) {
+func recoverAdmin(ctx context.Context, signer *config.Signer, path string, revokeAdmins bool, unsaved *client.Unsaved) (wire.Digest, error) {
 	fresh, err := config.NewAdminCredentials(filepath.Dir(path), signer.Cluster)
 	if err != nil {
 		return wire.Digest{}, err
@@ -71,7 +73,7 @@ func recoverAdmin(ctx context.Context, signer *config.Signer, path string, revok
 	pending := path + ".recovered" // not .pending, which may have the only copy of an interrupted rotation's token
 	earlier, err := config.LoadCredentials(pending)
 	present, _ := config.LoadCredentials(path) // it may be lost or damaged
-	if _, unsaved := os.Stat(config.IssuerFile(filepath.Dir(path))); unsaved != nil && strings.Contains(present.CA, fresh.CA) {
+	if _, absent := os.Stat(config.IssuerFile(filepath.Dir(path))); absent != nil && strings.Contains(present.CA, fresh.CA) {
 		fresh.CA = present.CA
 	}
 	isRepeat := err == nil && earlier.Token != present.Token
@@ -82,7 +84,7 @@ func recoverAdmin(ctx context.Context, signer *config.Signer, path string, revok
 	if err := config.WriteJSON(pending, fresh); err != nil {
 		return hash, err
 	}
-	c, err := client.New(fresh, client.Options{Revoked: client.LearnRevoked(ctx, path, fresh)})
+	c, err := client.New(fresh, client.Options{Revoked: client.LearnRevoked(ctx, path, fresh), Unsaved: unsaved})
 	if err != nil {
 		return hash, err
 	}
@@ -94,7 +96,7 @@ func recoverAdmin(ctx context.Context, signer *config.Signer, path string, revok
 		return hash, errors.Join(os.RemoveAll(path+".pending"), os.Rename(pending, path))
 	}
 	if wire.IsFinal(err) && os.Remove(pending) == nil && isRepeat { // that token has been replaced since
-		return recoverAdmin(ctx, signer, path, revokeAdmins)
+		return recoverAdmin(ctx, signer, path, revokeAdmins, unsaved)
 	}
 	return hash, err
 }

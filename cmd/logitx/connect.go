@@ -67,12 +67,14 @@ func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *clie
 		if err != nil {
 			return err
 		}
-		c, err := client.New(credentials, client.Options{Revoked: client.LearnRevoked(cmd.Context(), credentialsFile(cmd), credentials)})
+		unsaved := unsavedActs(cmd)
+		c, err := client.New(credentials, client.Options{Revoked: client.LearnRevoked(cmd.Context(), credentialsFile(cmd), credentials), Unsaved: unsaved})
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		return explainOldNode(cmd.Context(), c, run(cmd.Context(), c, *timeout, args))
+		err = explainOldNode(cmd.Context(), c, run(cmd.Context(), c, *timeout, args))
+		return errors.Join(err, unsaved.Await(cmd.Context(), *timeout))
 	}
 	return cmd
 }

@@ -184,6 +184,9 @@ func rotateFile(ctx context.Context, c *client.Client, path string, fresh wire.C
 		discardIfRefused(err, pending)
 		return cmp.Or(refused, errors.New("the token of an earlier attempt has since been revoked\nNext: repeat the command"))
 	}
+	if sameHolder(c.Credentials(), fresh) {
+		c.NoteOwnRotation(fresh.Token, refused != nil)
+	}
 	return os.Rename(pending, path)
 }
 

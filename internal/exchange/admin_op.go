@@ -51,6 +51,8 @@ type AdminOp struct {
 	AddUser        *wire.NewUser     `json:",omitempty"`
 	ChangeUser     *ChangeUser       `json:",omitempty"`
 	BackedUp       *wire.SavedBackup `json:",omitempty"`
+	// StopLogBackup needs level 3.
+	StopLogBackup *struct{} `json:",omitempty"`
 	// RevokeAdmins, beside AdminTokenHash, also revokes every user who is an administrator. It needs level 2.
 	RevokeAdmins bool `json:",omitempty"`
 	// AwaitsUploads, beside Audit, keeps the trimming until the verdict even if there is no upload yet. It needs level 2.
@@ -94,6 +96,7 @@ func (s *State) Found(g Genesis) {
 	s.Incarnation = g.Incarnation
 	s.IncarnationIsProvisional = g.Provisional
 	s.Inquiries = nil // they were held among the members of the incarnation before
+	s.interruptLogBackup()
 	s.Admin = Account{Name: wire.BuiltInAdmin, TokenHash: g.AdminTokenHash, Serial: s.Admin.Serial + 1}
 	s.register(Principal{Role: wire.RoleAdmin}, &s.Admin)
 	if g.Provisional {
@@ -184,6 +187,8 @@ func (s *State) carryOut(a *AdminOp) (what string, refusal *wire.Refusal) {
 		return s.replaceOwnToken(a.By, *a.AdminTokenHash)
 	case a.BackedUp != nil:
 		return s.noteBackup(a.BackedUp), nil
+	case a.StopLogBackup != nil:
+		return s.stopLogBackup(), nil
 	case a.AddUser != nil:
 		return s.addUser(a.AddUser, a.Time)
 	case a.ChangeUser != nil:

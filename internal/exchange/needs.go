@@ -19,6 +19,8 @@ func (s *State) CheckLevel(a *AdminOp) *wire.Refusal {
 		return s.Require(wire.Level1, "pinning a small copy of the items")
 	case a.Change != nil && changesConfig(a.Change):
 		return s.Require(wire.Level1, "changing an exchange's times, classes or shards")
+	case a.StopLogBackup != nil:
+		return s.Require(wire.Level3, "a log backup")
 	case a.RevokeAdmins:
 		return s.Require(wire.Level2, "revoking every administrator at once")
 	case a.Delete != nil:

@@ -47,6 +47,8 @@ func (a *AdminOp) subject() string {
 		return path("nodes")
 	case a.Note != "", a.BackedUp != nil:
 		return ""
+	case a.StopLogBackup != nil:
+		return path("log-backup")
 	case a.AddUser != nil:
 		return path("users", a.AddUser.Name)
 	case a.ChangeUser != nil:

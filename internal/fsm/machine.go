@@ -130,6 +130,11 @@ func (m *Machine) View(f func(*exchange.State)) {
 	f(m.state)
 }
 
+// ViewAt is View, and also gives the index of the last entry that the state has had.
+func (m *Machine) ViewAt(f func(s *exchange.State, index uint64)) {
+	m.View(func(s *exchange.State) { f(s, m.mark.Index) })
+}
+
 // errCorrupt is why nothing is saved once a checksum has failed to match. A wrong value would be loaded as a right one,
 // whereas a start that replays the log from the last rows gives the right state.
 var errCorrupt = errors.New("its state has changed in its memory, and is not saved any more. Test its memory, and restart it")
@@ -291,13 +296,9 @@ func (m *Machine) NoteCaughtUp() { m.hasCaughtUp.Store(true) }
 func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	commands := make([]exchange.Command, len(entries))
 	for i, e := range entries {
-		c, err := exchange.Decode(e.Command)
+		c, err := CommandOf(e)
 		if err != nil {
-			// Skipping it would make this node's answers differ from the others'.
-			panic(fmt.Errorf("entry %d of the ledger: %w", e.Index, err))
-		}
-		if !Counts(c, e.Membership) {
-			c = c.Voided()
+			panic(err) // skipping it would make this node's answers differ from the others'
 		}
 		commands[i] = c
 	}
@@ -345,6 +346,18 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	if unsaved > maxUnsaved+int(m.savingExpired.Load())/expiredPerUnsaved {
 		_ = m.Saved(func(*state.Store) error { return nil }) // as in Run
 	}
+}
+
+// CommandOf gives what the rules are to apply for an entry.
+func CommandOf(e ledger.Entry) (exchange.Command, error) {
+	c, err := exchange.Decode(e.Command)
+	if err != nil {
+		return c, fmt.Errorf("entry %d of the ledger: %w", e.Index, err)
+	}
+	if !Counts(c, e.Membership) {
+		return c.Voided(), nil
+	}
+	return c, nil
 }
 
 // Counts says whether a command that speaks of the nodes' disks is true of the membership under which it is

@@ -67,6 +67,11 @@ func (n *Node) UnixMsBeside(siteMs int64) int64 {
 	if siteMs == 0 || now.Sub(time.UnixMilli(siteMs)).Abs() <= wire.RequestDelayMs*time.Millisecond {
 		return now.UnixMilli()
 	}
+	return now.Add(-n.recentClockError()).UnixMilli()
+}
+
+// recentClockError is clockError for those who ask often.
+func (n *Node) recentClockError() time.Duration {
 	m := &n.measuredClockError
 	m.Lock()
 	defer m.Unlock()
@@ -74,5 +79,5 @@ func (n *Node) UnixMsBeside(siteMs int64) int64 {
 		m.ahead = n.clockError()
 		m.at = time.Now()
 	}
-	return now.Add(-m.ahead).UnixMilli()
+	return m.ahead
 }

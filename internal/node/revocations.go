@@ -29,14 +29,7 @@ func (n *Node) Revocations(c Caller) (wire.Revocations, error) {
 		return list, err
 	}
 	log, err := n.auditEntries()
-	log = log[:min(uint64(len(log)), list.AuditEntries)]
-	if list.Level >= wire.Level2 && len(log) > 0 {
-		list.LastActAt = log[len(log)-1].Time
-		exchange.AddActsIn(log, &list)
-	}
-	if lacksAncestors {
-		list.Ancestors = exchange.AncestorsIn(log)
-	}
+	exchange.CompleteFromAuditLog(&list, log)
 	return list, n.refusal(err)
 }
 

@@ -34,6 +34,8 @@ type Backup struct {
 	Uploads int `json:"uploads"`
 	// MissingReceipts is how many replaced receipts it lacks at most, because no node that answered had them.
 	MissingReceipts uint64 `json:"missing_receipts,omitempty"`
+	// Replayed says that it was made from a log backup, and so lacks the content of the uploads since the last full one.
+	Replayed bool `json:"replayed,omitempty"`
 }
 
 // The kinds of part in an export or a backup. docs/reference/api.md has their layout.
@@ -147,6 +149,9 @@ type kindWriter struct {
 }
 
 func (w kindWriter) Write(b []byte) (int, error) { return len(b), w.parts.Write(w.kind, b) }
+
+// Checksum names a stream that ends after the parts so far.
+func (p *PartWriter) Checksum() Digest { return Digest(p.sum.Sum(nil)) }
 
 // End finishes the stream with its checksum, or with the refusal that says why it is not whole.
 func (p *PartWriter) End(refusal *Refusal) error {

@@ -35,6 +35,8 @@ type Options struct {
 	ConnsPerNode int
 	// Revoked has the machines that are to be refused, and is told of more. It may be nil.
 	Revoked *Revoked
+	// Unsaved, unless it is nil, lets an act succeed before the log backup has it, and notes that it has.
+	Unsaved *Unsaved
 }
 
 // Client speaks to a cluster under one set of credentials. It is safe for concurrent use.
@@ -44,6 +46,7 @@ type Client struct {
 	hedgeAfter  time.Duration
 	tls         *tls.Config
 	revoked     *Revoked
+	unsaved     *Unsaved
 	signer      *config.Signer
 	seen        atomic.Pointer[wire.Seen]
 	tickets     []ticket // by node
@@ -94,6 +97,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 		c.dial = new(net.Dialer).DialContext
 	}
 	c.revoked = options.Revoked
+	c.unsaved = options.Unsaved
 	c.hedges.readAt = make([]atomic.Pointer[time.Time], c.Nodes())
 	for range c.Nodes() {
 		c.reading = append(c.reading, make(chan struct{}, conns))
@@ -182,6 +186,7 @@ func (c *Client) Send(r *http.Request) (*http.Response, error) {
 	resp, err := c.http.Do(r)
 	if node, known := r.Context().Value(nodeKey{}).(int); known && err == nil {
 		c.noteAdvice(node, resp.Header)
+		c.unsaved.note(c, resp.Header)
 	}
 	if err != nil || resp.StatusCode/100 == 2 || resp.StatusCode == http.StatusNotModified {
 		return resp, err
@@ -247,6 +252,9 @@ func (c *Client) callAt(ctx context.Context, node int, method, path string, in a
 	}
 	if request, ok := ctx.Value(requestKey{}).(string); ok {
 		r.Header.Set(wire.RequestHeader, request)
+	}
+	if c.unsaved != nil && method != http.MethodGet {
+		r.Header.Set(wire.ConfirmHeader, wire.ConfirmLater)
 	}
 	if err := c.sign(r, body); err != nil {
 		return nil, err

@@ -96,6 +96,10 @@ func (a *API) routes() []route {
 		{"GET /v1/admin/point", admin, a.point},
 		{"GET /v1/backup", backups, a.backup},
 		{"PUT /v1/backup/saved", backups, a.noteBackup},
+		{"GET /v1/log", backups, a.readLog},
+		{"PUT /v1/log/saved", backups, a.noteLogSaved},
+		{"GET /v1/log/saved", admin, a.awaitLogSaved},
+		{"DELETE /v1/log/saved", admin, a.stopLogBackup},
 		{"GET /v1/revocations", backups, a.revocations},
 		{"GET /v1/upgrade", viewers, a.upgrade},
 		{"PUT /v1/upgrade", admin, a.finalize},
@@ -155,6 +159,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.Metrics.Watch(a.reportSurvival)
 	a.Metrics.Watch(a.reportQuality)
 	a.Metrics.Watch(a.reportAttention)
+	a.Metrics.Watch(a.reportLogBackup)
 	for _, rt := range a.routes() {
 		a.mux.Handle(rt.pattern, a.handler(rt))
 	}
@@ -237,5 +242,5 @@ func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Ca
 	if answer.holdTurn() != nil {
 		return wire.Refuse(wire.Overloaded, "this token has its share already, with %d requests under way here", admission.TokenTurns)
 	}
-	return rt.handle(answer, r, c)
+	return rt.handle(answer, r, withLaterConfirmation(c, w, r))
 }

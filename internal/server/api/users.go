@@ -31,7 +31,7 @@ func (a *API) changeUser(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	return noContent(w, a.node.Administer(c, exchange.AdminOp{ChangeUser: &change}))
 }
 
-func (a *API) recoverAdmin(w http.ResponseWriter, r *http.Request, _ node.Caller) error {
+func (a *API) recoverAdmin(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var hash wire.Digest
 	if err := hash.UnmarshalText([]byte(r.PathValue("hash"))); err != nil || hash == (wire.Digest{}) {
 		return wire.Refuse(wire.Malformed, "the path must end with the new token's hash")
@@ -44,7 +44,7 @@ func (a *API) recoverAdmin(w http.ResponseWriter, r *http.Request, _ node.Caller
 		return wire.Refuse(wire.Malformed, "the only query of a recovery is %s", wire.RevokeAdminsQuery)
 	}
 	guard.Vouch(r.Context(), hash) // or a flood could have the connection closed between two tries
-	c, err := withCommandHeaders(node.Caller{}, r.Header)
+	c, err := withCommandHeaders(c, r.Header)
 	if err != nil {
 		return err
 	}
