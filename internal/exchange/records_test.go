@@ -26,7 +26,7 @@ var leftOut = map[string][]string{
 	"it only orders the commands that are under way": {
 		"Meta.RecentAdminOps", "Meta.Requests", "Meta.Decided", "Meta.Stagings", "Profile.Serial", "Profile.Declined", "Profile.Plans",
 	},
-	"a restore ends it": {"Meta.Admin", "Profile.Invitation"},
+	"a restore ends it": {"Meta.Admin", "Meta.LogBackup", "Profile.Invitation"},
 	"the sites bring it back": {
 		"Profile.Scores", "Profile.FormerLosses", "Profile.LastScoredIn", "Profile.ScoredCount", "Profile.Plan", "Profile.Models", "Profile.ClaimedGeneration", "Profile.Triage",
 	},
