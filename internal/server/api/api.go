@@ -101,6 +101,7 @@ func (a *API) routes() []route {
 		{"GET /v1/log/saved", admin, a.awaitLogSaved},
 		{"DELETE /v1/log/saved", admin, a.stopLogBackup},
 		{"GET /v1/revocations", backups, a.revocations},
+		{"PUT /v1/open", admin, a.open},
 		{"GET /v1/upgrade", viewers, a.upgrade},
 		{"PUT /v1/upgrade", admin, a.finalize},
 		{"PUT /v1/admin/token", admin, a.rotateAdmin},
