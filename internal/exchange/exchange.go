@@ -129,6 +129,8 @@ type Progress struct {
 	WithdrawalMarks *[]uint64 `json:",omitempty"`
 	// Excluded is nil below level 2, and may lack appended classes: see Exclusions. It is replaced, never modified.
 	Excluded *wire.Exclusions `json:",omitempty"`
+	// LapsedBelow is the oldest generation that was accepted at the end of the last replay of a log backup. It is 0 below level 3.
+	LapsedBelow uint32 `json:",omitempty"`
 }
 
 // Shape is that of one upload.

@@ -23,6 +23,10 @@ func (e *Exchange) renewInheritedScore(site *Site, u *Upload) {
 	if i < 0 || u.Generation-min(u.Generation, *e.StalenessBound) > site.Scores[i].ScoredIn {
 		return
 	}
+	// A replay has every upload up to its end, with its weights. Any other came later, when this score had lapsed already.
+	if site.Scores[i].ScoredIn < e.LapsedBelow {
+		return
+	}
 	site.Scores = slices.Clone(site.Scores) // Changes may share the old list
 	site.Scores[i].ScoredIn = e.Generation
 	e.saveSite(u.Site)

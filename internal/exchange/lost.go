@@ -51,7 +51,7 @@ type Losses struct {
 	// LastLostMs is the ledger's clock when the last of them was, and LastLost is that receipt.
 	LastLostMs uint64         `json:",omitempty"`
 	LastLost   wire.ReceiptID `json:",omitzero"`
-	// UnsavedPayloads has a bit for each live receipt, in the order of EachLive: see MarkUnsaved. It is empty in a cluster that serves.
+	// UnsavedPayloads has a bit for each live receipt, in the order of EachLive: see EndReplay. It is empty in a cluster that serves.
 	UnsavedPayloads []byte `json:",omitempty"`
 }
 

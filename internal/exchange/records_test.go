@@ -21,7 +21,7 @@ var leftOut = map[string][]string{
 		"Meta.ClockMs", "Meta.IncarnationRaisedBy", "Meta.IncarnationIsProvisional", "Meta.BackedUpUnixMs", "Meta.Losses",
 		"Meta.Closed", "Meta.PendingList", "Meta.PendingAccess", "Meta.PendingChanges",
 		"Progress.StartedMs", "Progress.CrowdedIn", "Progress.CrowdedFor", "Progress.GivenBack", "Profile.ScoresTakenBack",
-		"Progress.Unsettled", "Profile.Heard",
+		"Progress.Unsettled", "Progress.LapsedBelow", "Profile.Heard",
 	},
 	"it only orders the commands that are under way": {
 		"Meta.RecentAdminOps", "Meta.Requests", "Meta.Decided", "Meta.Stagings", "Profile.Serial", "Profile.Declined", "Profile.Plans",

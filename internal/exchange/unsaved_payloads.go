@@ -10,11 +10,15 @@ import (
 // are lost, and one would take hours for millions. But the loss makes versions, which only the new incarnation may number.
 // So the backup marks those receipts, and the command that ends the provisional incarnation declares them lost.
 
-// MarkUnsaved marks the live receipts whose payloads are not saved, and counts them. It is for a state of level 3 that is about to
+// EndReplay marks the live receipts whose payloads are not saved, and counts them. It is for a state of level 3 that is about to
 // become a backup.
-func (s *State) MarkUnsaved(isSaved func(Row) bool) (unsaved int) {
+func (s *State) EndReplay(isSaved func(Row) bool) (unsaved int) {
 	s.testMeta()
 	defer s.updateMetaChecksum()
+	for _, e := range s.Existing() {
+		e.LapsedBelow = e.oldestAccepted()
+		e.saveProgress()
+	}
 	var bits []byte
 	var i int
 	s.EachLive(func(r Row) {

@@ -14,7 +14,7 @@ func (r *replay) writeBackup(ctx context.Context, saved map[wire.Digest]struct{}
 	// shardsOf has the shard of each live receipt that needs a payload, since a backup has a part for each.
 	shardsOf := map[wire.Digest][]uint32{}
 	r.Uploads, r.Backup.Replayed = 0, true
-	r.Missing = r.state.MarkUnsaved(func(row exchange.Row) bool {
+	r.Missing = r.state.EndReplay(func(row exchange.Row) bool {
 		r.Uploads++
 		_, isSaved := saved[row.Digest]
 		if isSaved {
