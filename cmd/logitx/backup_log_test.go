@@ -146,7 +146,7 @@ func TestAfterTheLossOfAllDisksTheLogBackupGivesEveryActAndTheSameLabels(t *test
 	}
 	d.serveAll()
 	d.run("status --wait"+patiently, "The log backup has been off since a restore")
-	// OPEN
+	d.run("open")
 	if _, err := insist(d, func() (*wire.Receipt, error) { return d.uploadAt(old.client("revoked.json"), 0, 0, 1) }); !refused(err, wire.BadToken) {
 		t.Errorf("the revoked site got %v", err)
 	}

@@ -1,0 +1,122 @@
+package logbackup
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// threeSegments has an act in each. It gives their paths, and the acts' lines.
+func threeSegments(t *testing.T) (tape *tape, paths []string, acts []uint64) {
+	if testing.Short() {
+		t.Skip("it waits for a disk")
+	}
+	t.Parallel()
+	tape = newModel(t).newTape()
+	tape.takeFull()
+	for range 3 {
+		acts = append(acts, tape.addUser())
+		tape.tick(250)
+		tape.save()
+		tape.segment.close()
+	}
+	return tape, must(tape.chain.segments()), acts
+}
+
+func allowMissing(o *ReplayOptions) { o.AllowMissing = true }
+
+func TestAReplayRefusesALogWithAHoleUnlessItIsToldToStopThere(t *testing.T) {
+	for name, spoil := range map[string]func(path string){
+		"a flipped head":  func(path string) { flip(path, 10) },
+		"a flipped body":  func(path string) { flip(path, -1) },
+		"a short segment": func(path string) { ensure(os.Truncate(path, 100)) },
+		"no segment":      func(path string) { ensure(os.Remove(path)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tape, paths, acts := threeSegments(t)
+			spoil(paths[1])
+			if _, _, err := replayOf(t, tape.dir); err == nil || !strings.Contains(err.Error(), "missing or damaged, before or in "+paths[2]) {
+				t.Errorf("the replay got %v", err)
+			}
+			if r, _, err := replayOf(t, tape.dir, allowMissing); err != nil || r.Acts != acts[0] || len(r.Warnings) != 1 {
+				t.Errorf("it comes to act %d, and not %d, with the warnings %q: %v", r.Acts, acts[0], r.Warnings, err)
+			}
+		})
+	}
+}
+
+func TestAReplayTellsOfATornEnd(t *testing.T) {
+	tape, paths, acts := threeSegments(t)
+	flip(paths[2], -1)
+	r, out, err := replayOf(t, tape.dir)
+	if err != nil || r.Acts != acts[1] || len(r.Warnings) != 1 || !strings.Contains(r.Warnings[0], "no whole record") {
+		t.Fatalf("it comes to act %d, and not %d, with the warnings %q: %v", r.Acts, acts[1], r.Warnings, err)
+	}
+	if s := must(backup.CheckFile(out)); s.Checksum != r.Checksum || !s.Time.Equal(tape.now().Add(-250e6)) {
+		t.Errorf("the file is %+v, and the replay has said %+v", s, r.Summary)
+	}
+}
+
+func TestAReplayComparesTheLogHashAndTheState(t *testing.T) {
+	for words, spoil := range map[string]func(*wire.LogBatch){
+		"the state differs":         func(b *wire.LogBatch) { b.State.Check++ },
+		"differs from the one":      func(b *wire.LogBatch) { b.State.Rows++ },
+		"do not match the log hash": func(b *wire.LogBatch) { b.Entries[len(b.Entries)-1]++ },
+		"not match the log hash":    func(b *wire.LogBatch) { b.After.Hash ^= 1; b.End.Hash ^= 1 },
+	} {
+		t.Run(words, func(t *testing.T) {
+			tape, _, acts := threeSegments(t)
+			tape.addUser()
+			b := tape.batchAfter(tape.saved)
+			spoil(&b)
+			tape.write(&b)
+			if _, _, err := replayOf(t, tape.dir); err == nil || !strings.Contains(err.Error(), words) {
+				t.Errorf("the replay got %v", err)
+			}
+			if r, _, err := replayOf(t, tape.dir, allowMissing); err != nil || r.Acts != acts[2] {
+				t.Errorf("it comes to act %d, and not %d: %v", r.Acts, acts[2], err)
+			}
+		})
+	}
+}
+
+func TestAnEarlierChainDoesNotPassForALaterOneThatHasLostItsFullBackup(t *testing.T) {
+	tape, _, acts := threeSegments(t)
+	first := tape.chain.dir
+	tape.addUser()
+	tape.beginChain(false)
+	tape.takeFull()
+	tape.save()
+	ensure(os.Remove(filepath.Join(tape.chain.dir, fullFile)))
+	if _, _, err := replayOf(t, tape.dir); err == nil || !strings.Contains(err.Error(), "does not go on from") {
+		t.Errorf("the replay got %v", err)
+	}
+	if r, _, err := replayOf(t, first); err != nil || r.Acts != acts[2] {
+		t.Errorf("the first chain alone comes to act %d, and not %d: %v", r.Acts, acts[2], err)
+	}
+}
+
+func TestRecordsThatWereWrittenAgainAfterAFailedSyncCountOnce(t *testing.T) {
+	tape, _, _ := threeSegments(t)
+	tape.tick(250)
+	tape.save()
+	before := tape.saved
+	tape.addUser()
+	tape.save()
+	tape.segment.close()
+	tape.saved = before
+	act := tape.addUser()
+	tape.save()
+	r, _, err := replayOf(t, tape.dir)
+	if err != nil || r.Acts != act || len(r.List.Users) != 5 || must(resume(must(listChains(tape.dir)))).end != tape.end() {
+		t.Errorf("the replay gives %+v: %v", r, err)
+	}
+	if !slices.Equal(r.Warnings, nil) {
+		t.Error(r.Warnings)
+	}
+}
