@@ -159,12 +159,9 @@ func TestTheSurvivorOfAnOverrideShowsClientsACertificateThatNoEarlierRemovalHasE
 	}
 }
 
-// Nothing in such a certificate says which machine has it, and all of them may have the same.
-func TestACommandRefusesARemovedMachineThatShowsTheOperatorsOwnCertificate(t *testing.T) {
-	d, ok := openBugDesk(t, "SEC-5", "the removed machine has been sent")
-	if !ok {
-		return
-	}
+// The limit SEC-5. Nothing in such a certificate says which machine has it, and all of them may have the same.
+func TestACommandTrustsARemovedMachineThatShowsTheOperatorsOwnCertificate(t *testing.T) {
+	d := newDesk(t)
 	nodes := d.foundThree()
 	stolen, issuer := d.setAside(), must(pki.NewAuthority("hospital"))
 	own := must(issuer.Public("", "", 0, nil, "127.0.0.1"))
@@ -182,11 +179,11 @@ func TestACommandRefusesARemovedMachineThatShowsTheOperatorsOwnCertificate(t *te
 	end(nodes[0], syscall.SIGTERM)
 	end(nodes[1], syscall.SIGTERM)
 	thief := d.impersonate(stolen, must(own.TLS()))
-	if within(time.Minute, func() bool {
+	if !within(time.Minute, func() bool {
 		_, _, _ = d.try("exchange list --timeout 2s --credentials old.json")
 		return thief.gotToken.Load()
 	}) {
-		t.Error("the removed machine has been sent the administrator's token")
+		t.Error("the removed machine is refused, so the fault model is out of date")
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // twoViews is one crowd, whose shard is followed, as seen from two nodes of three.
@@ -94,11 +93,8 @@ func TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound(t *testing.T) {
 	}
 }
 
-// An answer must be copied at least once after its last test, if only into the socket. Here the bit flips before the first copy.
-func TestABitThatFlipsAfterTheLastTestIsNotServed(t *testing.T) {
-	if knownbug.Expect(t, "KNOWN-C1", "nothing has noticed") {
-		return
-	}
+// The limit KNOWN-C1. An answer must be copied at least once after its last test, if only into the socket. Here the bit flips before the first copy.
+func TestABitThatFlipsAfterTheLastTestIsServed(t *testing.T) {
 	c := newCrowd(startCluster(t, 1)[0], 2, 1, oneValue)
 	c.upload(c.sites, 1, 7)
 	read := func(flip byte) (answer []byte, err error) {
@@ -112,8 +108,8 @@ func TestABitThatFlipsAfterTheLastTestIsNotServed(t *testing.T) {
 	}
 	want, err := read(0)
 	require(t, err)
-	if got, err := read(4); err == nil && !bytes.Equal(got, want) {
-		t.Error("wrong labels were served, and nothing has noticed")
+	if got, err := read(4); err != nil || bytes.Equal(got, want) {
+		t.Errorf("the flip was caught (%v), so the fault model is out of date", err)
 	}
 }
 

@@ -8,14 +8,10 @@ import (
 
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
-// site0 uploads nothing, and reads the labels before and after each upload of site2.
-func TestTwoVersionsDoNotGiveASitesUploadAway(t *testing.T) {
-	if knownbug.Expect(t, "L-24", "another site has worked out the values [-20 3 17]") {
-		return
-	}
+// The limit L-24. site0 uploads nothing, and reads the labels before and after each upload of site2.
+func TestTwoVersionsGiveASitesUploadAway(t *testing.T) {
 	c := newCrowd(startNodes(t, 1, node.ListThresholds{})[0], 3, 1, oneValue)
 	label := func() float64 {
 		return float64(binary.LittleEndian.Uint16(c.mustRead(node.Query{Labels: wire.ExactLabels}).Labels)) / math.MaxUint16
@@ -29,7 +25,7 @@ func TestTwoVersionsDoNotGiveASitesUploadAway(t *testing.T) {
 		p := 2*label() - before
 		guessed = append(guessed, int8(math.Round(8*math.Log(p/(1-p)))))
 	}
-	if slices.Equal(guessed, sent) {
-		t.Errorf("another site has worked out the values %v", guessed)
+	if !slices.Equal(guessed, sent) {
+		t.Errorf("another site takes %v for %v", sent, guessed)
 	}
 }

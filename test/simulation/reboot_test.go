@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/ledger/timing"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // depositTimeout is how long a node that is shutting down waits for its peers.
@@ -605,25 +605,28 @@ func TestASlowNodeHoldsTheMarkerIfNoOtherOffers(t *testing.T) {
 	})
 }
 
-// No node can tell this power cut from the return of an old disk, from which it would have to refuse.
-func TestARunningMajorityGoesOnAfterAPowerCutBesideADeadNode(t *testing.T) {
-	if knownbug.Expect(t, "OUT-3", "after a reboot this node cannot tell whether its disk is current") {
-		return
-	}
+// The limit OUT-3. No node can tell this power cut from the return of an old disk, from which it would have to refuse.
+func TestAPowerCutBesideADeadNodeWaitsForAVouch(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, dead *node, others []*node) {
 		dead.powerCut()
 		w.awaitAnswers(3*time.Second, others...)
 		others[0].powerCut()
 		others[0].start()
-		w.awaitAnswers(15*time.Second, others...)
+		w.waitsUntilVouched(others[0], others...)
 	})
 }
 
-// Nor can it tell this from the return of a disk from before the others rejoined it.
-func TestTheSurvivorOfAnOverrideGoesOnAfterAPowerCutBesideItsDeadMembers(t *testing.T) {
-	if knownbug.Expect(t, "L-28", "after a reboot this node cannot tell whether its disk is current") {
-		return
+// waitsUntilVouched wants no answers, a node that says why, and answers once the operator has vouched.
+func (w *world) waitsUntilVouched(rebooted *node, running ...*node) {
+	w.silent(running...)
+	if why := rebooted.process.replica.Status().Why; !strings.Contains(why, "after a reboot this node cannot tell whether its disk is current") {
+		w.fail("status", "%s says %q", rebooted.Name, why)
 	}
+	w.vouchUntilAnswers(running...)
+}
+
+// The limit L-28. Nor can it tell this from the return of a disk from before the others rejoined it.
+func TestTheSurvivorOfAnOverrideWaitsForAVouchAfterAPowerCutBesideItsDeadMembers(t *testing.T) {
 	eachSeed(t, 3, ms, func(w *world, survivor *node, others []*node) {
 		w.divergent = true
 		for _, n := range others {
@@ -633,6 +636,6 @@ func TestTheSurvivorOfAnOverrideGoesOnAfterAPowerCutBesideItsDeadMembers(t *test
 		w.awaitAnswers(3*time.Second, survivor)
 		survivor.powerCut()
 		survivor.start()
-		w.awaitAnswers(15*time.Second, survivor)
+		w.waitsUntilVouched(survivor, survivor)
 	})
 }

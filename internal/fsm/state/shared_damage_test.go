@@ -8,13 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternway/logitx/internal/base/sched"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
-func TestAReplacedReceiptOutlivesDamageToItsRowOnEveryStoreThatHasIt(t *testing.T) {
-	if knownbug.Expect(t, "L-4", "the gap stays once every member has given what it has") {
-		return
-	}
+// The limit L-4. A sum of hashes rebuilds no row.
+func TestDamageToARowOnEveryStoreThatHasItLeavesAGap(t *testing.T) {
 	a, b, empty := newFollower(t), newFollower(t), newFollower(t)
 	a.advance(5)
 	b.advance(5)
@@ -32,7 +29,7 @@ func TestAReplacedReceiptOutlivesDamageToItsRowOnEveryStoreThatHasIt(t *testing.
 			check(err)
 		}
 	}
-	if kept := len(archiveOf(a.Store)); kept < all {
-		t.Errorf("the gap stays once every member has given what it has: %d rows of %d are left", kept, all)
+	if kept := len(archiveOf(a.Store)); kept >= all {
+		t.Errorf("%d rows of %d are left, so the fault model is out of date", kept, all)
 	}
 }

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 const floodOfHellos = 300
@@ -73,12 +71,9 @@ func TestASiteDoesNotWaitBehindAllTheHandshakesOfAnotherAddress(t *testing.T) {
 	}
 }
 
-// Until it has shown its token, nothing tells this site from the flood.
-func TestASiteDoesNotWaitBehindAllTheHandshakesOfItsOwnAddress(t *testing.T) {
-	if knownbug.Expect(t, "KNOWN-S4", "of the flood's handshakes") {
-		return
-	}
-	if n := handshakesBefore(t, strangersAddress); n > fewHandshakes {
+// The limit KNOWN-S4. Until it has shown its token, nothing tells this site from the flood.
+func TestASiteWaitsBehindTheEarlierHandshakesOfItsOwnAddress(t *testing.T) {
+	if n := handshakesBefore(t, strangersAddress); n <= fewHandshakes || n > floodOfHellos {
 		t.Errorf("the site waited for %d of the flood's handshakes", n)
 	}
 }

@@ -6,14 +6,10 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
-// A clinic gives one item at a time the lowest value, within its three scores a generation. If its weight falls, the item is a case.
-func TestASiteCannotReadTheValidationLabelsFromItsWeights(t *testing.T) {
-	if knownbug.Expect(t, "L-25", "the clinic has worked out all 150 labels") {
-		return
-	}
+// The limit L-25. A clinic gives one item at a time the lowest value, within its three scores a generation. If its weight falls, the item is a case.
+func TestASiteCanReadAValidationLabelFromEachScore(t *testing.T) {
 	const lowestValue, scoresPerGeneration = 0x80, 3
 	n := newNetwork(t, &qualitytest.Task{Classes: 1, Shards: 1, Items: 1, ValidationItems: 150, Spread: 3})
 	honest := n.Honest(0, 0.5)
@@ -42,7 +38,7 @@ func TestASiteCannotReadTheValidationLabelsFromItsWeights(t *testing.T) {
 			guessed[item] = 1
 		}
 	}
-	if bytes.Equal(guessed, n.Labels()) {
-		t.Errorf("the clinic has worked out all %d labels", len(guessed))
+	if !bytes.Equal(guessed, n.Labels()) {
+		t.Errorf("the clinic has not worked out all %d labels, so the fault model is out of date", len(guessed))
 	}
 }

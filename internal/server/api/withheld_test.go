@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/lab/cluster"
 )
 
@@ -179,17 +178,14 @@ func TestOnlyTheAdministratorsPresentTokenMakesAListWhole(t *testing.T) {
 	}
 }
 
-// Version 1 adds a hospital, and version 2 a clinic.
-func TestSupportDoesNotShowWhichSitesAreHospitals(t *testing.T) {
-	if knownbug.Expect(t, "API-5", "a site can tell a hospital from a clinic") {
-		return
-	}
+// The limit API-5. Version 1 adds a hospital, and version 2 a clinic.
+func TestSupportShowsWhichSitesAreHospitals(t *testing.T) {
 	ann := startNetwork(t, cluster.ListThresholds{}).callers["ann"]
 	_, body := ann.do(0, "GET", "/support?shards=0,0&versions=1,2", nil)
 	counts := slices.Collect(slices.Chunk(need(io.ReadAll(need(zlib.NewReader(bytes.NewReader(body))))), wire.SupportBytes(rigShape.Classes)))
 	const hospitals = 9
-	if counts[0][hospitals] == 1 && counts[1][hospitals] == 1 {
-		t.Error("a site can tell a hospital from a clinic")
+	if counts[0][hospitals] != 1 || counts[1][hospitals] != 1 {
+		t.Errorf("the versions count %d and %d hospitals", counts[0][hospitals], counts[1][hospitals])
 	}
 }
 
