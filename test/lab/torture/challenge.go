@@ -113,7 +113,8 @@ const lateLabels = "the labels came, but late"
 // to tell them from labels that never come.
 func (s *stage) goesOnInTime() error {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(s.ctx, goOnWithin+labelsGrace)
+	defer s.locked(func() { s.slowestChallenge = max(s.slowestChallenge, time.Since(began)) })
+	ctx, cancel := context.WithTimeout(s.ctx, goOnWithin+s.labelsGrace)
 	defer cancel()
 	inTime, cancelInTime := context.WithTimeout(ctx, goOnWithin)
 	defer cancelInTime()

@@ -12,17 +12,26 @@ import (
 // of what the two healthy nodes' links can send in the time.
 func TestVirtualLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs(t *testing.T) {
 	t.Parallel()
+	virtual.Test(t, func(t *testing.T) { playChallenge(t, labelsBehindNarrowLinks(20_000), noSymptom) })
+}
+
+func labelsBehindNarrowLinks(kbit float64) Schedule {
 	from := NewSchedule(220106007)
 	s := Schedule{Seed: from.Seed, Name: Random, Workload: from.Workload, KeepLogBytes: from.KeepLogBytes, Lists: from.Lists, MarkerOnDevice: true}
 	s.Faults = []cluster.Fault{
-		{At: 500 * time.Millisecond, For: 5 * time.Second, Do: cluster.Throttle, Target: cluster.All, Kbit: 20_000},
+		{At: 500 * time.Millisecond, For: 5 * time.Second, Do: cluster.Throttle, Target: cluster.All, Kbit: kbit},
 		{At: time.Second, For: 200 * time.Millisecond, Do: cluster.Wipe, Target: "3"},
 	}
 	s.ChallengeAt = 4 * time.Second
-	virtual.Test(t, func(t *testing.T) {
-		o, err := Play(t.Context(), s, Options{KeepDir: t.TempDir()})
-		if err != nil || o.ChallengesAmidFaults == 0 || len(o.Violations) > 0 {
-			t.Errorf("%v, after %d challenges: %+v", err, o.ChallengesAmidFaults, o.Violations)
-		}
-	})
+	return s
+}
+
+// playChallenge requires a challenge amid the schedule's faults. It sets no limit on gaps.
+func playChallenge(t *testing.T, s Schedule, known symptom) {
+	o, err := Play(t.Context(), s, Options{KeepDir: t.TempDir()})
+	if err != nil || o.ChallengesAmidFaults == 0 {
+		t.Errorf("%v, after %d challenges", err, o.ChallengesAmidFaults)
+	}
+	t.Logf("the cluster went on after %.1f s", o.SlowestChallengeS)
+	judgeOutcome(t, o, known)
 }

@@ -3,9 +3,11 @@ package torture
 import (
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/lab/bench"
 	"github.com/lanternway/logitx/test/lab/cluster"
@@ -118,6 +120,19 @@ func TestOpenStallOfAPowerCutAmongStarvedNodes(t *testing.T) {
 
 func TestOpenStallOfAWipeAmongStarvedNodes(t *testing.T) {
 	playOpenStall(t, "STALL-11", NewSchedule(550100018), gapUpTo(8*time.Second))
+}
+
+// Between distant nodes, a leader that stutters breaks the limit in about one run of three.
+func TestVirtualOpenStallOfADistantLeaderThatStutters(t *testing.T) {
+	s := briefly(7 * time.Second)
+	w := s.Workload
+	w.Cluster.Link = workload.Link{RTT: timing.Heartbeat}
+	w.Exchange.Shards = 8
+	w.Exchange.Prefill = 0
+	w.Readers = nil
+	w.Sites = []workload.Sites{{Name: "steady", Count: 30, Rate: 5, Pick: workload.Pick{Order: workload.Uniform}}}
+	s.script = stutter(slices.Repeat([]time.Duration{580 * time.Millisecond}, 10))
+	playOpenStallVirtually(t, "OUT-4", s, gapUpTo(5*time.Second))
 }
 
 func TestOpenStallOfAStarvedNodeThatIsCutOff(t *testing.T) {

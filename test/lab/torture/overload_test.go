@@ -72,7 +72,7 @@ func TestVirtualOverloadAndAKillHoldUpNoSite(t *testing.T) {
 			floodSlowDisks(w)
 			w.Events = killOfTheLeader
 		})
-		judgeWait(t, "the longest wait for a receipt", r.LongestGapS, gapLimit, 12*time.Second)
+		judgeWait(t, "the longest wait for a receipt", r.LongestGapS, gapLimit, 11*time.Second)
 	})
 }
 
@@ -91,7 +91,14 @@ func TestVirtualOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader(t *testin
 			w.Readers[0].Rate = 25
 			w.Events = killOfTheLeader
 		})
-		t.Logf("RESULT reads %v", r.ReadsPerS)
-		judgeWait(t, "the p99 of reads", r.ReadP99Ms/1000, load.Target, 12*time.Second)
+		t.Logf("the rate of reads was %.1f a second", r.ReadsPerS)
+		if r.ReadP99Ms > bench.Figure(load.Target.Milliseconds()) {
+			t.Errorf("%s: readers waited for a p99 of %.0f ms", asKnown, r.ReadP99Ms)
+		}
+		// Over a hundredth of the reads get no answer before the end, so their p99 can have no ceiling. These stand in for one.
+		const leastReadsPerS, longestGapS = 2, 7
+		if r.ReadsPerS < leastReadsPerS || r.LongestGapS > longestGapS {
+			t.Errorf("there are fewer than %d reads a second, or a site has waited over %d s", leastReadsPerS, longestGapS)
+		}
 	})
 }

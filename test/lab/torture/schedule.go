@@ -67,6 +67,8 @@ type Schedule struct {
 	ChallengeAt time.Duration
 	script      func(*stage)
 	misreport   func(*wire.Status)
+	// labelsGrace, unless 0, replaces the constant of that name.
+	labelsGrace time.Duration
 }
 
 // NewSchedule returns the schedule of a seed. Consecutive seeds go through all the scenarios, with random schedules between.

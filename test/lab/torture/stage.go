@@ -27,6 +27,8 @@ type stage struct {
 	canary  canary
 	// misreport, if set, falsifies each status that a challenge sees, to show that a challenge can fail.
 	misreport func(*wire.Status)
+	// labelsGrace is how long a challenge follows labels that are late.
+	labelsGrace time.Duration
 
 	mu sync.Mutex
 	// spans are the faults that have ended.
@@ -42,6 +44,7 @@ type stage struct {
 	// disproved has the claims of status that proved false.
 	disproved                        []string
 	challenges, challengesAmidFaults int
+	slowestChallenge                 time.Duration
 	err                              error
 }
 

@@ -3,6 +3,7 @@
 package torture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ type Outcome struct {
 	// Challenges counts the claims of status that were put to the test, and those of them made beside other faults.
 	Challenges           int `json:"challenges"`
 	ChallengesAmidFaults int `json:"challenges_amid_faults"`
+	// SlowestChallengeS is the longest that the cluster then took to give all receipts and labels.
+	SlowestChallengeS bench.Figure `json:"slowest_challenge_s"`
 	// Snapshots counts the times that a node caught up by a snapshot.
 	Snapshots int `json:"snapshots"`
 	// Disaster is the one that was played at the end, if any.
@@ -171,6 +174,7 @@ func (p *play) faults(ctx context.Context, c *cluster.Cluster, start time.Time) 
 	s.inForce = map[*cluster.Active]bool{}
 	s.clock.start = start
 	s.misreport = p.misreport
+	s.labelsGrace = cmp.Or(p.labelsGrace, labelsGrace)
 	s.canary.loadShards = p.Workload.Exchange.Shards
 	if err := s.canary.enrol(ctx, c.Admin()); err != nil {
 		return nil, err
@@ -215,6 +219,7 @@ func (p *play) judge(ctx context.Context, c *cluster.Cluster, result *bench.Resu
 	o.Faults = len(p.stage.spans) - 1 // the first span is the SyncDelay
 	o.Challenges = p.stage.challenges
 	o.ChallengesAmidFaults = p.stage.challengesAmidFaults
+	o.SlowestChallengeS = bench.Figure(p.stage.slowestChallenge.Seconds())
 	for _, evidence := range p.stage.disproved {
 		o.violate("status", "survives", "%s", evidence)
 	}

@@ -1,0 +1,77 @@
+package torture
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/timing"
+	"github.com/lanternway/logitx/test/knownbug"
+	"github.com/lanternway/logitx/test/lab/cluster"
+	"github.com/lanternway/logitx/test/lab/virtual"
+	"github.com/lanternway/logitx/test/lab/workload"
+)
+
+// Each of these scenes shows an open breach of a time limit in every run. So its test fails once the bug is fixed,
+// and also if the wait grows beyond its ceiling.
+
+func playCertainStall(t *testing.T, bug string, s Schedule, known symptom) {
+	skipIfShort(t)
+	t.Parallel()
+	if knownbug.Expect(t, bug, asKnown) {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) { playInTime(t, s, known) })
+}
+
+// Every step of an election and of a receipt waits for two syncs of the log.
+func TestVirtualStallOfAnElectionOnSaturatedDisks(t *testing.T) {
+	s := briefly(9*time.Second,
+		cluster.Fault{At: time.Second / 2, For: 9 * time.Second, Do: cluster.Slow, Target: cluster.All, By: 150 * time.Millisecond},
+		cluster.Fault{At: 4 * time.Second, For: time.Second, Do: cluster.Wipe, Target: cluster.Leader},
+	)
+	s.Workload.Exchange.ItemsPerShard = 500
+	s.Workload.Cluster.DiskMBPerS = 4
+	playCertainStall(t, "LOAD-3", s, gapUpTo(8*time.Second))
+}
+
+// The others fill their connections to the third node while no receipt needs it. Once one of them dies, every receipt does.
+func TestVirtualStallBehindPayloadsThatWereQueuedForANarrowLink(t *testing.T) {
+	const narrowestKbit = timing.LeastBytesPerS * 8 / 1000
+	s := briefly(10*time.Second,
+		cluster.Fault{At: time.Second / 2, For: 9 * time.Second, Do: cluster.Throttle, Target: "3", Kbit: narrowestKbit},
+		cluster.Fault{At: 4 * time.Second, For: 5 * time.Second, Do: cluster.Kill, Target: "1"},
+	)
+	s.Workload.Exchange.ItemsPerShard = 500
+	playCertainStall(t, "STALL-10", s, gapUpTo(7*time.Second))
+}
+
+// The sites of the third node move to the fourth, which freezes as they arrive.
+func TestVirtualStallOfSatelliteSitesWhoseNextNodeFreezesToo(t *testing.T) {
+	s := briefly(14*time.Second,
+		cluster.Fault{At: 4 * time.Second, For: 10 * time.Second, Do: cluster.Pause, Target: "3"},
+		cluster.Fault{At: 7200 * time.Millisecond, For: 7 * time.Second, Do: cluster.Pause, Target: "4"},
+	)
+	w := s.Workload
+	w.Cluster.Nodes = 5
+	w.Exchange.ItemsPerShard = 500
+	w.Exchange.Prefill = 0
+	w.Readers = nil
+	w.Sites = []workload.Sites{{
+		Name: "satellite", Count: 300, Rate: 0.6, Pick: workload.Pick{Order: workload.Uniform},
+		Link:   workload.Link{Kbit: 256, RTT: 650 * time.Millisecond, Jitter: 120 * time.Millisecond, Loss: 0.01},
+		Online: workload.Online{Up: 20 * time.Second, Down: 15 * time.Second},
+	}}
+	playCertainStall(t, "KNOWN-A9", s, gapUpTo(7*time.Second))
+}
+
+// The labels are a seventh of what these links can send in the time that is allowed.
+func TestVirtualStallOfLabelsWhileEveryLinkIsNarrower(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	if knownbug.Expect(t, "STALL-3", asKnown) {
+		return
+	}
+	s := labelsBehindNarrowLinks(14_000)
+	s.labelsGrace = 20 * time.Second
+	virtual.Test(t, func(t *testing.T) { playChallenge(t, s, labelsWithinGrace) })
+}
