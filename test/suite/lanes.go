@@ -31,7 +31,7 @@ var lanes = []*lane{
 	{name: "quiet-disk", cores: 7, alone: true, noRace: true, tests: regexp.MustCompile(` TestANodeReturnsInTimeBesideAStarvedOne`)},
 
 	// These show the open breaches of time limits, which the race detector would cause by itself.
-	{name: "open-stalls", cores: 11, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStall|TestReceiptsResumeWithoutTheLeadersProcess)`)},
+	{name: "open-stalls", cores: 11, parallel: 3, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStall|TestReceiptsResumeWithoutTheLeadersProcess)`)},
 
 	// A flood and its nodes keep at most eight cores busy, so more would not make it stronger.
 	// The nodes are built without the race detector in any case, so it would only slow the floods down.
@@ -39,8 +39,11 @@ var lanes = []*lane{
 		`^cmd/logitx (TestNoCallerCanStopTheOthers|TestANodeWithAnEmptyDiskRefusesEverySite|TestALargeImportOnModestLinks)`)},
 
 	// Nothing else on the machine can disturb a test in virtual time, so these keep all their cores busy.
-	// They run at the load of a real node, at which the race detector would make each take minutes.
-	{name: "virtual", cores: 8, parallel: 8, noRace: true, tests: regexp.MustCompile(` TestVirtual|^test/lab/virtual `)},
+	{name: "virtual", cores: 4, processes: 2, parallel: 2, tests: regexp.MustCompile(
+		`^(cmd/\S+|internal/\S+|test/lab/host) TestVirtual|^test/lab/virtual `)},
+
+	// The same, at the full load of a schedule. The race detector would make each take many minutes.
+	{name: "virtual-torture", cores: 8, parallel: 8, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestVirtual`)},
 
 	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
 
@@ -74,7 +77,7 @@ var lanes = []*lane{
 	// Each of these has a time limit that it would miss beside other tests.
 	{name: "held-up", cores: 8, tests: regexp.MustCompile(
 		` (TestNothingOfALongListOutlivesAStateThatIsReplaced|TestOneReaderOfEarlierVersions|` +
-			`TestARepairGoesOnAtThePaceOfSlowDisks|TestStatusDoesNotCountOnANodeThatCannotCreateFiles)`)},
+			`TestStatusDoesNotCountOnANodeThatCannotCreateFiles)`)},
 
 	// Under the race detector its nodes and 1,300 sites need ten cores, and with fewer its reads only queue.
 	{name: "long-lists", cores: 16, tests: regexp.MustCompile(`^test/lab/bench TestCrowdedShardsKeepTheirMeaning`)},

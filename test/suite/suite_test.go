@@ -26,6 +26,8 @@ func TestEveryTestHasOneLane(t *testing.T) {
 		"test/lab/torture TestAnything":                  "torture",
 		"test/lab/torture TestOpenStallOfAnything":       "open-stalls",
 		"test/lab/torture TestOpenStallOfCrowdedShards":  "crowd",
+		"test/lab/torture TestVirtualOpenStall":          "virtual-torture",
+		"internal/fsm TestVirtualAnything":               "virtual",
 		"internal/exchange TestAnExpiryOnManyProcessors": "computing",
 		"test/simulation TestAnything":                   "pure",
 		"test/simulation/below TestAnything":             "packages",

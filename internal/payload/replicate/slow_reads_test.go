@@ -18,6 +18,7 @@ import (
 	"github.com/lanternway/logitx/internal/network/peer/peertest"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/virtual"
 )
 
 // seekTime makes a disk of 125 random reads a second, as a spinning one is.
@@ -92,11 +93,12 @@ func startOnSeekingDisks(t *testing.T, count int) ([]*node, []*seekingDisk) {
 
 // A node with an empty disk fetches from two peers whose disks are slow to seek, and that have nothing in their page caches.
 // The payloads have the size of a packed upload of 500 x 14.
-func TestARepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow")
-	}
+func TestVirtualRepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers(t *testing.T) {
 	t.Parallel()
+	virtual.Test(t, repairFromSlowDisks)
+}
+
+func repairFromSlowDisks(t *testing.T) {
 	nodes, disks := startOnSeekingDisks(t, 3)
 	items := newItems(12_000, 4700)
 	must(t, nodes[1].store.Put(items, 1))
