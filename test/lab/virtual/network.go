@@ -23,6 +23,14 @@ type network struct {
 
 var loopback = &network{listeners: map[int]*listener{}}
 
+// Listen is what net.Listen does in virtual time.
+func Listen(address string) (net.Listener, error) { return loopback.listen(address) }
+
+// Dial is what a net.Dialer does in virtual time. from may be nil.
+func Dial(ctx context.Context, from net.Addr, address string) (net.Conn, error) {
+	return loopback.dial(ctx, from, address)
+}
+
 // resolve knows no name but localhost.
 func resolve(address string) (*net.TCPAddr, error) {
 	if port, found := strings.CutPrefix(strings.TrimPrefix(address, "localhost"), ":"); found {
