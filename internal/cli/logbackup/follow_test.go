@@ -106,16 +106,15 @@ func TestAFollowerGoesOnWithItsChainWhereverItsLastRecordIsTorn(t *testing.T) {
 	t.Parallel()
 	m, dir := newModel(t), t.TempDir()
 	c := serve(t, always(m))
-	var act uint64
 	for _, lacking := range []int64{0, 1, 30, 200, 1 << 30} {
 		stop := follow(t, c, dir)
-		act = m.confirmedAct()
+		m.confirmedAct()
 		stop()
 		size := must(os.Stat(lastSegment(dir))).Size()
 		ensure(os.Truncate(lastSegment(dir), max(size-lacking, 0)))
 	}
 	stop := follow(t, c, dir)
-	act = m.confirmedAct()
+	act := m.confirmedAct()
 	stop()
 	wantReplay(t, dir, act, []int{1})
 }
