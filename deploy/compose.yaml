@@ -16,6 +16,10 @@ services:
       - /dev/shm:/dev/shm
     read_only: true
     cap_drop: [ALL]
+    # These two let the node listen on port 443.
+    cap_add: [NET_BIND_SERVICE]
+    entrypoint: [/usr/local/libexec/logitx]
+    command: [serve]
     security_opt: ["no-new-privileges:true"]
     ulimits: {nofile: 131072, core: 0}
 volumes:
