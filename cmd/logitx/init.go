@@ -165,11 +165,12 @@ func parseHost(name, s string) config.Address {
 	return config.Address{Name: name, Public: "https://" + public, Peer: withPort(peer, "7444"), Zone: zone}
 }
 
+// withPort drops the final dot that a name has in a zone file, since no certificate may have it.
 func withPort(host, port string) string {
-	if _, _, err := net.SplitHostPort(host); err == nil {
-		return host
+	if name, given, err := net.SplitHostPort(host); err == nil {
+		host, port = name, given
 	}
-	return net.JoinHostPort(strings.Trim(host, "[]"), port)
+	return net.JoinHostPort(strings.TrimSuffix(strings.Trim(host, "[]"), "."), port)
 }
 
 // readIssuer reads certificates that will be handed to every site, so it refuses a file with a key in it.

@@ -68,7 +68,8 @@ class CountedStream(httpcore.NetworkStream):
     ) -> httpcore.NetworkStream:
         TRAFFIC.check()
         TRAFFIC.add(_HANDSHAKE_SENT_BYTES, _HANDSHAKE_RECEIVED_BYTES)  # one that fails takes about as much
-        return CountedStream(self._stream.start_tls(ssl_context, server_hostname, timeout))
+        name = server_hostname and server_hostname.removesuffix(".")  # TLS names a host without its final dot
+        return CountedStream(self._stream.start_tls(ssl_context, name, timeout))
 
     def get_extra_info(self, info: str) -> Any:
         return self._stream.get_extra_info(info)
