@@ -79,6 +79,8 @@ class _Trial:
                 f'a line NAME="value" for each to {folder / environment.NAME}.'
             )
         context.contact()
+        if context.barrier:
+            raise context.barrier
         if not context.online:
             context.warn(f"The coordinator cannot be reached now, and the agent would wait: {context.record.offline}")
             return None
@@ -228,7 +230,7 @@ class _Trial:
     def _note_doubts(self, network: models.Onnx, paths: list[Path]) -> None:
         context, file, steps = self._context, self._settings.model.file, self._settings.preprocess
         is_plain = (steps.scale, steps.mean, steps.std, steps.standardise) == (1, (0,), (1,), False)
-        has_images = any(path.suffix.lower() != ".npy" and not records.is_record(path) for path in paths)
+        has_images = any(map(items.is_image, paths))
         if is_plain and has_images and "preprocess" not in network.metadata:
             context.warn(
                 f"Neither {file} nor [preprocess] states a normalisation, so the model is given images from 0 to 1. "

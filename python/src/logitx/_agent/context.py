@@ -9,7 +9,7 @@ from dataclasses import asdict
 from functools import partial
 from typing import Any
 
-from .._errors import RefusedError, UnavailableShardsError, UnreachableError
+from .._errors import ProxyError, RefusedError, SetupError, TrustError, UnavailableShardsError, UnreachableError
 from .._exchange import Exchange
 from .._growth import grown
 from .._reader import OFFLINE_S, Reader
@@ -63,6 +63,8 @@ class Context:
         """It is False if the cluster has just shown that it is of release 0.1, which never says who teaches."""
         self.some_items: Sequence[Item] = ()
         """Reference items to try a function on, once there are any."""
+        self.barrier: SetupError | None = None
+        """Why the site is offline, if a person has to mend that."""
         self._network: models.Network | None = None
         self._probe: Probe | None = None
         """It is None unless the network is a function that has been tried since it was loaded."""
@@ -113,8 +115,13 @@ class Context:
 
     def contact(self) -> None:
         """Learns the exchange's generation and settings. Offline, the last ones known stand."""
+        error: Exception | None
         try:
             self.described, error = self.client._describe(OFFLINE_S)
+            self.barrier = None
+        except (TrustError, ProxyError) as barrier:  # as from a captive portal, or a clock that says 1970
+            error = self.barrier = barrier
+            self.complain(str(barrier))
         finally:
             self._asked_at = time.monotonic()
         self.record.offline = str(error or "")
