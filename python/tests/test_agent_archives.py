@@ -194,7 +194,7 @@ TRICKLES = {
         b"HTTP/1.1 206 OK\r\nContent-Range: bytes 0-0/900000\r\nContent-Length: 1\r\nConnection: close\r\n\r\nP",
         b"",
     ),
-    "a body that keeps up the pace": (b"HTTP/1.1 206 OK\r\nContent-Range: bytes 0-262143/900000\r\n\r\n", bytes(500)),
+    "a body that keeps up the pace": (b"HTTP/1.1 206 OK\r\nContent-Range: bytes 0-262143/900000\r\n\r\nPK", bytes(500)),
 }
 
 
@@ -267,7 +267,7 @@ def test_an_endless_archive_is_cut_off(cluster: Cluster, tmp_path: Path, monkeyp
     monkeypatch.setattr(downloads, "_NEVER_TOO_LARGE_BYTES", 10**6)
 
     def pour(caller: socket.socket) -> None:
-        caller.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+        caller.sendall(b"HTTP/1.1 200 OK\r\n\r\nPK")
         for _ in range(1024):
             caller.sendall(bytes(1 << 16))
 

@@ -2,15 +2,20 @@
 
 import errno
 import os
+import re
 import shlex
+import shutil
 import socket
 import ssl
 import stat
 import threading
+import tracemalloc
 from contextlib import closing
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
-from typing import Any
+from types import SimpleNamespace
+from typing import Any, cast
+from unittest.mock import Mock
 
 import httpx
 import imagecodecs
@@ -18,16 +23,19 @@ import numpy as np
 import pydicom
 import pytest
 import trustme
+from PIL import Image
 from test_agent import make_clinic
 from test_agent_items import RAMP, STORED, shown, table
 from test_agent_misread import SIGNAL, write_record
+from test_agent_triage import make_learner, write_cases
 
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster
 from lab.proxy import Proxy
 from logitx import _disk, _link, _routes
-from logitx._agent import downloads, items, models, settings
+from logitx._agent import cli, downloads, items, models, scaffold, settings
+from logitx._agent.archives import DamagedError
 from logitx._agent.problems import ProblemError, UnreadableError
 from logitx._agent.room import Room
 from logitx._agent.settings import ModelSettings, Preprocess
@@ -37,12 +45,12 @@ class Archive(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.send_response(200)
         self.end_headers()
-        self.wfile.write(b"items")
+        self.wfile.write(b"PK items")
 
 
-def serve(issuer: trustme.CA, requests: int) -> str:
+def serve(issuer: trustme.CA, requests: int, name: str = "127.0.0.1") -> str:
     server, context = HTTPServer(("127.0.0.1", 0), Archive), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    issuer.issue_cert("127.0.0.1").configure_cert(context)
+    issuer.issue_cert(name).configure_cert(context)
     server.socket = context.wrap_socket(server.socket, server_side=True)
 
     def answer() -> None:
@@ -59,7 +67,7 @@ def test_an_authority_may_be_an_intermediate_with_a_comment_and_vouches_for_no_s
     issuer, sibling = root.create_child_ca(), root.create_child_ca()
     trust = _link._trust(f"\ufeff# Zertifizierungsstelle f\u00fcr Kliniken\n{issuer.cert_pem.bytes().decode()}", None)
     with httpx.Client(verify=trust) as client:
-        assert client.get(serve(issuer, 1)).content == b"items"
+        assert client.get(serve(issuer, 1)).content == b"PK items"
         with pytest.raises(httpx.ConnectError, match="CERTIFICATE_VERIFY_FAILED"):
             client.get(serve(sibling, 1))
 
@@ -78,7 +86,7 @@ def test_archives_under_an_unknown_authority_are_a_problem_until_the_bundle_name
         download()
     authority.cert_pem.write_to_path(tmp_path / "bundle.pem")
     monkeypatch.setenv("LOGITX_CA_BUNDLE", str(tmp_path / "bundle.pem"))
-    assert download() == b"items"
+    assert download() == b"PK items"
 
 
 @pytest.mark.parametrize(
@@ -212,3 +220,154 @@ def test_a_folder_that_cannot_be_synced_is_an_error_only_if_the_disk_failed(
     else:
         _disk.replace(tmp_path / "a", b"new")
     assert (tmp_path / "a").read_bytes() == b"new"
+
+
+PAGE = b"<html>Please log in</html>"
+
+
+@pytest.mark.parametrize("begun_bytes", [0, 10, 500])
+@pytest.mark.parametrize("portal", ["page", "nothing", "static", "511", "403", "redirect"])
+def test_a_captive_portal_costs_a_download_nothing(tmp_path: Path, portal: str, begun_bytes: int) -> None:
+    content, room = b"PK" + bytes(range(256)) * 4, cast(Any, SimpleNamespace(take=lambda *_, **__: None))
+    (tmp_path / "a.zip").write_bytes(content[:begun_bytes])
+    starts: list[int] = []
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        first, last = map(int, re.findall(r"\d+", request.headers["Range"]))
+        starts.append(first)
+        whole, kind = (content, "application/zip") if portal == "gone" else (PAGE, "text/html")
+        status, body, headers = int(portal) if portal.isdigit() else 200, PAGE, {"Content-Type": kind}
+        if portal in ("gone", "static"):
+            status, body = (206, whole[first : last + 1]) if first < len(whole) else (416, PAGE)
+            headers["Content-Range"] = f"bytes {first}-{first + len(body) - 1}/{len(whole)}"
+        elif portal == "nothing":
+            status, body = 204, b""
+        elif portal == "redirect":
+            status, headers["Location"] = 302, "http://login.invalid/"
+        return httpx.Response(status, headers=headers, stream=httpx.ByteStream(body))
+
+    with closing(downloads.Downloader("http://files.invalid", tmp_path, room, lambda *_: None)) as downloader:
+        downloader._http = httpx.Client(transport=httpx.MockTransport(answer))
+        with pytest.raises(logitx.LogitxError, match=r"log in|511") as raised:
+            downloader.download("a.zip", lambda: None)
+        assert not isinstance(raised.value, DamagedError)
+        portal, starts[:] = "gone", []
+        assert downloader.download("a.zip", lambda: None).read_bytes() == content
+    assert starts == [begun_bytes]
+
+
+def test_a_portals_certificate_does_not_stop_offline_learning(
+    cluster: Cluster, tmp_path: Path, proxy: Proxy, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    write_cases(tmp_path)
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    (tmp_path / "triage.onnx").unlink()
+    monkeypatch.delenv("LOGITX_CA_BUNDLE")
+    assert "is not trusted" in clinic.once(ok=False)
+    assert (tmp_path / "triage.onnx").exists()
+    assert re.search("PROBLEM .* is not trusted", agents.command(tmp_path, "check", ok=False))
+
+
+def test_archives_are_not_held_to_the_stricter_rules_of_python_3_13(monkeypatch: pytest.MonkeyPatch) -> None:
+    strict = ssl.create_default_context()
+    strict.verify_flags |= ssl.VERIFY_X509_STRICT
+    monkeypatch.setattr(httpx, "create_ssl_context", lambda: strict)
+    assert not downloads._trust().verify_flags & ssl.VERIFY_X509_STRICT
+
+
+def test_a_hosts_final_dot_is_no_part_of_its_certificate(monkeypatch: pytest.MonkeyPatch) -> None:
+    issuer, resolve = trustme.CA(), socket.getaddrinfo
+    monkeypatch.setattr(socket, "getaddrinfo", lambda _, *rest, **how: resolve("127.0.0.1", *rest, **how))
+    monkeypatch.setenv("no_proxy", "*")
+    url = serve(issuer, 1, "lx1.test").replace("127.0.0.1", "lx1.test.")
+    routes = _routes.Routes(_link._trust(issuer.cert_pem.bytes().decode(), None), httpx.Limits())
+    with httpx.Client(transport=routes, trust_env=False) as client:
+        assert client.get(url).status_code == 200
+
+
+@pytest.mark.parametrize("error", [KeyError, OSError])
+def test_a_user_with_no_name_goes_by_its_number(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, error: type[Exception]
+) -> None:
+    make_clinic(cluster, tmp_path)
+    (tmp_path / "site.toml").unlink()
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("getpass.getuser", Mock(side_effect=error))
+    scaffold.init(cli._parser().parse_args(["init", "--model", "triage.py:predict", "--classes", "c2,c0"]), print)
+    assert f"User={os.getuid()}\n" in (tmp_path / "logitx-site.service").read_text()
+
+
+def test_names_may_have_letters_that_the_locale_lacks(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """ASCII is the one such locale that every system has."""
+    folder, rng = tmp_path / "\u0141\u00f3d\u017a", np.random.default_rng(0)
+    exchange = cluster.exchange(shards=1, items=4)
+    paths = [folder / f"{'own' if n >= 4 else 'reference'}/zdj\u0119cie{n}.png" for n in range(44)]
+    for path in paths:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        Image.fromarray(rng.integers(256, size=(8, 8), dtype=np.uint8)).save(path)
+    cluster.run("manifest", "build", folder / "reference", "--items-per-shard", 4)
+    cluster.run("manifest", "pin", folder / "reference", "--exchange", exchange)
+    cluster.run("manifest", "pack", folder / "reference", "--out", folder / "nap\u0119d")
+    shutil.rmtree(folder / "reference")
+    cluster.enrol(exchange, folder / "c.json").rename(folder / "wa\u017cne.json")
+    files.write_cases(folder / "w\u0142asne.csv", paths[4:], ["c0"], np.arange(40)[:, None] % 2)
+    files.write_network(folder / "sie\u0107.onnx", (1, 8, 8), ("Flatten", [], {}))
+    for name, value in {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}.items():
+        monkeypatch.setenv(name, value)
+    agents.command(folder, "init", "--archives", "nap\u0119d")
+    for command in (["check"], ["run", "--once"], ["status"], ["rollback", "--list"]):
+        agents.command(folder, *command)
+    assert paths[0].exists()
+
+
+def with_text(tmp_path: Path, tag: str, text: str) -> Path:
+    tags: dict[str, Any] = {"WindowCenter": 2047.5, "WindowWidth": 3000.5, "RescaleSlope": 1.5, "RescaleIntercept": 0.5}
+    tags[tag] = "12345678"
+    path = files.write_dicom(tmp_path / "a.dcm", RAMP, **tags)
+    path.write_bytes(path.read_bytes().replace(b"12345678", text.ljust(8).encode()))
+    return path
+
+
+@pytest.mark.parametrize("text", ["1,5", "1,5\\2,5", "1,500000", "0,15E1"])
+@pytest.mark.parametrize("tag", ["WindowCenter", "RescaleSlope", "RescaleIntercept"])
+def test_a_decimal_comma_in_dicom_is_read(tmp_path: Path, tag: str, text: str) -> None:
+    wanted = items.load(with_text(tmp_path, tag, "1.5"), Preprocess())
+    assert items.load(with_text(tmp_path, tag, text), Preprocess()) == pytest.approx(wanted)
+
+
+@pytest.mark.parametrize("text", ["2,048", "1.024,5", "auto"])
+def test_a_number_in_dicom_that_is_not_clear_is_named(tmp_path: Path, text: str) -> None:
+    with pytest.raises(UnreadableError, match=f"WindowWidth is '?{text}"):
+        items.load(with_text(tmp_path, "WindowWidth", text), Preprocess())
+
+
+@pytest.mark.parametrize("name", ["a.dcm", "a.png"])
+def test_a_radiograph_is_read_in_a_few_times_its_own_size(tmp_path: Path, name: str) -> None:
+    grey = np.tile(np.linspace(0, 1, 2048), (2048, 1))
+    files.write_dicom(tmp_path / "a.dcm", grey, WindowCenter=2000, WindowWidth=3800)
+    Image.fromarray(np.rint(grey * 65535).astype(np.uint16)).save(tmp_path / "a.png")
+    items.load(tmp_path / name, Preprocess(size=(8, 8)))  # which imports the decoders
+    tracemalloc.start()
+    read = items.load(tmp_path / name, Preprocess(size=(8, 8)))
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert read[0, 0] == pytest.approx(np.arange(0.5, 8) / 8, abs=0.06)
+    assert peak_bytes < 14 * grey.size
+
+
+def test_a_network_may_take_images_with_no_axis_of_channels(tmp_path: Path) -> None:
+    file = files.write_network(tmp_path / "m.onnx", (20, 24), ("Flatten", [], {}))
+    Image.new("RGB", (50, 60), (51, 51, 51)).save(tmp_path / "a.png")
+    [row] = models.load(ModelSettings(tmp_path, file, None), Preprocess(), 1).run([tmp_path / "a.png"])
+    assert row == pytest.approx(np.full(20 * 24, 0.2), abs=1e-3)
+
+
+@pytest.mark.parametrize(("name", "advice"), [("b.EDF", "WFDB"), ("b.xml", "WFDB"), ("a.dat", "its header, a.hea")])
+def test_a_signal_in_another_format_is_not_told_to_become_an_image(tmp_path: Path, name: str, advice: str) -> None:
+    write_record(tmp_path / "a.hea")
+    (tmp_path / name).write_text("0       X X X X")
+    with pytest.raises(UnreadableError, match=advice):
+        items.load(tmp_path / name, Preprocess())

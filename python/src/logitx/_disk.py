@@ -11,6 +11,25 @@ from pathlib import Path
 _UNFINISHED = ".unfinished-"
 
 
+def path_in(folder: Path, name: str) -> Path:
+    """The file that a manifest, a table or the settings name. On disk its name is in UTF-8, whatever the locale.
+
+    One that a program has named in the locale's own encoding is found too.
+    """
+    if name.isascii():
+        return folder / name
+    in_utf_8 = folder / os.fsdecode(name.encode(errors="surrogateescape"))
+    return folder / name if not os.path.lexists(in_utf_8) and os.path.lexists(folder / name) else in_utf_8
+
+
+def text_of(path: str | Path) -> str:
+    """Undoes `path_in`. Bytes that are neither UTF-8 nor of the locale stay lone surrogates."""
+    try:
+        return os.fsencode(path).decode()
+    except UnicodeError:
+        return os.fspath(path)
+
+
 def make_folder(path: Path) -> None:
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
 

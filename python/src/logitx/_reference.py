@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import SupportsIndex
 
+from ._disk import path_in
 from ._errors import ManifestError
 from ._exchange import Exchange, Shard
 
@@ -24,8 +25,11 @@ class File:
     """Its path from the root of the reference set, with forward slashes."""
     digest: str
 
+    def path(self, root: Path) -> Path:
+        return path_in(root, self.name)
+
     def read(self, root: Path) -> bytes:
-        path = root / self.name
+        path = self.path(root)
         try:
             content = path.read_bytes()
         except OSError as error:
@@ -45,7 +49,7 @@ class Item:
     @property
     def path(self) -> Path:
         """Its first file, which is the one to open."""
-        return self.root / self.files[0].name
+        return self.files[0].path(self.root)
 
     def verify(self) -> None:
         """Reads all its files, and raises `ManifestError` if one is missing or differs."""
@@ -53,7 +57,7 @@ class Item:
             file.read(self.root)
 
     def is_present(self) -> bool:
-        return all((self.root / file.name).exists() for file in self.files)
+        return all(file.path(self.root).exists() for file in self.files)
 
 
 def validation_part(name: str, digest: str) -> File:
@@ -89,7 +93,7 @@ class Reference:
         shard, place = divmod(range(len(self))[row], self._exchange.items_per_shard)
         if shard not in self._names:  # training takes the rows in random order
             self._names[shard] = [item.files[0].name for item in self.items(shard)]
-        return self._folder / self._names[shard][place]
+        return path_in(self._folder, self._names[shard][place])
 
     def paths(self, shard: SupportsIndex) -> list[Path]:
         """A shard's files, in the order of its rows. It reads them all, and raises `ManifestError` if any differs."""

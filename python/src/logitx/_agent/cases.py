@@ -13,6 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
+from .._disk import path_in
 from .._errors import BadInputError
 from .._exchange import Exchange
 from .._values import Doubles, places
@@ -76,9 +77,9 @@ def read(file: Path, exchange: Exchange, warn: Callable[[str], None] = lambda _:
                     f"each item of {exchange.name} has."
                 )
             labels = np.nan_to_num(labels)
-        path = file.parent / row.path
+        path = path_in(file.parent, str(row.path))
         # Files that are all called IM0001 must not all fall on one side.
-        name = path.name if namesakes[row.path.name] == 1 else row.path.as_posix()
+        name = row.path.name if namesakes[row.path.name] == 1 else row.path.as_posix()
         draw = hashlib.sha256((row.patient or name).encode()).digest()[0] / 256
         stamp = tuple(stamps([path, *records.further_files(path)]).values())
         cases.append(Case(path, stamp, tuple(labels.tolist()), held_out=draw < HELD_OUT_SHARE))

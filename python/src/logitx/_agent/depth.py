@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import logging
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
 
+from .._values import Floats
 from .settings import Preprocess
 
 log = logging.getLogger("logitx")
@@ -36,6 +39,10 @@ _PAPER_OR_NEGATIVE = (
     "it is the negative of an image of 14 bits, that is wrong: write bits = 14 under [preprocess]. Otherwise bits = 16"
 )
 _first_in_doubt: dict[str, Path] = {}
+_ROWS_AT_ONCE = 128
+
+Reading = Callable[[Any], Any]
+"""It turns stored values, as doubles, into 0..1, each by itself."""
 
 
 class SliverError(ValueError):
@@ -54,6 +61,20 @@ def tell(path: Path, doubt: str) -> None:
     """Sound sites have many such files, and to refuse them has stopped those. So the first of each kind is named."""
     if doubt not in _first_in_doubt and _first_in_doubt.setdefault(doubt, path) is path:
         log.warning("%s %s. Further such files are not named.", path, doubt)
+
+
+def miniature(stored: Any) -> Any:
+    """What an image's reading is chosen by: a grid of its values as doubles, with the lowest and the highest."""
+    step = max(1, min(stored.shape[:2]) // _SAMPLED_SIDE)
+    grid = stored[::step, ::step].astype(np.float64)
+    grid.flat[grid.argmin()], grid.flat[-1 - grid.ravel()[::-1].argmax()] = stored.min(), stored.max()
+    return grid
+
+
+def applied(reading: Reading, stored: Any) -> Floats:
+    """A few rows at a time, since each step over a whole radiograph would take 75 MB."""
+    bands = (stored[top : top + _ROWS_AT_ONCE] for top in range(0, len(stored), _ROWS_AT_ONCE))
+    return np.concatenate([np.asarray(reading(band.astype(np.float64)), np.float32) for band in bands])
 
 
 def reach(values: Any) -> float:
@@ -132,15 +153,16 @@ def _with(stated: list[int], bits: int) -> int | list[int]:
     return sorted([*stated, bits]) if stated else bits
 
 
-def of_16_bits(path: Path, values: Any, preprocess: Preprocess) -> Any:
-    """Puts them into 0..1. Fewer bits lie at the top of the range if an export has inverted them."""
+def of_16_bits(path: Path, values: Any, preprocess: Preprocess) -> Reading:
+    """Takes a `miniature`. Fewer bits lie at the top of the range if an export has inverted them."""
     negative, depths = 2**16 - 1 - values, preprocess.depths
     if any(bits < 16 and 0 < reach(negative) < 2**bits <= reach(values) for bits in depths):
-        return 1 - scaled(negative, used_by(negative, 16, preprocess))
+        inverted_bits = used_by(negative, 16, preprocess)
+        return lambda some: 1 - scaled(2**16 - 1 - some, inverted_bits)
     bits = used_by(values, 16, preprocess)
-    grey = scaled(values, bits)
+    reading = partial(scaled, bits=bits)
     if bits < 16 or 16 in depths or preprocess.standardise:
-        return grey
+        return reading
     # A scan of paper has a thin black trace, which is no marker.
     darkest = reach(negative)
     if 0 < negative.max() < SLIVER * 2**16 or 0 < darkest < _BAND * 2**16:
@@ -150,15 +172,16 @@ def of_16_bits(path: Path, values: Any, preprocess: Preprocess) -> Any:
         )
     if 0 < darkest < SLIVER * 2**16:
         tell(path, _PAPER_OR_NEGATIVE)
+    grey = reading(values)
     if not is_flat(grey, 1 / 2) or len(np.unique(values)) < _GREYS_OF_A_SUBJECT:
-        return grey
+        return reading
     if values.min() >= _SIGN or is_flat(grey, _BAND):
         raise (SliverError if is_flat(grey) else HalfError)(
             "its values lie in a band of its 16 bits, so it would be read as dull. If an export has added 32768 to "
             "them, save it without that. Under [preprocess], bits = 15 reads it as the negative of an image of 15 "
             "bits, and bits = 16 as it is"
         )
-    return grey
+    return reading
 
 
 def check_colours(upper_bytes: Any, preprocess: Preprocess) -> None:

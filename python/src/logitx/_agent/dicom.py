@@ -6,17 +6,20 @@ inverts them after a negative slope, and wraps the index into a table of 8-bit e
 
 from __future__ import annotations
 
+import re
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 
-from .._values import Doubles
+from .._values import Doubles, Floats
 from . import depth, jpeg
 from .problems import need
 from .settings import Preprocess
 
+SAVE_AS_WFDB = "a signal such as an ECG must be a WFDB record (.hea and .dat) or an array (.npy): convert it"
 _WORD = 2**16
 _SLIGHT = 0.005
 _MOST_CLIPPED = 0.95
@@ -34,6 +37,8 @@ def opened(path: Path) -> Any:
     pydicom = need("pydicom", "dicom", f"Reading {path}")
     jpeg.register(pydicom)
     dataset = pydicom.dcmread(path, force=True)
+    if "WaveformSequence" in dataset and "PixelData" not in dataset:
+        raise ValueError(f"it is a DICOM waveform, and {SAVE_AS_WFDB}")
     if "PixelData" not in dataset:
         raise ValueError("it is not a DICOM image")
     if "TransferSyntaxUID" not in dataset.file_meta:  # it has no file header, as older archives' files do not
@@ -41,11 +46,12 @@ def opened(path: Path) -> Any:
     return dataset
 
 
-def read(path: Path, preprocess: Preprocess) -> Doubles:
+def read(path: Path, preprocess: Preprocess) -> Floats:
     """Gives height x width, with an axis more for colours. Black is 0 and white is 1, and bone is white."""
     dataset = opened(path)
-    if int(dataset.get("NumberOfFrames") or 1) > 1:
+    if _first(dataset, "NumberOfFrames", 1) > 1:
         raise ValueError("it has several frames")
+    dataset.pop("NumberOfFrames", None)  # pydicom could not read 1,0
     stored = dataset.pixel_array
     if dataset.file_meta.TransferSyntaxUID in jpeg.CLASSIC:
         frame = need("pydicom.encaps", "dicom", f"Reading {path}").get_frame(dataset.PixelData, 0, number_of_frames=1)
@@ -55,42 +61,54 @@ def read(path: Path, preprocess: Preprocess) -> Doubles:
         raise ValueError("its HighBit is not BitsStored - 1")  # pydicom would drop the highest bits
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
         if "RedPaletteColorLookupTableData" in dataset:
-            return np.stack([_of_palette(dataset, colour, stored) for colour in ("Red", "Green", "Blue")], axis=-1)
+            palettes = (partial(_of_palette, dataset, colour) for colour in ("Red", "Green", "Blue"))
+            return np.stack([depth.applied(palette, stored) for palette in palettes], axis=-1)
         pydicom = need("pydicom", "dicom", f"Reading {path}")
         colours = pydicom.pixels.apply_color_lut(stored, dataset)  # a segmented one
         if colours.itemsize == 1 and not 0 < dataset.RedPaletteColorLookupTableDescriptor[0] <= 256:
             raise ValueError("it has a segmented palette of over 256 entries of 8 bits")
-        return np.asarray(colours / np.iinfo(colours.dtype).max)
+        return depth.applied(lambda some: some / np.iinfo(colours.dtype).max, colours)
     if dataset.SamplesPerPixel > 1:
-        return np.asarray(depth.scaled(stored, depth.used_by(stored, dataset.BitsStored, preprocess)))
-    grey = _of_greys(path, dataset, stored, preprocess)
-    if dataset.get("PresentationLUTSequence"):
-        entries, white = _of_presentation(dataset, grey)
-        grey = entries / white
+        return depth.applied(partial(depth.scaled, bits=depth.used_by(stored, dataset.BitsStored, preprocess)), stored)
+    shown = _of_greys(path, dataset, depth.miniature(stored), preprocess)
     # A MONOCHROME1 image usually says INVERSE as well, and that is the same inversion (C.8.11.3.1.2).
     is_inverse = dataset.PhotometricInterpretation == "MONOCHROME1" or dataset.get("PresentationLUTShape") == "INVERSE"
-    return 1 - grey if is_inverse else grey
+
+    def presented(some: Doubles) -> Doubles:
+        grey: Doubles = shown(some)
+        if dataset.get("PresentationLUTSequence"):
+            entries, white = _of_presentation(dataset, grey)
+            grey = entries / white
+        return 1 - grey if is_inverse else grey
+
+    return depth.applied(presented, stored)
 
 
-def _of_greys(path: Path, dataset: Any, stored: Any, preprocess: Preprocess) -> Doubles:
+def _of_greys(path: Path, dataset: Any, stored: Doubles, preprocess: Preprocess) -> depth.Reading:
     """A window or a table may make up for bits that are not used. It may also have been made for other bits."""
-    values, lowest, highest = _rescaled(dataset, stored.astype(np.float64))
-    grey = _of_interest(dataset, values, lowest, highest)
+
+    def windowed(some: Doubles) -> Doubles:
+        return _of_interest(dataset, *_rescaled(dataset, some))
+
+    values, lowest, highest = _rescaled(dataset, stored)
+    reading: depth.Reading = windowed
+    grey = reading(stored)
     plain, span = (values - lowest) / (highest - lowest), np.ptp(grey)
     if 0 < span <= depth.SLIVER and span < np.ptp(plain) / 2 and not preprocess.standardise:
         raise ValueError("its window is so wide that it would be almost blank: correct the window, or remove it")
     is_unchanged = np.allclose(grey, plain, atol=_SLIGHT)
     if dataset.BitsStored == 16 and np.allclose(grey, stored / (_WORD - 1), atol=2 / _WORD):
-        return np.asarray(depth.of_16_bits(path, stored.astype(np.float64), preprocess))
+        return depth.of_16_bits(path, stored, preprocess)
     if (depth.is_flat(grey) and not _makes_up(grey, plain)) or (is_unchanged and stored.min() >= 0):
         bits = depth.used_by(stored, dataset.BitsStored, preprocess)
         if bits < dataset.BitsStored:
-            grey = _without_window(dataset, stored.astype(np.float64), bits)
+            reading = partial(_without_window, dataset, bits=bits)
+            grey = reading(stored)
     clipped = stored[(grey == 0) | (grey == 1)]
     few_greys = min(_FEW_GREYS, 2**dataset.BitsStored * _FEW_SHARE) if np.ptp(grey) else 1
     if clipped.size > _MOST_CLIPPED * stored.size and len(np.unique(clipped)) > few_greys:
         raise ValueError("its window leaves nearly all of it white or black: correct the window, or remove it")
-    return grey
+    return reading
 
 
 def _makes_up(grey: Doubles, plain: Doubles) -> bool:
@@ -116,7 +134,7 @@ def _without_window(dataset: Any, stored: Doubles, bits: int) -> Doubles:
     return 1 - grey if _first(tags, "RescaleSlope", 1.0) < 0 else grey
 
 
-def _of_palette(dataset: Any, colour: str, stored: Any) -> Doubles:
+def _of_palette(dataset: Any, colour: str, stored: Doubles) -> Doubles:
     """One colour of each pixel (C.7.6.3.1.5)."""
     descriptor, data = (getattr(dataset, f"{colour}PaletteColorLookupTable{part}") for part in ("Descriptor", "Data"))
     count, first, bits = descriptor
@@ -126,7 +144,7 @@ def _of_palette(dataset: Any, colour: str, stored: Any) -> Doubles:
     elif any(data[0::2]) and any(data[1::2]):
         bits = 16
     table = SimpleNamespace(LUTDescriptor=(count, first, bits), LUTData=data)
-    entries, brightest = _looked_up(dataset, table, stored.astype(np.float64), -dataset.PixelRepresentation)
+    entries, brightest = _looked_up(dataset, table, stored, -dataset.PixelRepresentation)
     return entries / brightest
 
 
@@ -202,5 +220,12 @@ def _group(dataset: Any, name: str) -> Any:
 
 
 def _first(tags: Any, name: str, default: float) -> float:
+    """Some machines write numbers with their country's decimal comma. In 2,048 that may group thousands instead."""
     value = tags.get(name)
-    return default if value is None or value == "" else float(np.ravel(value)[0])
+    text = "" if value is None else str(np.ravel(value)[0]).strip(" \0")
+    if re.fullmatch(r"[-+]?[1-9]\d{0,2},\d{3}", text):
+        raise ValueError(f"its {name} is {text}, whose comma may be a decimal point or not: export it with points")
+    try:
+        return float(text.replace(",", ".")) if text else default
+    except ValueError:
+        raise ValueError(f"its {name} is {text!r:.40}, which is not a number: correct it, or remove it") from None

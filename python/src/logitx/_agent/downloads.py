@@ -6,6 +6,7 @@ much time and disk.
 
 from __future__ import annotations
 
+import itertools
 import math
 import os
 import re
@@ -41,6 +42,8 @@ _MOST_REDIRECTS = 5
 _MOST_TIMES_USUAL = 20
 _NEVER_TOO_LARGE_BYTES = 200_000_000
 _ZIP_OVERHEAD_BYTES = 1_000_000
+_ZIP_MARK = b"PK"
+_LOG_IN = "If this network has a page to log in on, log in with a browser."
 
 
 class TimeUpError(UnreachableError):
@@ -170,7 +173,8 @@ class Downloader:
             if "CERTIFICATE_VERIFY_FAILED" in str(error):
                 raise ProblemError(
                     f"The certificate of {self._url} is not trusted ({error}). If a proxy inspects TLS, name its "
-                    "authority's file in LOGITX_CA_BUNDLE. Otherwise check the clock here, and tell the operator."
+                    f"authority's file in LOGITX_CA_BUNDLE. {_LOG_IN} Otherwise check the clock here, and tell "
+                    "the operator."
                 ) from error
             if isinstance(error, httpx.ProxyError) and str(error)[:3] in ("401", "403", "407"):
                 raise ProblemError(
@@ -190,7 +194,7 @@ class Downloader:
             if not _is_same_server(request.url, response.next_request.url):
                 raise ProblemError(
                     f"The web server sends the agent from {url} to {str(response.next_request.url)!r:.100}. "
-                    "The agent does not go there. Ask the operator to name the server that has the archives."
+                    f"The agent does not go there. {_LOG_IN} Or ask the operator to name the archives' server."
                 )
             request = response.next_request
         raise httpx.TooManyRedirects("too many redirects")
@@ -200,12 +204,19 @@ class Downloader:
         start, began = path.stat().st_size, time.monotonic()
         with closing(self._get(url, {"Range": f"bytes={start}-{start + self._piece_bytes - 1}"})) as response:
             status = response.status_code
-            if status == httpx.codes.REQUESTED_RANGE_NOT_SATISFIABLE:
+            is_past_the_end = status == httpx.codes.REQUESTED_RANGE_NOT_SATISFIABLE
+            may_be_a_page = response.headers.get("Content-Type", "").startswith("text/")
+            if start and (is_past_the_end or (status == httpx.codes.PARTIAL_CONTENT and may_be_a_page)):
+                with closing(self._get(url, {"Range": f"bytes=0-{len(_ZIP_MARK) - 1}"})) as beginning:
+                    _of_archive(beginning)
+            if is_past_the_end:
                 return True
             if response.is_client_error and status not in (httpx.codes.REQUEST_TIMEOUT, httpx.codes.TOO_MANY_REQUESTS):
-                raise ProblemError(f"The web server answers {status} for {url}. Tell the operator.")
+                raise ProblemError(f"The web server answers {status} for {url}. {_LOG_IN} Or tell the operator.")
             response.raise_for_status()
             in_pieces = status == httpx.codes.PARTIAL_CONTENT
+            # Nothing is inflated, whatever the headers say.
+            blocks = response.iter_raw() if in_pieces and start else _of_archive(response)
             if not in_pieces:
                 start = 0
                 self._clock.until += _WHOLE_FILE_S
@@ -214,7 +225,7 @@ class Downloader:
             self._make_room(url, 0, start, total, limits)
             end = start
             with path.open("ab" if in_pieces else "wb", buffering=0) as file:
-                for block in response.iter_raw():  # nothing is inflated, whatever the headers say
+                for block in blocks:
                     self._make_room(url, len(block), end + len(block), total, limits)
                     file.write(block)
                     end += len(block)
@@ -245,12 +256,27 @@ class Downloader:
             ) from error
 
 
+def _of_archive(response: httpx.Response) -> Iterator[bytes]:
+    """The blocks of an answer that begins at an archive's first byte. A captive portal may answer in its place.
+
+    That says nothing of the archive, so it raises before anything is written, and the download goes on later.
+    """
+    blocks = response.iter_raw()
+    first = next(blocks, b"")
+    if not first or not _ZIP_MARK.startswith(first[: len(_ZIP_MARK)]):
+        raise UnreachableError(
+            f"something other than an archive comes from {response.url}. {_LOG_IN} If it has none, tell the operator"
+        )
+    return itertools.chain([first], blocks)
+
+
 def _trust() -> ssl.SSLContext:
     """The public authorities, and the one that the site names for a proxy which inspects TLS."""
     bundle = os.environ.get("LOGITX_CA_BUNDLE")
     try:
         context = httpx.create_ssl_context()
         context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT  # Python 3.13 sets it, and many proxies' certificates fail it
         if bundle:
             context.load_verify_locations(cafile=bundle)
     except OSError as error:

@@ -318,7 +318,9 @@ def check_reference(
         listed = {digest: [[*form, name] for form, name in forms.items()] for digest, forms in whole.items()}
         with suppress(OSError):  # a full disk costs only time
             disk.replace(file, json.dumps({str(preprocess.leads): listed}).encode())
-    _compare(((form, settings.reference / name) for forms in found for form, name in forms.items()), preprocess)
+    _compare(
+        ((form, disk.path_in(settings.reference, name)) for forms in found for form, name in forms.items()), preprocess
+    )
     _compare(_listed_forms(settings.reference, preprocess.leads), preprocess)
 
 
@@ -330,7 +332,7 @@ def _listed_forms(root: Path, used: Sequence[str] | None) -> list[tuple[Form, Pa
             names = tuple(lead.upper() for lead in listed["leads"])
             rates_hz = [float(listed["rates_hz"][place]) for place in _places(used, names)]
             if rates_hz and "".join([*names, listed["item"]]).isprintable():
-                found.append(((names, max(rates_hz)), root / listed["item"]))
+                found.append(((names, max(rates_hz)), disk.path_in(root, listed["item"])))
     return found
 
 

@@ -122,7 +122,7 @@ class Stock:
             except ManifestError:
                 return None
             lines = content.split(b"\n")[:-1]
-            sample = [line[NAME_AT:].decode() for line in (*lines[:: len(lines) // _SAMPLED + 1], *lines[-1:])]
+            sample = [os.fsdecode(line[NAME_AT:]) for line in (*lines[:: len(lines) // _SAMPLED + 1], *lines[-1:])]
             self._surveys[listing] = _Survey(stamp, sample, b".hea\n" in content.lower())
         return self._surveys[listing]
 

@@ -315,7 +315,7 @@ class Supply:
             self._usual_bytes is None
             and (shard := next((s for s in shards if self.stock.holds(self.reference, s)), None)) is not None
         ):
-            files = (item.root / file.name for item in self.reference.items(shard) for file in item.files)
+            files = (file.path(item.root) for item in self.reference.items(shard) for file in item.files)
             self._usual_bytes = sum(path.stat().st_size for path in files if path.exists())
         return self._usual_bytes
 

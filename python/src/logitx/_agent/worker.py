@@ -25,6 +25,7 @@ def main() -> None:
     replies = os.fdopen(os.dup(1), "w")
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     os.dup2(2, 1)
+    sys.stdout = sys.stderr  # which escapes the letters that the locale lacks
 
     def reply(body: dict[str, Any]) -> None:
         sys.stdout.flush()
