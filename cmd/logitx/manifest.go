@@ -48,12 +48,12 @@ func (items *itemFlags) list(cmd *cobra.Command, root string) ([]string, error) 
 		return manifest.ListCSV(items.table, items.column)
 	}
 	found, err := manifest.ListFolder(root, items.match)
-	tellLeftOut(cmd, found.Litter, "as trash, snapshots, thumbnails or the like", "if any of that is meant for the sites, rename it")
-	tellLeftOut(cmd, found.Links, "as links to folders", "to take their items, list all the items with --csv")
+	warnOfFiles(cmd, found.Litter, "left out as trash, snapshots, thumbnails or the like", "if any of that is meant for the sites, rename it")
+	warnOfFiles(cmd, found.Links, "left out as links to folders", "to take their items, list all the items with --csv")
 	return found.Items, err
 }
 
-func tellLeftOut(cmd *cobra.Command, names []string, why, remedy string) {
+func warnOfFiles(cmd *cobra.Command, names []string, what, remedy string) {
 	const mostShown = 20
 	if len(names) == 0 {
 		return
@@ -62,7 +62,7 @@ func tellLeftOut(cmd *cobra.Command, names []string, why, remedy string) {
 	if len(names) > mostShown {
 		listed += fmt.Sprintf(" and %d more", len(names)-mostShown)
 	}
-	cmd.PrintErrf("logitx: warning: left out %s: %s; %s\n", why, listed, remedy)
+	cmd.PrintErrf("logitx: warning: %s: %s; %s\n", what, listed, remedy)
 }
 
 func manifestBuildCommand() *cobra.Command {
@@ -171,6 +171,8 @@ ARCHIVES/small. "logitx manifest pin" then pins the copy too, and a site takes i
 	// Turn it on if clinics download their items over slow links. See journal/agent-costs.md.
 	side := cmd.Flags().Uint16("small", 0, "also make a copy for slow links, whose images have so many `PIXELS` on their shorter side")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		litter, _ := manifest.ListedLitter(args[0]) // Pack reports a manifest that cannot be read
+		warnOfFiles(cmd, litter, "the manifest lists trash, snapshots, thumbnails or the like", "if the sites may not have those, hand out no archive, and build a new manifest")
 		packed, err := manifest.Pack(cmd.Context(), args[0], *out)
 		if err == nil && *side > 0 {
 			packed.SmallBytes, err = manifest.PackSmall(cmd.Context(), args[0], *out, int(*side))

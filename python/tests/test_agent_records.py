@@ -1,5 +1,6 @@
 """The order of a record's leads and its length are the model's, or the site is told."""
 
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -74,7 +75,7 @@ def test_names_in_other_scripts_are_known_and_other_signals_are_not_taken_for_le
     assert leads.find("I", ["ECG I filtered", "ECG I"]) == (1, 1)
 
 
-@pytest.mark.parametrize("style", ["ch{}", "ECG {}", ""])
+@pytest.mark.parametrize("style", ["ch{}", "ECG {}", "record 7, signal {}", ""])
 def test_leads_that_are_only_numbered_are_tested_on_the_signal(
     tmp_path: Path, style: str, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -95,6 +96,22 @@ def test_unknown_names_need_the_signals_word_or_the_sites(tmp_path: Path) -> Non
     records.check_alike([record(tmp_path / "a.hea", USUAL), other], Preprocess())
     with pytest.raises(ProblemError, match="give both"):
         records.check_alike([record(tmp_path / "a.hea", USUAL, is_lawful=False), other], Preprocess())
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs", "is_alike"),
+    [
+        ("Fz Cz Pz", "EEG_Fz-Ref EEG_Cz-Ref EEG_Pz-Ref", True),
+        ("Fz Cz Pz", "EEG_Cz-Ref EEG_Fz-Ref EEG_Pz-Ref", False),
+        ("II V1 Resp", "ECG1 ECG2 RESP", True),
+        ("II V1 Resp", "ECG2 ECG1 RESP", False),
+        ("II V1 Pleth", "II V1 SpO2", True),
+    ],
+)
+def test_other_signals_may_be_spelt_in_several_ways(tmp_path: Path, ours: str, theirs: str, is_alike: bool) -> None:
+    paths = [write_record(tmp_path / f"{n}.hea", heart()[:3].T, of, "mV " * 3) for n, of in enumerate((ours, theirs))]
+    with nullcontext() if is_alike else pytest.raises(ProblemError, match="Set leads"):
+        records.check_alike(paths, Preprocess())
 
 
 def of_length(tmp_path: Path, seconds: float, hz: int) -> Path:

@@ -317,6 +317,8 @@ def test_names_may_have_letters_that_the_locale_lacks(
     files.write_network(folder / "sie\u0107.onnx", (1, 8, 8), ("Flatten", [], {}))
     for name, value in {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}.items():
         monkeypatch.setenv(name, value)
+    for left_by_a_mac in ("._a.onnx", "._a.csv"):
+        (folder / left_by_a_mac).touch()
     agents.command(folder, "init", "--archives", "nap\u0119d")
     for command in (["check"], ["run", "--once"], ["status"], ["rollback", "--list"]):
         agents.command(folder, *command)

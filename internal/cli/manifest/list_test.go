@@ -59,3 +59,14 @@ func TestThumbnailsAreToldFromThumbsAndLinksAreNamed(t *testing.T) {
 		t.Errorf("%q, %v", found, err)
 	}
 }
+
+func TestLitterThatAnEarlierReleaseListedIsFound(t *testing.T) {
+	items := []string{"$RECYCLE.BIN/a.png", "b.png"}
+	root := folder(t, items...)
+	if _, err := Build(t.Context(), root, items, 2); err != nil {
+		t.Fatal(err)
+	}
+	if listed, err := ListedLitter(root); err != nil || !slices.Equal(listed, items[:1]) {
+		t.Error(listed, err)
+	}
+}

@@ -81,3 +81,14 @@ func litterIn(items []string) []string {
 	}
 	return found
 }
+
+// ListedLitter gives the items of the manifest under root that are litter. Release 0.3 and earlier listed those too.
+func ListedLitter(root string) (listed []string, err error) {
+	items, err := Items(root)
+	for i, part := range litterIn(items) {
+		if part != "" {
+			listed = append(listed, items[i])
+		}
+	}
+	return listed, err
+}

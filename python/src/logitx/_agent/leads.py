@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -52,9 +53,12 @@ def plain(leads: Sequence[str]) -> list[str]:
     return names
 
 
+@lru_cache(maxsize=1024)
 def _alone(lead: str) -> str:
     """II, DII, D2, "Lead II (mV)" and MDC_ECG_LEAD_II are one lead. V1-V2 is neither of those two."""
     text = unicodedata.normalize("NFKC", lead).upper().translate(_LOOK_ALIKES).strip()
+    if nameless := re.fullmatch(r"RECORD .*, (SIGNAL \d+)", text):  # as WFDB's own tools call a lead with no name
+        return nameless[1]
     if code := _CODE.fullmatch(text):
         return _CODES.get(int(code[1] or int(code[2]) - _FIRST_CODE_OF_11073), text)
     words = re.sub(r"[^A-Z0-9]+", " ", unicodedata.normalize("NFKD", text).replace("\u0301", ""))
@@ -103,17 +107,22 @@ def differ(leads: Sequence[str], others: Sequence[str]) -> bool:
     )
 
 
-def could_be_swapped(leads: Sequence[str], others: Sequence[str]) -> bool:
-    """Whether names that do not `differ` leave the order open."""
-    return sum(our != their for our, their in zip(plain(leads), plain(others), strict=True)) > 1
+def in_doubt(leads: Sequence[str], others: Sequence[str]) -> dict[int, str]:
+    """Those of `leads`, by their places, whose names do not show whether they are the others' leads."""
+    found = {}
+    for place, (our, their) in enumerate(zip(plain(leads), plain(others), strict=True)):
+        fewer, more = sorted((set(re.findall(r"[^\W_]+", name)) for name in (our, their)), key=len)
+        if not fewer or not fewer <= more:  # "Fz" is "EEG Fz-Ref"
+            found[place] = our
+    return found if len(found) > 1 else {}  # a single one has no other place to be in
 
 
-def are_only_numbered(leads: Sequence[str]) -> bool:
-    """As ch1, ch2 and ch3 are. Such names make no claim of their own."""
-    names = plain(leads)
-    counted = [re.fullmatch(r"(\D*)(\d+)\D*", name) for name in names]
-    origins = {(name[1], int(name[2]) - place) if name else None for place, name in enumerate(counted)}
-    return len(set(names)) == 1 or (len(origins) == 1 and None not in origins and not any(map(is_standard, names)))
+def are_only_numbered(names: Mapping[int, str]) -> bool:
+    """As ch1, ch2 and ch3 are, in their places. Such names make no claim of their own."""
+    counted = {place: re.fullmatch(r"(.*?)(\d+)\D*", name) for place, name in names.items()}
+    origins = {name and (name[1], int(name[2]) - place) for place, name in counted.items()}
+    is_counted = len(origins) == 1 and None not in origins and not any(map(is_standard, names.values()))
+    return is_counted or len(set(names.values())) == 1
 
 
 def obeys_limb_laws(signal: Any, leads: Sequence[str]) -> bool | None:

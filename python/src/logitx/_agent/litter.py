@@ -29,8 +29,12 @@ _LITTER = re.compile(
 )
 
 
+def is_litter(name: str) -> bool:
+    return bool(_LITTER.fullmatch(name))
+
+
 def among(paths: Sequence[Path]) -> set[Path]:
     """A folder that holds all of them was chosen on purpose, as a snapshot may be."""
     levels = zip(*(path.parent.parts for path in paths), strict=False)
     shared = len([*takewhile(lambda names: len(set(names)) == 1, levels)])
-    return {path for path in paths if any(map(_LITTER.fullmatch, path.parts[shared:]))}
+    return {path for path in paths if any(map(is_litter, path.parts[shared:]))}

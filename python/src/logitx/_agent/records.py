@@ -353,11 +353,11 @@ def _forms_of(items: Iterable[Item], used: Sequence[str] | None) -> tuple[dict[F
 
 
 def _compare(records: Iterable[tuple[Form | None, Path]], preprocess: Preprocess) -> None:
-    examples: dict[Form, Path] = {}
+    examples: dict[object, tuple[Form, Path]] = {}
     for form, path in records:
         if form:
-            examples.setdefault(form, path)
-    for ((names, rate_hz), path), ((its_names, its_rate_hz), other) in itertools.combinations(examples.items(), 2):
+            examples.setdefault((*leads.plain(form[0]), *map(leads.sign, form[0]), form[1]), (form, path))
+    for ((names, rate_hz), path), ((its_names, its_rate_hz), other) in itertools.combinations(examples.values(), 2):
         if not preprocess.leads and not _are_in_one_order((names, path), (its_names, other)):
             setting, what, its = "leads", f"the leads {', '.join(names)}", ", ".join(its_names)
         elif not preprocess.rate_hz and rate_hz != its_rate_hz:
@@ -377,10 +377,10 @@ def _are_in_one_order(*pair: tuple[Sequence[str], Path]) -> bool:
     (unknown, path), (known, other) = sorted(pair, key=lambda one: sum(map(leads.is_standard, leads.plain(one[0]))))
     if leads.differ(unknown, known):
         return False
-    if not leads.could_be_swapped(unknown, known):
+    if not (doubtful := leads.in_doubt(unknown, known)):
         return True
     obeys = _obeys_limb_laws(path, known) if _obeys_limb_laws(other, known) else None
-    if obeys is False or not (obeys or leads.are_only_numbered(unknown)):
+    if obeys is False or not (obeys or leads.are_only_numbered(doubtful)):
         return False
     depth.tell(path, _TAKEN_IN_ORDER)
     return True
