@@ -1,6 +1,6 @@
 # AGENT-91. Every kept model had a copy of the site's data
 
-State: open.
+State: fixed.
 
 **Found by** a reading of the fix.
 
@@ -15,3 +15,9 @@ The same reading found that the copies do not count towards `disk`. The manual h
 **Test.** `test_only_the_present_models_copy_has_the_data_that_a_function_names` is expected to fail. `test_a_rollback_puts_back_weights_that_only_a_late_training_wrote` has the third way.
 
 To keep each file once, by its digest, would lose no model. But a kept model is one archive, and that would change the format of the agent's folder, which this release no longer does.
+
+## Since release 0.3
+
+Each file is kept once, as `file-DIGEST`, and a model's archive only lists them. No file is shed, so none of the three losses can return. A rollback checks each file by its digest. An archive that holds its files still opens.
+The cost is that one damaged copy spoils every model that needs it. A later model reads the copy again, and mends it if it has that file.
+The tests are `test_the_data_that_a_function_names_is_kept_once` and `test_an_archive_of_release_0_3_is_put_back`.

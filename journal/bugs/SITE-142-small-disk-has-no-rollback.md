@@ -1,6 +1,6 @@
 # SITE-142. A disk that the items have filled keeps no earlier model
 
-State: open.
+State: fixed.
 
 **Found by** an independent check of the site agent.
 
@@ -11,3 +11,8 @@ State: open.
 **Why it is not fixed.** To leave that room would take shards from such a site, or all of them from a smaller one. No change was tried.
 
 **Test.** `test_a_disk_that_has_room_for_items_has_room_for_a_rollback` is expected to fail.
+
+## Since release 0.3
+
+Any shard after the first leaves room for two more models, and for a training's three. So a small disk loses some shards, and never all. The last earlier model stays until the spool's reserve is reached, or until a new model fails to be written.
+To drop it before each write would have been simpler, but a model that then fails its trial would leave none. The test above now passes.

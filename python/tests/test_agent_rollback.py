@@ -19,10 +19,9 @@ from test_agent_holds import turn_with_a_cut
 from test_agent_weaker_labels import HOSPITALS, WIDTH, Network, without_cases
 
 from lab.cluster import Cluster
-from lab.known_bug import known_bug
 from logitx._agent import agent, rollback, settings, status
 from logitx._agent.problems import ProblemError
-from logitx._agent.room import Room
+from logitx._agent.room import NoRoomError, Room
 
 
 class Box(Network):
@@ -174,7 +173,6 @@ def test_earlier_models_make_room_before_a_new_one_is_written(box: Box, monkeypa
     assert box.learn(2) != last
 
 
-@known_bug("SITE-142: the items may fill more of the disk than earlier models may", symptom="no earlier model is kept")
 def test_a_disk_that_has_room_for_items_has_room_for_a_rollback(box: Box, monkeypatch: pytest.MonkeyPatch) -> None:
     usage = shutil.disk_usage(box.folder)._replace(free=60_000_000)
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
@@ -182,6 +180,17 @@ def test_a_disk_that_has_room_for_items_has_room_for_a_rollback(box: Box, monkey
     for confusion in (0, 1, 2):
         box.learn(confusion)
     assert len(list(box.kept.glob("*.onnx"))) > 1, "no earlier model is kept"
+    present = box.file.read_bytes()
+    assert box.roll_back() != present
+
+
+def test_a_further_shard_leaves_room_for_earlier_models(box: Box, monkeypatch: pytest.MonkeyPatch) -> None:
+    os.truncate(box.folder / "backbone.onnx", 10_000_000)
+    usage = shutil.disk_usage(box.folder)._replace(total=10**12, free=100_000_000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    Room(box.settings).take(1_000_000, "the first shard", box.folder)
+    with pytest.raises(NoRoomError):
+        Room(box.settings).take(1_000_000, "another shard", box.folder, for_rollback=True)
 
 
 def test_what_a_power_cut_left_of_the_record_is_deleted(box: Box) -> None:

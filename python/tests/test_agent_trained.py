@@ -22,7 +22,6 @@ from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, without_cases
 import logitx
 from lab import agents
 from lab.cluster import Cluster
-from lab.known_bug import known_bug
 from logitx._agent import agent, rollback, settings, status
 from logitx._agent.problems import ProblemError
 from logitx._agent.record import Record
@@ -106,11 +105,16 @@ def test_a_rollback_that_was_killed_is_finished_and_no_source_is_lost(trainer: T
     assert [file.read_text() for file in trainer.folder.glob("*rollback*")] == [f"{MODEL} # edited"]
 
 
-def test_a_damaged_archive_is_not_put_back(trainer: Trainer) -> None:
+@pytest.mark.parametrize("damage", ["changed", "lost", "no list"])
+def test_a_damaged_archive_is_not_put_back(trainer: Trainer, damage: str) -> None:
     trainer.learn(1)
-    weights, archive = (trainer.folder / "c2").read_bytes(), trainer.folder / "own.json.models/1.zip"
+    weights, folder = (trainer.folder / "c2").read_bytes(), trainer.folder / "own.json.models"
     trainer.learn(2)
-    archive.write_bytes(archive.read_bytes().replace(weights, weights[::-1]))
+    [copy] = (file for file in folder.glob("file-*") if file.read_bytes() == weights)
+    if damage == "lost":
+        copy.unlink()
+    else:
+        (copy if damage == "changed" else folder / "1.zip").write_bytes(weights[::-1])
     with pytest.raises(ProblemError, match="is damaged"):
         trainer.roll_back()
     assert trainer.lesson() == 2
@@ -298,20 +302,42 @@ def test_a_model_that_is_put_back_while_the_site_is_refused_keeps_its_date(
     assert "is stale" in clinic.once(ok=False)
 
 
-@known_bug("AGENT-91: any file that a function names may be weights", symptom="each copy has the data")
-def test_only_the_present_models_copy_has_the_data_that_a_function_names(trainer: Trainer) -> None:
+def test_the_data_that_a_function_names_is_kept_once(trainer: Trainer) -> None:
     (trainer.folder / "model.py").write_text(f"{MODEL}\nCASES = 'cases.npz'")
     (trainer.folder / "cases.npz").write_text("patients")
+
+    def copies() -> int:
+        kept = filter(Path.is_file, trainer.folder.glob("own.json.models/*"))
+        return sum(b"patients" in file.read_bytes() for file in kept)
+
     for lesson in (1, 2, 3):
         trainer.learn(lesson)
-    names = []
-    for file in trainer.folder.glob("own.json.models/*.zip"):
-        with zipfile.ZipFile(file) as archive:
-            names += [Path(name).name for name in archive.namelist()]
     trainer.roll_back(1)
-    assert (names.count("c2"), trainer.lesson()) == (3, 1)
-    assert names.count("cases.npz") != 3, "each copy has the data"
-    assert names.count("cases.npz") == 1
+    assert (copies(), trainer.lesson()) == (1, 1)
+    trainer.roll_back(resume=True)
+    (trainer.folder / "cases.npz").write_text("others")
+    for lesson in (4, 5, 6, 7):
+        trainer.learn(lesson)
+    assert copies() == 0
+
+
+def test_an_archive_of_release_0_3_is_put_back(trainer: Trainer) -> None:
+    trainer.learn(1)
+    (trainer.folder / "c2").chmod(0o640)
+    file = trainer.folder / "own.json.models/1.zip"
+    with zipfile.ZipFile(file) as archive:
+        contents = json.loads(archive.read("contents.json"))
+    del contents["modes"]
+    with zipfile.ZipFile(file, "w") as archive:
+        archive.writestr("contents.json", json.dumps(contents))
+        for n, name in enumerate(contents["files"]):
+            archive.write(trainer.folder / name, f"{n}/{Path(name).name}")
+    for copy in file.parent.glob("file-*"):
+        copy.unlink()
+    trainer.learn(2)
+    (trainer.folder / "c2").chmod(0o600)
+    trainer.roll_back()
+    assert (trainer.lesson(), (trainer.folder / "c2").stat().st_mode & 0o777) == (1, 0o640)
 
 
 @pytest.mark.parametrize("last", ["echo new >cases.npz", ": >clinic.json.models/written.json"])
@@ -349,7 +375,7 @@ def test_copies_leave_room_for_the_training(trainer: Trainer, monkeypatch: pytes
     free = (folder / "1.zip").stat().st_size
     monkeypatch.setattr(shutil, "disk_usage", lambda at: usage(at)._replace(free=free) if at == folder else usage(at))
     assert trainer.learn(2) == 2
-    assert not list(folder.glob("*.zip"))
+    assert not [*folder.glob("*.zip"), *folder.glob("file-*")]
 
 
 def test_a_failed_training_blocks_no_exchange_that_shares_only_a_helper(cluster: Cluster, tmp_path: Path) -> None:

@@ -9,6 +9,7 @@ a rollback. It is written just before the exported file is replaced, so its last
 
 from __future__ import annotations
 
+import errno
 import json
 import shutil
 import time
@@ -27,6 +28,7 @@ from .._exchange import Exchange
 from . import export
 from .labels import RoundLabels, file_of_labels
 from .problems import ProblemError
+from .room import reserve_bytes
 from .settings import ExchangeSettings, LearnerSettings
 
 _NEWEST_KEPT = 3
@@ -35,7 +37,7 @@ _KEPT_FOR_EACH_SPAN = 3
 """The last model of each of so many days and weeks stays, since a fault may be noticed only after dozens of rounds."""
 _SPARE_BYTES = 100_000_000
 _SPARE_MODELS = 3
-"""Earlier models give way while less is free than this many more, and those bytes."""
+"""Earlier models go while less is free than this many more, and those bytes. The last gives way only to the spool."""
 _LOCK_S = 600.0
 
 
@@ -201,8 +203,11 @@ class KeptModels(ABC):
             f"{self.file_of(entry)} {fault}. Choose another model: `logitx-site rollback --list` has them."
         )
 
-    def tidy(self) -> None:
-        """Deletes the models that are not worth keeping, and others too if the disk is nearly full."""
+    def tidy(self, *, has_failed: bool = False) -> None:
+        """Deletes the models that are not worth keeping, and others too if the disk is nearly full.
+
+        The last earlier one stays longer, unless the writing of a new one `has_failed`.
+        """
         if not self.folder.exists():
             return
         history = self.history()
@@ -210,12 +215,23 @@ class KeptModels(ABC):
         others = [entry for entry in worth_keeping(history) if entry not in needed]
         others += [entry for entry in self.entries()[:_NEWEST_KEPT] if entry not in history + needed]
         self._delete_all_but(needed + others)
-        sizes = (self.file_of(entry).stat().st_size for entry in needed)
-        wanted_bytes = _SPARE_BYTES + _SPARE_MODELS * max(sizes, default=0)
-        while others and shutil.disk_usage(self.folder).free < wanted_bytes:
+        model_bytes = max(map(self._size_of, needed), default=0)
+        for_many = _SPARE_BYTES + _SPARE_MODELS * model_bytes
+        for_the_last = max(reserve_bytes(self.folder), self._working_bytes(model_bytes))
+        while others and self._free_bytes() < (for_many if others[1:] or has_failed else for_the_last):
             others.pop()
             self._delete_all_but(needed + others)
             self.lacked_room = True
+
+    def _free_bytes(self) -> int:
+        return shutil.disk_usage(self.folder).free
+
+    def _size_of(self, entry: Entry) -> int:
+        return self.file_of(entry).stat().st_size
+
+    def _working_bytes(self, model_bytes: int) -> int:
+        """What must be free for the next model to be made."""
+        return 0  # `install` makes room if it finds none
 
     def _delete_all_but(self, entries: Sequence[Entry]) -> None:
         wanted = {self.folder / f"{entry.number}.{kind}" for entry in entries for kind in ("json", self._KIND)}
@@ -258,7 +274,14 @@ class EarlierModels(KeptModels):
         disk.delete_unfinished(file)
         if not hold:  # a rollback must not lose the model that it is after
             self.tidy()
-        self._install(lambda note: disk.replace(file, content, partial(prepare, note)), hold=hold)
+        write = partial(self._install, lambda note: disk.replace(file, content, partial(prepare, note)), hold=hold)
+        try:
+            write()
+        except OSError as error:
+            if hold or error.errno not in (errno.ENOSPC, errno.EDQUOT) or not self.history()[1:]:
+                raise
+            self.tidy(has_failed=True)  # the present model is about to become the earlier one
+            write()
 
     def keep_present(self, *, is_tried: bool) -> Entry | None:
         """For a file that may not have come by `install`. Gives None if there is none that reads as the agent's."""

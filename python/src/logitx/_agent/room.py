@@ -7,6 +7,7 @@ import shutil
 import sys
 from pathlib import Path
 
+from .models import files_of
 from .problems import ProblemError, size
 from .settings import Settings
 
@@ -14,6 +15,9 @@ _RESERVE_BYTES = 50_000_000
 _RESERVE_SHARE = 0.02
 """The less of these is left free, so that the spool can always take in uploads and save their answers."""
 _RESERVE_FILES = 100
+TRAININGS_COPIES = 3
+"""A training is left room for so many times its model."""
+_KEPT_COPIES = 2
 
 
 class NoRoomError(ProblemError):
@@ -32,12 +36,18 @@ class Room:
         """Between two counts, what is taken is only added up."""
         self._used_bytes = None
 
-    def take(self, size_bytes: int, purpose: str, *folders: Path, leaving_bytes: int = 0) -> None:
-        """Raises `NoRoomError` unless these folders have room for this much more, and `leaving_bytes` beside it."""
+    def take(
+        self, size_bytes: int, purpose: str, *folders: Path, leaving_bytes: int = 0, for_rollback: bool = False
+    ) -> None:
+        """Raises `NoRoomError` unless these folders have room for this much more, and `leaving_bytes` beside it.
+
+        With `for_rollback` it leaves room for earlier models too. Those do not count towards the limit.
+        """
+        models_bytes = self._export_bytes() + (self._rollback_bytes() if for_rollback else 0)
         needed = size_bytes + leaving_bytes
         for folder in map(_existing, folders):
-            total, _, free = shutil.disk_usage(folder)
-            if free < needed + self._export_bytes() + min(_RESERVE_BYTES, total * _RESERVE_SHARE):
+            _, _, free = shutil.disk_usage(folder)
+            if free < needed + models_bytes + reserve_bytes(folder):
                 raise NoRoomError(
                     f"The disk of {folder} is full: {size(free)} is free, which is too little for {purpose}. "
                     "Free some space. Uploads that are waiting are kept."
@@ -68,6 +78,18 @@ class Room:
         """What is still needed for the exported file and its copy. The next two are written beside them."""
         learning = [(x.model.file, x.learner.export) for x in self._settings.exchanges if x.learner]
         return sum(max(0, 4 * _size_of(backbone) - 2 * _size_of(export)) for backbone, export in learning)
+
+    def _rollback_bytes(self) -> int:
+        return sum(
+            (_KEPT_COPIES + TRAININGS_COPIES * bool(x.command)) * sum(map(_size_of, files_of(x.model)))
+            for x in self._settings.exchanges
+            if x.learner or x.command
+        )
+
+
+def reserve_bytes(folder: Path) -> int:
+    total, _, _ = shutil.disk_usage(folder)
+    return int(min(_RESERVE_BYTES, total * _RESERVE_SHARE))
 
 
 def _existing(folder: Path) -> Path:

@@ -274,7 +274,10 @@ class Supply:
             self._check_room(here, shards=1)
 
     def _check_room(self, here: set[int], shards: int) -> None:
-        """A shard must leave room for its outputs and uploads, and for the next validation set."""
+        """A shard must leave room for its outputs and uploads, and for the next validation set.
+
+        Any but the first must leave room for earlier models too.
+        """
         context, x = self._context, self._context.exchange
         width = len(context.settings.model.classes) or context.network().width
         new_items, begun = self._new_items(shards), self._begun_bytes()
@@ -286,7 +289,8 @@ class Supply:
         if here and (top := context.top).disk_bytes:  # items are never deleted, so the others could never begin
             empty = sum(x != context.settings and not Record.load(x.state).held for x in top.exchanges)
             needed += empty * top.disk_bytes // len(top.exchanges)
-        context.room.take(0, "another shard", context.settings.reference, context.settings.state, leaving_bytes=needed)
+        folders = context.settings.reference, context.settings.state
+        context.room.take(0, "another shard", *folders, leaving_bytes=needed, for_rollback=bool(here))
         context.room.check_files(_FILES_AN_ITEM * new_items, "another shard", context.settings.reference)
 
     def _new_items(self, shards: int) -> int:

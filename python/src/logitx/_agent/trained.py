@@ -1,4 +1,7 @@
-"""The earlier models of a site's own training command. Each is an archive of the model's files and its notes.
+"""The earlier models of a site's own training command.
+
+Model 17 is `17.zip`, which lists its files and its notes. Each of those is kept once, as `file-DIGEST`, however many
+models have it. An archive of release 0.3 or earlier holds the files itself.
 
 Several files cannot be replaced in one step. So a rollback first notes what it is about to do, and if it is killed,
 the next turn finishes it.
@@ -14,7 +17,8 @@ import time
 import zipfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, suppress
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import IO, Any
 
@@ -24,24 +28,25 @@ from . import export, models
 from .earlier import Entry, KeptModels
 from .probe import Probe
 from .problems import ProblemError
-from .room import NoRoomError
+from .room import TRAININGS_COPIES, NoRoomError
 from .settings import ExchangeSettings, Settings
 
 _CONTENTS = "contents.json"
 _COMING, _GOING = ".rollback-new", ".rollback-old"
 _ORPHAN_S = 5.0
 _WRITTEN = "written.json"
-_TRAININGS_COPIES = 3
-"""A training is left room for so many times its model."""
+_COPY = "file-"
 
 
 @dataclass(frozen=True)
 class Contents:
     files: dict[str, str]
-    """The digest of each, by its path from the settings' folder. In the archive they are numbered in this order."""
+    """The digest of each, by its path from the settings' folder. An archive that holds them numbers them so."""
     generation: int
     probe: dict[str, Any]
     """What a function gave with these files. It may also read others, of which the agent does not know."""
+    modes: dict[str, int] = field(default_factory=dict)
+    """The permissions of each file. It is empty if the archive holds the files."""
 
 
 class TrainedModels(KeptModels):
@@ -180,8 +185,10 @@ class TrainedModels(KeptModels):
         digest = models.fingerprint(files)
         entry = self._entry_of(digest)
         if entry is None or (is_tried and not (entry.is_tried and self._contents(entry))):
-            contents = Contents(files, generation, {key: probe[key] for key in ("items", "logits")} if probe else {})
-            self._make_room(sum(self._path(name).stat().st_size for name in files))
+            modes = {name: self._path(name).stat().st_mode & 0o777 for name in files}
+            given = {key: probe[key] for key in ("items", "logits")} if probe else {}
+            contents = Contents(files, generation, given, modes)
+            self._keep_files(files)
             number = entry.number if entry else self._next_number()
             labels = list((read_notes(self._settings.notes_file) or {}).get("versions", {}))
             own = {name: of for name, of in self._own(files).items() if self._path(name) != self._settings.notes_file}
@@ -191,11 +198,9 @@ class TrainedModels(KeptModels):
             entry = Entry(number, written_at, digest, weights, labels, is_tried)
 
             def fill(unfinished: Path) -> None:
-                with _writing(unfinished) as out, zipfile.ZipFile(out, "w", strict_timestamps=False) as archive:
+                with _writing(unfinished) as out, zipfile.ZipFile(out, "w") as archive:
                     # With only a name it would get the time, and a ZIP file has none before 1980.
                     archive.writestr(zipfile.ZipInfo(_CONTENTS), json.dumps(asdict(contents)))
-                    for n, name in enumerate(files):
-                        archive.write(self._path(name), _member(n, name))
                 if stamps != models.stamps(list(stamps)):
                     raise models.ModelChangedError(f"{self.file} changed while the agent was copying it.")
 
@@ -205,20 +210,51 @@ class TrainedModels(KeptModels):
             self._note_use(digest, is_held=self.is_held())
         return entry
 
-    def tidy(self) -> None:
+    def tidy(self, *, has_failed: bool = False) -> None:
         """The training needs the room more than the copy of the present model does."""
-        super().tidy()
-        if (entries := self.entries()) and not self._has_room(self.file_of(entries[0]).stat().st_size, 0):
+        super().tidy(has_failed=has_failed)
+        if (entries := self.entries()) and self._free_bytes() < self._working_bytes(self._size_of(entries[0])):
             self._delete_all_but([])
             self.lacked_room = True
 
-    def _has_room(self, size_bytes: int, copies: int) -> bool:
-        return shutil.disk_usage(self.folder).free >= (copies + _TRAININGS_COPIES) * size_bytes
+    def _working_bytes(self, model_bytes: int) -> int:
+        return TRAININGS_COPIES * model_bytes
 
-    def _make_room(self, size_bytes: int) -> None:
+    def _copy_of(self, digest: str) -> Path:
+        return self.folder / f"{_COPY}{digest}"
+
+    def _copies_of(self, entry: Entry) -> set[Path]:
+        contents = self._contents(entry)
+        return set(map(self._copy_of, contents.files.values())) if contents and contents.modes else set()
+
+    def _size_of(self, entry: Entry) -> int:
+        return super()._size_of(entry) + sum(copy.stat().st_size for copy in self._copies_of(entry) if copy.exists())
+
+    def _delete_all_but(self, entries: Sequence[Entry]) -> None:
+        super()._delete_all_but(entries)
+        for copy in set(self.folder.glob(f"{_COPY}*")).difference(*map(self._copies_of, entries)):
+            copy.unlink()
+
+    def _keep_files(self, files: Mapping[str, str]) -> None:
+        """A copy that is there is read again, so that damage to it does not pass on to one more model."""
         disk.make_folder(self.folder)
-        if not self._has_room(size_bytes, 1):
+        lacking = {
+            digest: self._path(name)
+            for name, digest in files.items()
+            if not self._copy_of(digest).exists() or export.digest_of(self._copy_of(digest)) != digest
+        }
+        working_bytes = self._working_bytes(sum(self._path(name).stat().st_size for name in files))
+        if self._free_bytes() < working_bytes + sum(path.stat().st_size for path in lacking.values()):
             raise NoRoomError(f"The disk of {self.folder} has no room for a copy of {self.file}. Free some space.")
+
+        def fill(path: Path, digest: str, unfinished: Path) -> None:
+            with path.open("rb") as source, _writing(unfinished) as out:
+                shutil.copyfileobj(source, out)
+            if export.digest_of(unfinished) != digest:
+                raise models.ModelChangedError(f"{path} changed while the agent was copying it.")
+
+        for digest, path in lacking.items():
+            disk.replace(self._copy_of(digest), b"", partial(fill, path, digest))
 
     def finish_rollback(self, exchange: Exchange) -> None:
         """A rollback that was killed may have left the files of two models."""
@@ -265,14 +301,21 @@ class TrainedModels(KeptModels):
     def _unpack(self, entry: Entry, contents: Contents, paths: Sequence[Path]) -> None:
         try:
             with zipfile.ZipFile(self.file_of(entry)) as archive:
-                for n, name in enumerate(contents.files):
+                for n, (name, digest) in enumerate(contents.files.items()):
                     if (path := self._path(name).resolve()) in paths:
                         path.parent.mkdir(parents=True, exist_ok=True)
-                        member = archive.getinfo(_member(n, name))
-                        with archive.open(member) as source, _writing(_beside(path, _COMING)) as out:
+                        source: IO[bytes]
+                        if contents.modes:
+                            mode, source = contents.modes[name], self._copy_of(digest).open("rb")
+                        else:
+                            member = archive.getinfo(f"{n}/{Path(name).name}")
+                            mode, source = member.external_attr >> 16 & 0o777, archive.open(member)
+                        with source, _writing(_beside(path, _COMING)) as out:
                             shutil.copyfileobj(source, out)
-                        _beside(path, _COMING).chmod(member.external_attr >> 16 & 0o777)
-        except (zipfile.BadZipFile, KeyError, EOFError) as error:
+                        if export.digest_of(_beside(path, _COMING)) != digest:
+                            raise self._refusal(entry, "is damaged")
+                        _beside(path, _COMING).chmod(mode)
+        except (zipfile.BadZipFile, KeyError, EOFError, FileNotFoundError) as error:
             raise self._refusal(entry, "is damaged") from error
 
     @contextmanager
@@ -329,10 +372,6 @@ def read_notes(file: Path) -> dict[str, Any] | None:
         return {}
     except (ValueError, TypeError):
         return None
-
-
-def _member(n: int, name: str) -> str:
-    return f"{n}/{Path(name).name}"
 
 
 def _beside(path: Path, ending: str) -> Path:
