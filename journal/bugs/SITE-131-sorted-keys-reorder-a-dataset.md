@@ -1,6 +1,6 @@
 # SITE-131. Versions with sorted keys gave a dataset in another order
 
-State: open.
+State: fixed, within a limit.
 
 **Found by** following up a lead of an independent check.
 
@@ -12,3 +12,9 @@ State: open.
 The two datasets have the very same JSON, so no rule can make both again. To sort every dataset would change the digests of release 0.2, and move rows under programs that rely on their own order.
 
 **Test.** `test_versions_that_have_been_through_json_give_the_rows_in_the_same_order` has both. It is expected to fail where `shards` is not passed again.
+
+## Since release 0.3
+
+The JSON cannot tell the order, but the reader can: it notes the order of its last 20 datasets. Keys in the order of text get the one order that it knows, and otherwise it raises. `digest=` picks the order that matches, or raises.
+Keys in the order of their numbers are in doubt too, since `json.dumps` sorts numbers as numbers. They raise only if the reader made those versions in another order alone, because that is also the default order.
+So a reader on another machine cannot know that such keys were once shuffled, unless it is given the digest. Each row still has its right labels. The test above now passes, with `test_a_reader_that_did_not_make_a_dataset_does_not_guess_its_order`.

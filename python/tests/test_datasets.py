@@ -11,7 +11,6 @@ from steps import drain, submit
 import logitx
 from lab.clinic import predictions
 from lab.cluster import Cluster, Link, wait_for
-from lab.known_bug import known_bug
 from logitx import _kept, _support
 
 
@@ -175,15 +174,12 @@ def test_a_loop_over_too_few_items_does_not_end_in_silence() -> None:
         [10, 2],
         list(range(12)),
         sorted(range(12), key=str),
-        pytest.param(
-            None, marks=known_bug("SITE-131: sorted keys look like an order of the caller's", symptom="another order")
-        ),
+        None,
     ],
 )
 def test_versions_that_have_been_through_json_give_the_rows_in_the_same_order(
     cluster: Cluster, tmp_path: Path, shards: list[int] | None
 ) -> None:
-    """Sorted keys lose the order, so it has to be given again."""
     file = cluster.enrol(cluster.exchange(shards=12), tmp_path / "clinic.json")
     upload(file, 1, list(range(12)))
     with logitx.Reader(file) as reader:
@@ -193,3 +189,24 @@ def test_versions_that_have_been_through_json_give_the_rows_in_the_same_order(
         assert reader.dataset(shards=shards, versions=dict(sorted(saved.items()))).digest == dataset.digest, (
             "another order"
         )
+
+
+@pytest.mark.parametrize("shards", [None, sorted(range(12), key=str)])
+def test_a_reader_that_did_not_make_a_dataset_does_not_guess_its_order(
+    cluster: Cluster, tmp_path: Path, shards: list[int] | None
+) -> None:
+    file = cluster.enrol(cluster.exchange(shards=12), tmp_path / "clinic.json")
+    upload(file, 1, list(range(12)))
+    with logitx.Reader(file) as reader, logitx.Reader(file, spool=tmp_path / "elsewhere") as other:
+        dataset = reader.dataset(shards=shards)
+        saved = dict(sorted(json.loads(json.dumps(dataset.versions)).items()))
+        with pytest.raises(logitx.BadInputError, match="may have been sorted"):
+            other.dataset(versions=saved)
+        with pytest.raises(logitx.BadInputError, match="do not give the dataset"):
+            other.dataset(versions=saved, digest="0" * 64)
+        assert other.dataset(versions=saved, digest=dataset.digest).digest == dataset.digest
+        shuffled = reader.dataset(shards=[5, 2, 7])
+        by_number = dict(sorted(shuffled.versions.items()))
+        with pytest.raises(logitx.BadInputError, match="may have been sorted"):
+            reader.dataset(versions=by_number)
+        assert reader.dataset(versions=by_number, digest=shuffled.digest).digest == shuffled.digest

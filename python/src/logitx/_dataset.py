@@ -142,3 +142,15 @@ class Dataset:
                 return dataset
         except (ValueError, TypeError, KeyError, EOFError, BadZipFile, zlib.error) as error:
             raise BadInputError(f"{os.fspath(file)} is damaged, or was not written by Dataset.save: {error}") from error
+
+
+def possible_orders(keys: list[int], made: list[list[int]]) -> list[list[int]]:
+    """The orders that a dataset's shards may have had, if its `versions` now has these keys.
+
+    Whatever saved them may have sorted them, as numbers or as text. `made` has the orders in which this reader has made
+    datasets of the same versions. Keys in the order of their numbers are taken for the default, unless it knows better.
+    """
+    by_number, by_text = sorted(keys), sorted(keys, key=str)
+    if keys == by_number:
+        return [keys] if keys in made else [keys, *made]
+    return (made or [keys, by_number]) if keys == by_text else [keys]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from ._migration.databases import move_kept
 from ._version import Encoded, classes_in
 
 DATASETS_KEPT = 5
+_ORDERS_KEPT = 20
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS labels (
@@ -30,6 +32,7 @@ CREATE TABLE IF NOT EXISTS labels (
 CREATE TABLE IF NOT EXISTS counts (
     shard INTEGER PRIMARY KEY, number INTEGER, checksum INTEGER, made_for BLOB, data BLOB
 );
+CREATE TABLE IF NOT EXISTS orders (versions INTEGER, checksum INTEGER, shards TEXT, UNIQUE (versions, checksum));
 """
 _CHECKED = "CAST(checksum AS INTEGER), CAST(made_for AS BLOB), CAST(data AS BLOB)"
 
@@ -54,6 +57,15 @@ class Kept:
         """Is `versions`, but as the dataset of just these had them. Offline it may have had them rounded."""
         return self.versions(numbers, asked) | self.versions(numbers, _own_key(numbers, asked))
 
+    def orders(self, numbers: Mapping[int, int]) -> list[list[int]]:
+        """Each order of the shards in which a recent dataset has had just these versions."""
+        query = "SELECT CAST(checksum AS INTEGER), CAST(shards AS BLOB) FROM orders WHERE versions = ?"
+        with self._database.read() as db:
+            rows = db.execute(query, (_own_key(numbers, 0),)).fetchall()
+        texts = ((noted, (shards or b"").decode(errors="replace")) for noted, shards in rows)
+        orders = (json.loads(text) for noted, text in texts if noted == checksum(text))
+        return [order for order in orders if set(order) == set(numbers)]
+
     def support(self, numbers: Mapping[int, int]) -> dict[int, bytes]:
         query = f"SELECT {_CHECKED}, 0 FROM counts WHERE shard = ? AND number = ?"
         return {shard: found.data for shard, found in self._find(query, numbers, _support.classes_in).items()}
@@ -77,6 +89,9 @@ class Kept:
                 [(serial, shard, number, keys[shard], serial) for shard, number in numbers.items()],
             )
             db.execute("DELETE FROM labels WHERE dataset <= ?", (serial - DATASETS_KEPT,))
+            order = json.dumps([*map(int, numbers)], separators=(",", ":"))
+            db.execute("INSERT OR IGNORE INTO orders VALUES (?, ?, ?)", (_own_key(numbers, 0), checksum(order), order))
+            db.execute("DELETE FROM orders WHERE rowid <= (SELECT max(rowid) FROM orders) - ?", (_ORDERS_KEPT,))
 
     def put_support(self, numbers: Mapping[int, int], support: Mapping[int, bytes]) -> None:
         made_for = self._now.encode()
