@@ -17,3 +17,8 @@ So a rule either counts both or refuses both. To refuse uploads that name nothin
 To do so only under the ban on fixed models would still refuse those clients' learning models. As a setting that is off by default, it would fix nothing.
 
 **Test.** `TestAnExchangeFromLevel0RefusesWhatWasMadeForSomethingElse` is expected to fail. It does not cover the erased upload that returns at level 0 (SITE-100).
+
+## The spool's part
+
+Where an exchange has no identity, the spool now stamps each new model with the cluster's authority. With another cluster's credentials its uploads get `wrong_exchange`, as they do after a restore with `--new-authority`. `test_predictions_do_not_go_to_a_new_cluster` shows it.
+Credentials that leave trust to the system name no authority. Only their token differs between clusters, and a replaced token must not cost the waiting uploads, so those models are not stamped.

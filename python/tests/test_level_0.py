@@ -52,7 +52,7 @@ def old(tmp_path: Path) -> Iterator[OldCluster]:
 
 @pytest.mark.parametrize("knew_the_pin", [False, True])
 @pytest.mark.parametrize("other_items", [False, True])
-def test_predictions_go_to_a_new_cluster_only_if_it_has_the_same_items(
+def test_predictions_do_not_go_to_a_new_cluster(
     old: Cluster, tmp_path: Path, other_items: bool, knew_the_pin: bool
 ) -> None:
     clinic = make_clinic(old, tmp_path)
@@ -63,8 +63,8 @@ def test_predictions_go_to_a_new_cluster_only_if_it_has_the_same_items(
         move(clinic, another, other_items=other_items)
         with logitx.Site(clinic.credentials) as site:
             reasons = [answer.reason for answer in drain(site) if isinstance(answer, logitx.Refusal)]
-            assert reasons == (["wrong_exchange"] * SHARDS if other_items else [])
-            assert len(site.receipts()) == (0 if other_items else SHARDS)
+            assert reasons == ["wrong_exchange"] * SHARDS
+            assert not site.receipts()
         clinic.once()
         assert clinic.logit(2) == (3.0 if other_items else -3.0)
 
