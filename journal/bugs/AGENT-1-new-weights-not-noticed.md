@@ -1,6 +1,6 @@
 # AGENT-1. New weights are not noticed, and the old model's predictions are uploaded as fresh
 
-State: partly fixed.
+State: fixed, within a limit.
 
 **Found by** an independent check of the site agent.
 
@@ -18,3 +18,7 @@ It gives no new date, since a function that depends on its batch could cause it 
 **Test.** Those of `python/tests/test_agent_probe.py`.
 
 **What stays open.** `test_such_weights_are_noticed_at_once_however_slow_the_function` is expected to fail. Only predicting every item in every turn would end that delay.
+
+## Since release 0.3
+
+To refuse a function that lists no weights would stop the guide's own smallest example. `test_a_slow_functions_new_weights_are_noticed_at_once_only_if_they_are_listed` asserts the limit, and that `files` ends it.

@@ -1,6 +1,6 @@
 # AGENT-77. A model that the agent refused was dated only once it was accepted
 
-State: partly fixed.
+State: fixed, within a limit.
 
 **Found by** an independent check of the fixes for sites.
 
@@ -16,3 +16,9 @@ That is not so of one that may be half copied, whose many states would push the 
 **What stays open.** A function is dated when it first runs. So is an ONNX model of several files that ONNX Runtime could not start. `test_a_function_grows_older_while_it_cannot_be_loaded` is expected to fail: a model of 12 generations passes for new, with a bound of 8.
 
 To date a function by its files was tried. It mended that test, and stopped the site of `test_a_function_is_no_older_than_weights_that_come_late`, whose new weights were called 12 generations old. The agent sees the same in both: files that do not change, and a function that fails and then works.
+
+## Since release 0.3
+
+Weights that do not load have one note of their date, which the model takes over when it loads with the same weights. A repair of the source keeps it, and new weights do not. There is only one such note, so a file that is being copied pushes no real date out, and that covers an ONNX model of several files too.
+A function needs `files` for this. With none, late weights and a late repair look alike, and it is dated when it first runs. If it has new weights beside the listed ones, `--new-model` renews it.
+The tests are `test_a_function_grows_older_while_it_cannot_be_loaded` and `test_an_onnx_model_grows_older_while_its_runtime_cannot_start_it`.

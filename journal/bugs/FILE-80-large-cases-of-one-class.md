@@ -1,6 +1,6 @@
 # FILE-80. Large cases of one rare class flattened every class
 
-State: partly fixed.
+State: a limit.
 
 **Found by** an independent check of the fixes for clinics' files.
 
@@ -24,3 +24,7 @@ Three further rules were tried on 30 simulated clinics, in each of which 6 cases
 | scaled down to the usual size | 0.34 | 0.61 | 0.15 |
 
 Each either flattens the other class or misses most of the finding. Scaling down finds 0.95 of it if the cases also differ in shape, but the site would then vote in a class of which it may have learnt nothing.
+
+## Since release 0.3
+
+Nothing is misread in silence, since each such case is named. `test_a_finding_that_is_a_very_large_signal_is_named_and_left_out` asserts the limit.

@@ -1,6 +1,6 @@
 # L-17. A site could not read both 12-bit and 14-bit images from files that declare 16
 
-State: partly fixed.
+State: a limit.
 
 **Found by** a reading of the known issues.
 
@@ -18,3 +18,7 @@ A setting for each folder was not built: a reference set mixes its scanners in o
 **Test.** `test_images_of_12_and_14_bits_in_files_of_16_can_be_read_at_one_site` and `test_a_site_may_state_the_depths_of_several_scanners`.
 
 **What stays open.** That image is read four times too bright. It has the very bytes of a sound one of 12 bits, so no rule can read both rightly. `test_a_dark_image_of_14_bits_is_not_read_as_one_of_12` is expected to fail.
+
+## Since release 0.3
+
+Only a site that states two depths meets it, and a refusal would have to refuse every image of the lower one. `test_a_dark_image_of_14_bits_has_the_bytes_of_one_of_12_and_is_read_as_that` asserts the limit.

@@ -1,6 +1,6 @@
 # L-46. Images of 15 bits in files that declare 16 were read as dark
 
-State: partly fixed.
+State: a limit.
 
 **Found by** a reading of the journal.
 
@@ -22,3 +22,7 @@ The list of forms is not pinned, so a site that fetched the index before it was 
 **What stays open.** An image of 15 bits beside ones of 16 is read at half its brightness. `test_15_bits_are_not_misread_beside_16` is expected to fail. The same bytes are a sound dark image, so only a refusal could mend it, and that stopped a sound clinic.
 
 The agent's log and `check` name the first such image and the cause, until `bits` is set. A message on every one would bury a sound site in them. `test_an_image_that_can_be_read_in_two_ways_is_named_until_the_site_says` shows it.
+
+## Since release 0.3
+
+The argument was checked again. A quarter of a sound clinic's images were such dark ones, so a refusal stops sites that release 0.3 serves rightly. `test_15_bits_beside_16_have_the_bytes_of_a_dark_image_and_are_read_as_one` asserts the limit.

@@ -16,7 +16,6 @@ from test_agent_items import STORED, shown, table
 from test_agent_misread import SIGNAL, write_record
 
 from lab import files
-from lab.known_bug import known_bug
 from logitx._agent import items, models, records, settings
 from logitx._agent.leads import differ
 from logitx._agent.problems import ProblemError, UnreadableError
@@ -255,17 +254,36 @@ def assert_is_right_or_refused(path: Path, grey: Any, **steps: Any) -> None:
         assert error < 0.003, f"it is off by {error:.2f}"
 
 
-@known_bug("L-46: beside images of 16 bits, one of 15 looks like a dark one", symptom="^it is off by 0.45")
-def test_15_bits_are_not_misread_beside_16(tmp_path: Path) -> None:
+def error_of(path: Path, grey: Any, **steps: Any) -> float:
+    return float(np.abs(items.load(path, Preprocess(**steps))[0] - grey).max())
+
+
+def test_15_bits_beside_16_have_the_bytes_of_a_dark_image_and_are_read_as_one(tmp_path: Path) -> None:
+    """The limit L-46."""
     saved(tmp_path / "16.png", GREY * 65535)
-    assert_is_right_or_refused(saved(tmp_path / "15.png", 0.9 * GREY * 32767), 0.9 * GREY)
+    path = saved(tmp_path / "15.png", 0.9 * GREY * 32767)
+    assert error_of(path, 0.9 * GREY * 32767 / 65535) < 0.003
+    assert error_of(path, 0.9 * GREY) <= 0.5
+    assert error_of(path, 0.9 * GREY, bits=15) < 0.003
 
 
-@known_bug("FILE-44: such a negative looks like a scan of paper", symptom="^it is off by 0.75")
 def test_a_negative_of_14_bits_with_a_black_marker_is_not_misread(tmp_path: Path) -> None:
     values = 65535 - (1 - GREY) * 16383
     values[0, :3] = 0
     assert_is_right_or_refused(saved(tmp_path / "a.png", values), GREY)
+    values[-3:, -3:] = 0
+    with pytest.raises(UnreadableError, match="bits = 14"):
+        items.load(saved(tmp_path / "a.png", values), Preprocess())
+    assert error_of(tmp_path / "a.png", values / 65535, bits=16) < 0.003
+
+
+def test_a_negative_of_14_bits_with_a_black_line_across_it_is_read_as_paper(tmp_path: Path) -> None:
+    """The limit FILE-44."""
+    values = 65535 - (1 - GREY) * 16383
+    values[0] = 0
+    assert error_of(path := saved(tmp_path / "a.png", values), values / 65535) < 0.003
+    assert np.abs(items.load(path, Preprocess())[0] - GREY)[1:].max() < 0.751
+    assert np.abs(items.load(path, Preprocess(bits=14))[0] - GREY)[1:].max() < 0.003
 
 
 def test_an_image_that_can_be_read_in_two_ways_is_named_until_the_site_says(
@@ -274,7 +292,7 @@ def test_an_image_that_can_be_read_in_two_ways_is_named_until_the_site_says(
     monkeypatch.setattr("logitx._agent.depth._first_in_doubt", {})
     monkeypatch.setattr("logitx._agent.depth.log", logging.getLogger(__name__))  # the agent's may not propagate
     marked = 65535 - (1 - GREY) * 16383
-    marked[:3, :3] = 0
+    marked[0] = 0
     sound = saved(tmp_path / "16.png", GREY * 65535)
     doubtful = [saved(tmp_path / "15.png", 0.9 * GREY * 32767), saved(tmp_path / "negative.png", marked)]
     items.load(sound, Preprocess())
@@ -289,9 +307,13 @@ def test_an_image_that_can_be_read_in_two_ways_is_named_until_the_site_says(
     assert np.abs(items.load(doubtful[1], Preprocess(bits=14))[0] - GREY)[3:].max() < 0.003
 
 
-@known_bug("L-17: a dark image of 14 bits has the values of a bright one of 12", symptom="^it is off by 0.60")
-def test_a_dark_image_of_14_bits_is_not_read_as_one_of_12(tmp_path: Path) -> None:
-    assert_is_right_or_refused(saved(tmp_path / "a.png", 0.2 * GREY * 16383), 0.2 * GREY, bits=(12, 14))
+def test_a_dark_image_of_14_bits_has_the_bytes_of_one_of_12_and_is_read_as_that(tmp_path: Path) -> None:
+    """The limit L-17. It takes a site that has stated both depths."""
+    path = saved(tmp_path / "a.png", 0.2 * GREY * 16383)
+    assert error_of(path, 0.2 * GREY * 16383 / 4095, bits=(12, 14)) < 0.003
+    for steps in (Preprocess(), Preprocess(bits=14)):
+        with pytest.raises(UnreadableError, match="its values reach only"):
+            items.load(path, steps)
 
 
 def test_a_colour_negative_of_12_bits_is_refused(tmp_path: Path) -> None:

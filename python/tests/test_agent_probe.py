@@ -13,9 +13,8 @@ import numpy as np
 import pytest
 from test_agent import SHARDS, Clinic, make_clinic
 
-from lab import agents
+from lab import agents, files
 from lab.cluster import Cluster
-from lab.known_bug import known_bug
 from logitx._agent import agent, settings
 from logitx._agent.probe import Probe, refuse_shuffled
 from logitx._agent.problems import ProblemError
@@ -49,6 +48,10 @@ def weigh(clinic: Clinic, bias: float) -> None:
     (clinic.folder / "checkpoints/best weights.bin").write_text(str(bias))
 
 
+def list_weights(clinic: Clinic) -> None:
+    clinic.edit("site.toml", "[model]", '[model]\nfiles = ["checkpoints/best weights.bin"]')
+
+
 def test_weights_under_any_name_are_noticed_by_a_running_agent_and_a_new_one(cluster: Cluster, tmp_path: Path) -> None:
     clinic = with_function(cluster, tmp_path, AT_IMPORT)
     with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as running:
@@ -75,18 +78,26 @@ def test_unnamed_weights_that_move_only_an_untried_item_are_noticed(cluster: Clu
     assert (logit := logit_after_a_turn()) == -3, f"the old weights' {logit} still counts"
 
 
-@known_bug("AGENT-1: a turn may have no time to meet the item that has moved", symptom="^the old weights still count")
-def test_such_weights_are_noticed_at_once_however_slow_the_function(
-    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_slow_functions_new_weights_are_noticed_at_once_only_if_they_are_listed(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_listed: bool
 ) -> None:
+    """The limit AGENT-1: weights that nothing names show only on the items that a turn has time for."""
     clinic = with_function(cluster, tmp_path, AT_IMPORT.replace("BIAS] for _", "BIAS * (p.stem == '071')] for p"))
+    if is_listed:
+        list_weights(clinic)
+
+    def has_new_weights() -> bool:
+        assert agent.run_once(settings.load(tmp_path / "site.toml"))
+        return bool(np.concatenate([clinic.version(shard).probabilities[:, 0] for shard in range(SHARDS)])[71] < 0.5)
+
     clinic.once()
     weigh(clinic, -3)
-    monkeypatch.setattr("logitx._agent.recheck._TURNS_SHARE_S", -1)  # the first batch takes all the time
-    monkeypatch.setattr("logitx._agent.recheck.random", SimpleNamespace(sample=lambda some, _: sorted(some, key=str)))
-    assert agent.run_once(settings.load(tmp_path / "site.toml"))
-    p = np.concatenate([clinic.version(shard).probabilities[:, 0] for shard in range(SHARDS)])[71]
-    assert p < 0.5, "the old weights still count"
+    with monkeypatch.context() as slow:
+        slow.setattr("logitx._agent.recheck._TURNS_SHARE_S", -1)  # the first batch takes all the time
+        slow.setattr("logitx._agent.recheck.random", SimpleNamespace(sample=lambda some, _: sorted(some, key=str)))
+        assert has_new_weights() == is_listed
+    assert has_new_weights()
 
 
 def test_unnamed_weights_that_change_during_a_pass_are_not_mixed(cluster: Cluster, tmp_path: Path) -> None:
@@ -273,17 +284,39 @@ def test_a_function_need_not_take_a_batch_of_one(cluster: Cluster, tmp_path: Pat
     ).once()
 
 
-@known_bug("AGENT-77: a function is known only by what it gives", symptom="it passes for fresh")
-def test_a_function_grows_older_while_it_cannot_be_loaded(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("repair", ["the licence", "the source", "new weights"])
+def test_a_function_grows_older_while_it_cannot_be_loaded(cluster: Cluster, tmp_path: Path, repair: str) -> None:
     clinic = with_function(cluster, tmp_path, f"open('licence').close(){AT_IMPORT}", *AGEING)
+    list_weights(clinic)
     assert "Cannot load the function" in clinic.once(ok=False)
     clinic.pass_generations(12)
-    (tmp_path / "licence").touch()
-    assert not agent.run_once(settings.load(tmp_path / "site.toml")), "it passes for fresh"
+    if repair == "the source":
+        (tmp_path / "triage.py").write_text(AT_IMPORT)
+    else:
+        (tmp_path / "licence").touch()
+    if repair == "new weights":
+        weigh(clinic, 3)
+    else:
+        assert "is stale" in clinic.once(ok=False)
+    agents.command(tmp_path, "run", "--once", *["--new-model"] * (repair != "new weights"))
+
+
+def test_an_onnx_model_grows_older_while_its_runtime_cannot_start_it(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clinic = make_clinic(cluster, tmp_path, *AGEING)
+    files.write_network(tmp_path / "m.onnx", (1, 1, 2), ("Flatten", [], {}))
+    (tmp_path / "m.onnx.data").touch()
+    clinic.edit("site.toml", 'python = "triage.py:predict"', 'onnx = "m.onnx"\ngives = "logits"')
+    with monkeypatch.context() as broken:
+        broken.setattr("onnxruntime.InferenceSession", None)
+        assert not agent.run_once(settings.load(tmp_path / "site.toml"))
+    clinic.pass_generations(12)
+    assert "is stale" in clinic.once(ok=False)
 
 
 def test_a_function_is_no_older_than_weights_that_come_late(cluster: Cluster, tmp_path: Path) -> None:
-    """The agent sees just what it does in the test above."""
+    """With no weights listed, this looks like a late repair. So such a function is dated when it first runs."""
     clinic = with_function(cluster, tmp_path, AT_IMPORT, *AGEING)
     (tmp_path / "checkpoints/best weights.bin").unlink()
     assert "Cannot load the function" in clinic.once(ok=False)

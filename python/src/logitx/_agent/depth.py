@@ -35,11 +35,12 @@ DARK_OR_OF_15 = (
     "from a scanner of 15 bits, that is wrong: save such images with 16. Otherwise write bits = 16 under [preprocess]"
 )
 _PAPER_OR_NEGATIVE = (
-    "lies in the top quarter of its 16 bits, but for a few dark pixels. It is read as it is, like a scan of paper. If "
+    "lies in the top quarter of its 16 bits, but for a dark line. It is read as it is, like a scan of paper. If "
     "it is the negative of an image of 14 bits, that is wrong: write bits = 14 under [preprocess]. Otherwise bits = 16"
 )
 _first_in_doubt: dict[str, Path] = {}
 _ROWS_AT_ONCE = 128
+_STRIPS = 8
 
 Reading = Callable[[Any], Any]
 """It turns stored values, as doubles, into 0..1, each by itself."""
@@ -171,6 +172,11 @@ def of_16_bits(path: Path, values: Any, preprocess: Preprocess) -> Reading:
             f"negative of an image of fewer bits, {_SAY_BITS}. If it is meant to be so light, write bits = 16"
         )
     if 0 < darkest < SLIVER * 2**16:
+        if not _crosses(negative >= SLIVER * 2**16):
+            raise SliverError(
+                "its values lie in the top quarter of its 16 bits, but for a dark marker. If it is the negative of an "
+                "image of 14 bits, write bits = 14 under [preprocess]. If it is meant to be so light, write bits = 16"
+            )
         tell(path, _PAPER_OR_NEGATIVE)
     grey = reading(values)
     if not is_flat(grey, 1 / 2) or len(np.unique(values)) < _GREYS_OF_A_SUBJECT:
@@ -182,6 +188,12 @@ def of_16_bits(path: Path, values: Any, preprocess: Preprocess) -> Reading:
             "bits, and bits = 16 as it is"
         )
     return reading
+
+
+def _crosses(is_dark: Any) -> bool:
+    """A trace on paper runs across most of the image, and a marker keeps to a corner or two."""
+    lines = (np.flatnonzero(is_dark.any(axis=axis)) * _STRIPS // is_dark.shape[1 - axis] for axis in (0, 1))
+    return any(len(np.unique(strips)) > _STRIPS / 2 for strips in lines)
 
 
 def check_colours(upper_bytes: Any, preprocess: Preprocess) -> None:
