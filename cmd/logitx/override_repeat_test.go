@@ -99,9 +99,9 @@ func TestAPromptRepeatFinishesAnOverride(t *testing.T) {
 		return isBegun()
 	})
 	await(t, "the repeat", func() bool {
-		_, stderr, err := d.try("node override node1 --confirm")
-		if strings.Contains(stderr, "Set the clock") {
-			t.Fatal(stderr)
+		stdout, stderr, err := d.try("node override node1 --confirm")
+		if strings.Contains(stdout+stderr, "does not come after history") {
+			t.Fatal(stdout + stderr)
 		}
 		return err == nil
 	})

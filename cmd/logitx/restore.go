@@ -2,12 +2,10 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
@@ -22,24 +20,25 @@ It is for when a majority of the disks are gone. One lost disk needs only "logit
 First stop whatever is left of the old cluster: it would go on giving receipts of its own.
 
 The new cluster begins a new history. Receipts issued after the backup are gone, and sites are told so; no version
-number or receipt id is ever used twice. Clocks number the history, so this machine's and the nodes' must be right.
-The number is noted in the authority's file, and a later restore refuses a clock that is behind it.
+number or receipt id is ever used twice. The history is numbered by the clock, and above every one that the backup, the
+list or the authority's file knows of. The number is noted in that file, so give a later restore the same one.
 
 It starts closed to sites and readers, who keep their work and wait. Repeat what was undone, and then run "logitx open".
 
 The cluster starts at this release's level of the rules, whatever the backup's. To go back to an earlier release,
 run that release's "logitx restore".
 
-HOST and DIR are as for "logitx init". With the old hosts and the old authority, sites keep their credentials.`,
+HOST and DIR are as for "logitx init". With the old hosts and the old authority, sites keep their credentials.
+To rehearse, pass --new-authority: no site trusts such a cluster. With the real authority, sites take a rehearsal for real.`,
 		Example: "  logitx restore --backup monday.backup --authority setup/authority.json --dir setup2 lx1.example.org lx2.example.org lx3.example.org",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	file := requiredFlag(cmd, "backup", "the `FILE` from \"logitx backup\", or - for standard input")
 	console.AllowStream(cmd, "backup")
 	authority := cmd.Flags().String("authority", "", "the old cluster's authority.json `FILE`")
-	// This allows a restore without authority.json. That gain was not measured. It is off because every site then needs new
-	// credentials. Turn it on only if that file is lost or was stolen. See journal/backups-and-exports.md.
-	newAuthority := cmd.Flags().Bool("new-authority", false, "that file is lost: make another, which no site trusts yet")
+	// This allows a restore without authority.json, and one that no site can reach. That gain was not measured. It is off because every
+	// site then needs new credentials. Turn it on to rehearse, or if that file is lost or was stolen. See journal/backups-and-exports.md.
+	newAuthority := cmd.Flags().Bool("new-authority", false, "to rehearse, or if that file is lost: make another, which no site trusts")
 	identity, loadRevocations := identityFlag(cmd), revocationsFlag(cmd)
 	setUp := setUpFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, hosts []string) error {
@@ -61,14 +60,17 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 			return err
 		}
 		warnOfOldList(cmd, later)
-		restore, err := backup.Declare(s)
+		highest, err := highestIncarnation(s, later, *authority)
 		if err != nil {
 			return err
 		}
-		if later != nil && restore.Incarnation <= later.Incarnation {
-			return fmt.Errorf("this machine's clock says %s, which does not come after the list's history %d, so version numbers would fall\n"+
-				"Next: set the clock. If it was the earlier clock that was ahead, wait until this one has passed it", restore.Time.Format(time.RFC3339), later.Incarnation)
+		// The number is that of the next second, and is used only then, so that the next restore gets another.
+		d := declare(s, highest, time.Now().UTC().Truncate(time.Second).Add(time.Second))
+		time.Sleep(time.Until(d.Time))
+		if d.warning != "" {
+			cmd.PrintErrln(d.warning)
 		}
+		restore := d.Restore
 		restore.Revocations = config.RevocationsDigest(later)
 		create, revocations := "logitx create --backup FILE", "revocations too: repeat those"
 		if *identity != "" {
@@ -79,8 +81,8 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 			revocations = "except for the revocations, withdrawals and settings up to " + later.Time.Format(time.RFC3339)
 		}
 		if !*newAuthority {
-			if err := noteRestore(cmd, *authority, restore); err != nil {
-				return err
+			if err := config.NoteIncarnation(*authority, d.toNote); err != nil {
+				cmd.PrintErrf("logitx: cannot note the new history in %s: %v\nNext: for any later restore, use the authority.json that this one writes\n", *authority, err)
 			}
 		}
 		err = setUp(hosts, create, func(dir string, nodes []config.Address, edits ...func(*config.Node)) (wire.Credentials, error) {
@@ -95,7 +97,7 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 			if err != nil {
 				return admin, err
 			}
-			return admin, config.NoteIncarnation(config.AuthorityFile(dir), restore.Incarnation)
+			return admin, config.NoteIncarnation(config.AuthorityFile(dir), d.toNote)
 		})
 		if err == nil {
 			cmd.Printf("The new history will be numbered above %d. All that happened after %s is undone, %s.\n",
@@ -106,22 +108,4 @@ HOST and DIR are as for "logitx init". With the old hosts and the old authority,
 		return err
 	}
 	return cmd
-}
-
-// noteRestore refuses a clock that is behind an earlier restore or override, and leaves a note for the next restore.
-func noteRestore(cmd *cobra.Command, authorityFile string, restore config.Restore) error {
-	last, err := config.LastIncarnation(authorityFile)
-	if err != nil {
-		return err
-	}
-	if restore.Incarnation <= last {
-		return fmt.Errorf("this machine's clock says %s, but %s notes that history %d began %s later, so version numbers would fall\n"+
-			"Next: set the clock. If it was the earlier clock that was ahead, wait until this one has passed it. "+
-			"To go on regardless, delete last_history from that file",
-			restore.Time.Format(time.RFC3339), authorityFile, last, time.Duration(last-restore.Incarnation)*time.Second)
-	}
-	if err := config.NoteIncarnation(authorityFile, restore.Incarnation); err != nil {
-		cmd.PrintErrf("logitx: cannot note the new history in %s: %v\nNext: for any later restore, use the authority.json that this one writes\n", authorityFile, err)
-	}
-	return nil
 }

@@ -26,7 +26,7 @@ func checkRehearsal(ctx context.Context, authorityFile string, hosts []string) e
 		isMember := slices.ContainsFunc(old.Nodes, func(n wire.NodeStatus) bool { return isThere(n.Peer) })
 		if !isMember && slices.ContainsFunc(old.FormerPeers, isThere) {
 			return fmt.Errorf("the old cluster is still running, and once had a node at %s, so sites that have been away would send their uploads to the new one\n"+
-				"Next: to rehearse, use hosts that the cluster has never had. To restore it, first stop its nodes", host)
+				"Next: to rehearse, pass --new-authority in place of --authority. To restore it, first stop its nodes", host)
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -82,9 +81,9 @@ func checkRevocations(list *wire.Revocations, s backup.Summary, authorityFile st
 			return err
 		}
 	}
-	if !list.Follows(wire.AuditPoint{Incarnation: s.Incarnation}) || list.Incarnation == s.Incarnation && list.Time.Before(s.Time) {
-		return fmt.Errorf("the revocations of %s are older than the backup of %s, or of a history that does not follow from it\n"+
-			"Next: give another list, or leave out --revocations", list.Time.Format(time.RFC3339), s.Time.Format(time.RFC3339))
+	if !list.Follows(wire.AuditPoint{Incarnation: s.Incarnation, AuditEntries: s.AuditEntries}) {
+		return fmt.Errorf("the revocations end at line %d of the audit log in history %d, so they are older than the backup, or of a history that does not follow from it\n"+
+			"Next: give another list, or leave out --revocations", list.AuditEntries, list.Incarnation)
 	}
 	return nil
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
@@ -289,19 +288,42 @@ func TestEncryptionFailsSafely(t *testing.T) {
 }
 
 func TestARestoreTakesANewerListThatASlowClockHasDated(t *testing.T) {
-	if knownbug.Expect(t, "OPS-71", "the newer list passes for older") {
-		return
-	}
 	d := newDesk(t)
 	d.dev("--nodes 1")
+	d.run("revocations --out older.json --timeout 2m")
 	d.run("backup monday --timeout 2m")
 	d.run(smallExchange + " --timeout 2m")
 	d.run("revocations --out list.json --timeout 2m")
 	list := must(config.LoadRevocations(d.file("list.json")))
 	list.Time = list.Time.Add(-time.Hour)
 	ensure(config.WriteJSON(d.file("list.json"), list))
-	_, stderr, _ := d.try("restore --backup monday --revocations list.json --authority authority.json --dir restored " + unusedHost())
-	if strings.Contains(stderr, "older than the backup") {
-		t.Error("the newer list passes for older")
-	}
+	d.run("restore --backup monday --revocations list.json --authority authority.json --dir restored " + unusedHost())
+
+	older := must(config.LoadRevocations(d.file("older.json")))
+	older.Time = older.Time.Add(time.Hour)
+	ensure(config.WriteJSON(d.file("older.json"), older))
+	d.fails("restore --backup monday --revocations older.json --authority authority.json --dir other "+unusedHost(), "older than the backup")
+}
+
+func TestThePlanOfAnOverrideNamesWhatItWillNotApplyOfItsList(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	d.run("revocations --out list.json --timeout 2m")
+	d.run("site rotate clinic-7 --exchange xray --out site.json --timeout 2m")
+	await(t, "node1 to have the rotation", func() bool { return d.passesBarrier("admin.json", 1) })
+	list := must(config.LoadRevocations(d.file("list.json")))
+	list.Exchanges[0].Members[0].Revoked = true
+	ensure(config.WriteJSON(d.file("list.json"), list))
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	var plan string
+	await(t, "the override", func() bool {
+		var err error
+		plan, _, err = d.try("node override node1 --confirm --revocations list.json")
+		return err == nil
+	})
+	d.contains("the plan", plan, "not applied: site clinic-7 of xray is revoked. Repeat")
+	d.run("site revoke clinic-7 --exchange xray --timeout 2m")
+	d.run("open")
+	d.wantRefusals("once it is open", map[string]wire.Reason{"site.json": wire.BadToken})
 }

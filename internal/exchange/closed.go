@@ -85,7 +85,22 @@ func (s *State) open() string {
 		return ""
 	}
 	s.Closed = Closure{}
+	for _, e := range s.Existing() {
+		e.extendMutes()
+	}
 	return Opened
+}
+
+// extendMutes has each mute that the operator has not ended by the opening cover the undone uploads, since it held to the last.
+// They then abstain when they return, even if the mute has ended by then.
+func (e *Exchange) extendMutes() {
+	for id := range uint32(len(e.Sites)) {
+		for _, m := range e.testedSite(id).Mutes {
+			if m.ByOperator {
+				e.changeMute(id, &wire.MuteChange{Class: e.Classes[m.Class], ReachesUndone: true})
+			}
+		}
+	}
 }
 
 // followRestore is part of each step of the clock. It leaves the progress for the caller to save.

@@ -1,6 +1,7 @@
 package exchange_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -148,4 +149,84 @@ func TestAListIsNotTakenToHaveTheLastGeneration(t *testing.T) {
 	c.allCall(lost)
 	c.send("site-0", 0, 1, 1, wire.Stale)
 	c.send("site-0", 0, 2, 9, "")
+}
+
+func TestAnUploadThatWasMutedAfterTheListStaysSoWhenTheMuteEnds(t *testing.T) {
+	lost := newCluster(t, wire.Level3)
+	lost.amend("site-0", mutingB(false))
+	backup, list := lost.backup(), lost.list()
+	lost.send("site-0", 0, 1, 1, "")
+	undone := exchange.Upload{Revision: 1, Replaces: 1}
+	lost.eachRecovery(backup, list, func(c *cluster) {
+		c.open().amend("site-0", mutingB(true))
+		c.allCall(lost)
+		if c.reload(); c.countsInB(undone) {
+			t.Error("the muted upload counts")
+		}
+	})
+	lost.eachRecovery(backup, list, func(c *cluster) {
+		c.amend("site-0", mutingB(true))
+		if c.open().allCall(lost); !c.countsInB(undone) {
+			t.Error("the end of the mute has been repeated, and an upload from after it abstains")
+		}
+	})
+}
+
+func TestAnUnscoredSiteGetsNoWeightAfterARestoreHasUndoneTheFirstSet(t *testing.T) {
+	lost, withoutSet := newCluster(t, wire.Level3), creating("y")
+	withoutSet.Create.ValidationLabels = nil
+	lost.must("y", withoutSet, enrolling(wire.RoleSite, "unscored", "unscored"))
+	backup, list := lost.backup(), lost.list()
+	lost.must("y", givingSpring())
+	lost.eachRecovery(backup, list, func(c *cluster) {
+		c.send("unscored", 0, 1, 1, wire.Unavailable)
+		c.must("y", givingSpring())
+		c.open().call("unscored", wire.Seen{})
+		c.send("unscored", 0, 1, 1, "")
+		if weight := c.state.Exchanges[1].Weigh(0, 1).Quality[0]; weight != 0 {
+			t.Errorf("the unscored site has the weight %d", weight)
+		}
+	})
+}
+
+func TestASetThatHadBeenReplacedScoresNoNewModel(t *testing.T) {
+	lost := newCluster(t, wire.Level3)
+	backup := lost.backup()
+	lost.must("x", givingSpring())
+	lost.eachRecovery(backup, lost.list(), func(c *cluster) {
+		site, _ := c.state.Principal(wire.HashToken("site-0"))
+		if _, refusal := c.state.WouldScore(&exchange.ScoreRequest{By: site, ValidationSerial: 1, Revision: 1, Generation: 1}); reasonOf(refusal) != wire.Unavailable {
+			t.Errorf("before the replacement has been repeated, a score gets %v", refusal)
+		}
+		c.must("x", givingSpring())
+		if got := reasonOf(c.open().x().CheckValidationSet(wire.InitialValidationSet)); got != wire.WrongValidationSet {
+			t.Errorf("afterwards, predictions for the replaced set get %q", got)
+		}
+	})
+}
+
+func TestWhatAnOverrideLeavesOutOfItsListIsNamed(t *testing.T) {
+	for _, level := range []wire.Level{wire.Level1, wire.Level2} {
+		c := newCluster(t, level)
+		c.must("", exchange.AdminOp{AddUser: &wire.NewUser{Name: "deputy", Role: wire.RoleAdmin, TokenHash: wire.HashToken("deputy")}})
+		c.amend("site-2", revocation)
+		list := c.list()
+		list.Exchanges[0].Members[0].Withdrawn, list.Exchanges[0].Members[1].Revoked, list.Users[0].Revoked = true, true, true
+		c.amend("site-1", wire.Amendment{TokenHash: wire.HashToken("rotated")})
+		want := []string{"user deputy is revoked", "site site-0 of x is withdrawn", "site site-1 of x is revoked"}
+		if got := c.state.NotInForce(list); !slices.Equal(got, want) {
+			t.Errorf("at level %d, the plan would name %q", level, got)
+		}
+
+		genesis := &exchange.Genesis{AdminTokenHash: c.state.Admin.TokenHash, Incarnation: 9, Level: wire.Level3}
+		genesis.Apply(list)
+		c.apply(exchange.Command{Genesis: genesis})
+		c.send("site-0", 0, 1, 1, wire.Unavailable)
+		c.send("rotated", 0, 1, 1, wire.Unavailable)
+		c.amend("site-0", withdrawal)
+		c.amend("site-1", revocation)
+		if left := c.open().state.NotInForce(list); len(left) > 0 {
+			t.Errorf("at level %d, these do not hold though they were repeated: %q", level, left)
+		}
+	}
 }

@@ -19,10 +19,24 @@ type Doubtful struct {
 type Numbering struct {
 	Revision uint64
 	AtMs     int64
+	// SiteMs is the same time by the site's own clock. It is 0 below level 3.
+	SiteMs int64 `json:",omitempty"`
 }
 
+// cameBefore wants two witnesses, since either clock may be wrong: the site's own times, and those that the nodes have
+// corrected. Where they differ, the model is in doubt. That costs a refusal with a remedy, and never replaces later work.
 func (n Numbering) cameBefore(made wire.Made) bool {
-	return made.Knew >= n.Revision || made.AtMs > n.AtMs
+	siteAgrees := made.SiteMs == 0 || made.SiteMs > n.SiteMs
+	return made.Knew >= n.Revision || made.AtMs > n.AtMs && siteAgrees
+}
+
+// followedBy takes in one more model. Each earlier time is cut down to its clock's present, which forgets one that was ahead.
+func (n Numbering) followedBy(revision uint64, asked wire.Models, model int) Numbering {
+	next := Numbering{Revision: revision, AtMs: max(min(n.AtMs, asked.AskedAtMs), latestMs(asked, model))}
+	if len(asked.Made) > 0 {
+		next.SiteMs = max(min(n.SiteMs, asked.SiteClockMs), asked.Made[model].SiteMs)
+	}
+	return next
 }
 
 func latestMs(asked wire.Models, model int) int64 {

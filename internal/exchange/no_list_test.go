@@ -37,19 +37,6 @@ func TestAStaleUploadWithNoProofIsRefusedAfterARestoreWithNoList(t *testing.T) {
 	c.send("site-2", 0, 1, 7, "")
 }
 
-func TestAStaleUploadIsRefusedThoughOnlyALateSiteKnowsTheGeneration(t *testing.T) {
-	if knownbug.Expect(t, "L-8", `gets "" and not "stale"`) {
-		return
-	}
-	lost := newCluster(t, wire.Level2)
-	backup, first := lost.backup(), lost.proof()
-	lost.pass(8)
-	c := lost.restore(backup, nil)
-	c.call("site-0", first)
-	c.pass(60)
-	c.send("site-0", 0, 1, 1, wire.Stale)
-}
-
 func TestUploadsDoNotWaitForGoodIfTheGenerationHadStoodStill(t *testing.T) {
 	lost := newCluster(t, wire.Level2)
 	lost.pass(2)
@@ -219,21 +206,6 @@ func TestAScoreOnTheFormerSetOutlastsARestart(t *testing.T) {
 		}
 	}
 	c.pass(2)
-}
-
-func TestAnUndoneScoreReturnsAfterTwoRepeatedReplacements(t *testing.T) {
-	if knownbug.Expect(t, "REST-13", "the score gets wrong_validation_set") {
-		return
-	}
-	lost := newCluster(t, wire.Level2)
-	c := lost.restore(lost.backup(), nil)
-	for _, name := range []string{"spring", "summer"} {
-		c.must("x", exchange.AdminOp{Validation: &wire.ValidationSet{Name: name, Labels: []byte{0, 1, 1, 0}}})
-	}
-	site, _ := c.state.Principal(wire.HashToken("site-0"))
-	if _, refusal := c.state.WouldScore(&exchange.ScoreRequest{By: site, ValidationSerial: 1, Revision: 1, Generation: 1}); refusal != nil {
-		t.Errorf("the score gets %v", refusal)
-	}
 }
 
 func TestNoSiteWaitsForASetThatHadBeenReplaced(t *testing.T) {

@@ -18,7 +18,8 @@ import (
 //
 // So every generation is given out with a proof, under a key that a backup has too. One caller that shows a proof takes
 // the exchange straight back to that generation. Whoever has a backup can forge one, so it goes no further than the lost time allows.
-// The period may have been shortened in that time too. So from level 2 a site's proof beyond that is a claim, and the site waits for others.
+// The period may have been shortened in that time, and the clocks that measure it may be wrong. So from level 2 a site's proof
+// beyond that is a claim, and the site waits for others.
 // They seldom saw the same last generation, so it is enough that they back the proof halfway.
 //
 // A client that keeps no proofs can only claim a generation. Claims move the exchange if enough sites make them, and no
@@ -118,10 +119,13 @@ func (e *Exchange) mostReached() uint32 { return e.mostReachedAt(ms(e.shortestPe
 // quickestGenerationMs is less than a step of the ledger's clock, which can end only one generation whatever the period.
 const quickestGenerationMs = 100
 
-// needsBacking is true of a proof that only a shorter period than any that the exchange knows of can explain.
+// needsBacking is true of a proof for which the lost time has no room. An undone period may have been shorter, or a wrong
+// clock may have dated the backup. Level 2 allows only for the first.
 func (e *Exchange) needsBacking(seen wire.Seen) bool {
-	return e.state.Level >= wire.Level2 && seen.Generation > max(e.Generation, e.mostReached()) &&
-		seen.Generation <= e.mostReachedAt(quickestGenerationMs) && e.Proves(seen)
+	if e.state.Level < wire.Level2 || seen.Generation <= max(e.Generation, e.mostReached()) {
+		return false
+	}
+	return (e.state.Level >= wire.Level3 || seen.Generation <= e.mostReachedAt(quickestGenerationMs)) && e.Proves(seen)
 }
 
 // isBackedHalfway is true if enough sites have shown that there was a shorter period, and half of the way to a generation.
@@ -185,7 +189,7 @@ func (e *Exchange) Proves(seen wire.Seen) bool {
 func (e *Exchange) HasLostItsKey() bool { return e.Identity != 0 && e.Identity != e.markOfKey() }
 
 // RecallFor gives the command to propose for what a caller has seen, or nil if that would change nothing.
-// A proof that is beyond what the lost time allows is cut down to that at any level, unless others may back it.
+// Below level 3, a proof that is beyond what the lost time allows is cut down to that, unless others may back it.
 func (s *State) RecallFor(by Principal, seen wire.Seen, clock func() time.Time) *RecallGeneration {
 	e := s.recallingExchange(by)
 	if e == nil || seen.Generation <= e.Generation {

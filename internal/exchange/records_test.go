@@ -19,7 +19,7 @@ var leftOut = map[string][]string{
 	},
 	"it belongs to one incarnation": {
 		"Meta.ClockMs", "Meta.IncarnationRaisedBy", "Meta.IncarnationIsProvisional", "Meta.BackedUpUnixMs", "Meta.Losses",
-		"Meta.Closed", "Meta.PendingList", "Meta.PendingAccess", "Meta.PendingChanges",
+		"Meta.Closed", "Meta.BackupNotedMs", "Meta.PendingList", "Meta.PendingAccess", "Meta.PendingChanges",
 		"Progress.StartedMs", "Progress.CrowdedIn", "Progress.CrowdedFor", "Progress.GivenBack", "Profile.ScoresTakenBack",
 		"Progress.Unsettled", "Profile.Heard",
 	},

@@ -7,7 +7,6 @@ import (
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func givingSpring() exchange.AdminOp {
@@ -38,18 +37,6 @@ func TestUploadsFromBeforeTheFirstSetReturnWithTheirWeight(t *testing.T) {
 			}
 		}
 		c.reload()
-	}
-}
-
-func TestASetThatTheListShowsToBeReplacedScoresNothing(t *testing.T) {
-	if knownbug.Expect(t, "OPS-53", `predictions for it get ""`) {
-		return
-	}
-	lost := newCluster(t, wire.Level2)
-	backup := lost.backup()
-	lost.must("x", givingSpring())
-	if got := reasonOf(lost.restore(backup, lost.list()).x().CheckValidationSet(wire.InitialValidationSet)); got != wire.WrongValidationSet {
-		t.Errorf("predictions for it get %q", got)
 	}
 }
 

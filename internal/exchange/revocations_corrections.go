@@ -51,7 +51,7 @@ func (s *State) CarryCorrections(older *wire.Revocations) (own *wire.Revocations
 		isRevoked := func(listed wire.UserAccess) bool { return listed.Revoked && listed.TokenHash == u.TokenHash }
 		if !u.Revoked && slices.ContainsFunc(older.Users, isRevoked) {
 			own.Users[i].Revoked = true
-			words = append(words, fmt.Sprintf("user %s is revoked", u.Name))
+			words = append(words, userIsRevoked(u.Name))
 		}
 	}
 	for _, x := range own.Exchanges {
@@ -67,6 +67,44 @@ func (s *State) CarryCorrections(older *wire.Revocations) (own *wire.Revocations
 	return own, words, nil
 }
 
+// NotInForce has words, as CarryCorrections has, for each revocation and withdrawal of a list that this state lacks.
+func (s *State) NotInForce(list *wire.Revocations) (words []string) {
+	for _, u := range s.userAccess() {
+		if !u.Revoked && slices.ContainsFunc(list.Users, func(listed wire.UserAccess) bool { return listed.Revoked && listed.Name == u.Name }) {
+			words = append(words, userIsRevoked(u.Name))
+		}
+	}
+	for _, x := range list.Exchanges {
+		e, unknown := s.Exchange(x.Name)
+		if unknown != nil {
+			continue
+		}
+		for _, listed := range x.Members {
+			if listed.Role != wire.RoleSite && listed.Role != wire.RoleReader { // nothing has checked this list
+				continue
+			}
+			p, enrolled := e.member(listed.Role, listed.Name)
+			if !enrolled {
+				continue
+			}
+			own := e.accessOf(p)
+			if listed.Revoked && !own.Revoked {
+				words = append(words, e.memberIs(listed, "revoked"))
+			}
+			if listed.Withdrawn && !own.Withdrawn && p.Role == wire.RoleSite {
+				words = append(words, e.memberIs(listed, "withdrawn"))
+			}
+		}
+	}
+	return words
+}
+
+func userIsRevoked(name string) string { return fmt.Sprintf("user %s is revoked", name) }
+
+func (e *Exchange) memberIs(m wire.Member, what string) string {
+	return fmt.Sprintf("%s %s of %s is %s", m.Role, m.Name, e.Name, what)
+}
+
 // correct changes own, which has the members in the order of addTo.
 func (e *Exchange) correct(own, older []wire.Member) (words []string) {
 	for _, listed := range older {
@@ -80,11 +118,11 @@ func (e *Exchange) correct(own, older []wire.Member) (words []string) {
 		}
 		if a.Revoke && !own[at].Revoked {
 			own[at].Revoked = true
-			words = append(words, fmt.Sprintf("%s %s of %s is revoked", listed.Role, listed.Name, e.Name))
+			words = append(words, e.memberIs(listed, "revoked"))
 		}
 		if a.Withdraw != nil && p.Role == wire.RoleSite && !own[at].Withdrawn {
 			own[at].Withdrawn = true
-			words = append(words, fmt.Sprintf("site %s of %s is withdrawn", listed.Name, e.Name))
+			words = append(words, e.memberIs(listed, "withdrawn"))
 		}
 	}
 	return words

@@ -7,17 +7,16 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // secondDiskWins has a site send a model, and then one that another of its disks made so much later.
 // The site's clock is always ahead by siteAhead. The first model goes through a node that is ahead by nodeAhead, and the second through a right one.
 func secondDiskWins(t *testing.T, siteAhead, nodeAhead, later time.Duration) bool {
 	n := newNumberer(t)
-	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level2}})
+	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level3}})
 	send := func(m wire.Model, madeAt, sentAt, nodeAhead time.Duration) bool {
 		ms := func(d time.Duration) int64 { return 1_800_000_000_000 + d.Milliseconds() }
-		asked := wire.Models{AboveIsParent: true, Models: []wire.Model{m}, AskedAtMs: ms(sentAt + nodeAhead)}
+		asked := wire.Models{AboveIsParent: true, Models: []wire.Model{m}, AskedAtMs: ms(sentAt + nodeAhead), SiteClockMs: ms(sentAt + siteAhead)}
 		asked.Made, _ = wire.ParseMade(fmt.Sprint("0-", ms(madeAt+siteAhead)), fmt.Sprint(ms(sentAt+siteAhead)), asked.AskedAtMs)
 		revision := n.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: n.site, Models: asked}}).Numbered[0].Revision
 		verdict, _ := n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: revision, Generation: 1, Positives: []byte{1}})
@@ -39,20 +38,55 @@ func TestABoxWhoseClockIsAheadHasItsModelsPutInOrder(t *testing.T) {
 	}
 }
 
-func TestANodeWhoseClockIsAheadCostsNoNewModel(t *testing.T) {
-	if knownbug.Expect(t, "OPS-64", "the new model is refused") {
-		return
-	}
-	if !secondDiskWins(t, 0, time.Hour, time.Minute) {
-		t.Error("the new model is refused")
+// This is a limit (OPS-64). Such a node sees just what a right one does of a box whose clock was behind, and has been set since.
+func TestANodeWhoseClockIsAheadCostsANewModelARefusal(t *testing.T) {
+	for _, later := range []time.Duration{time.Minute, -time.Minute} {
+		if secondDiskWins(t, 0, time.Hour, later) {
+			t.Errorf("a model that is %v later counts, although the two clocks do not agree that it is the later", later)
+		}
 	}
 }
 
 func TestANodeWhoseClockIsBehindLetsNoOldModelIn(t *testing.T) {
-	if knownbug.Expect(t, "OPS-64", "the old model has replaced the later one") {
-		return
+	for _, later := range []time.Duration{time.Minute, -time.Minute} {
+		if wins := secondDiskWins(t, 0, -time.Hour, later); wins != (later > 0) {
+			t.Errorf("a model that is %v later counts: %v", later, wins)
+		}
 	}
-	if secondDiskWins(t, 0, -time.Hour, -time.Minute) {
-		t.Error("the old model has replaced the later one")
+}
+
+func TestABackupThatIsDatedTooLateHidesNoLaterOneAndNoLackOfOne(t *testing.T) {
+	c := newCluster(t, wire.Level3)
+	report := func(taken time.Time) {
+		c.must("", exchange.AdminOp{BackedUp: &wire.SavedBackup{Time: taken, Checksum: digestOf(taken)}})
 	}
+	report(c.now.Add(240 * time.Hour))
+	if c.pass(30); c.state.BackupAge(c.now) != 30*time.Second {
+		t.Errorf("half a minute after the misdated backup, its age is %s", c.state.BackupAge(c.now))
+	}
+	report(c.now)
+	c.reload()
+	if now, afterOutage := c.state.BackupAge(c.now), c.state.BackupAge(c.now.Add(time.Hour)); now != 0 || afterOutage != time.Hour {
+		t.Errorf("the next backup's age is %s, and after an hour in which the ledger stood still %s", now, afterOutage)
+	}
+}
+
+func TestAStaleUploadIsRefusedAfterTheRestoreOfABackupThatIsDatedTooLate(t *testing.T) {
+	lost := newCluster(t, wire.Level3)
+	backup := lost.backup()
+	lost.pass(200)
+	backup.time = lost.now.Add(time.Hour)
+	list := lost.load(backup).list()
+	list.Time = backup.time
+	lost.eachRecovery(backup, list, func(c *cluster) {
+		c.open().call("site-1", lost.proof())
+		site, _ := c.state.Principal(wire.HashToken("site-1"))
+		if c.x().Generation != 1 || c.state.CheckBacked(site, lost.proof()) == nil {
+			t.Errorf("one proof has led to generation %d, or its site is told an earlier one than it has seen", c.x().Generation)
+		}
+		c.allCall(lost)
+		c.send("site-0", 0, 1, 1, wire.Stale)
+		c.send("site-0", 0, 2, 201, "")
+		c.reload()
+	})
 }

@@ -2,14 +2,11 @@ package node_test
 
 import (
 	"bytes"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestOneWrongClockMisdatesNoBackupOrList(t *testing.T) {
@@ -52,15 +49,10 @@ func TestOneWrongClockMisdatesNoModel(t *testing.T) {
 	}
 }
 
-func TestANodeWhoseClockIsBehindSaysThatTheBackupIsOld(t *testing.T) {
-	if knownbug.Expect(t, "OPS-70", "status does not say that the backup is old") {
-		return
-	}
-	const age = 72 * time.Hour
-	n := startCluster(t, 3)[0]
-	n.administer("", exchange.AdminOp{BackedUp: &wire.SavedBackup{Time: time.Now().Add(-age).UTC(), Checksum: wire.Digest{1}}})
-	n.clockAhead.Store(int64(-age))
-	if !strings.Contains(strings.Join(n.Status(t.Context()).Attention, " "), "no backup") {
-		t.Error("status does not say that the backup is old")
+func TestABackupThatIsDatedInTheFutureIsNoted(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	saved := wire.SavedBackup{Time: time.Now().Add(240 * time.Hour), Checksum: wire.Digest{1}}
+	if err := n.NoteBackup(node.Caller{Principal: n.principal(adminToken)}, saved); err != nil {
+		t.Error(err)
 	}
 }

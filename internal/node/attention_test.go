@@ -17,3 +17,13 @@ func TestAnOverdueBackupNeedsAttention(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWhoseClockIsBehindSaysThatTheBackupIsOld(t *testing.T) {
+	taken := time.Unix(1_800_000_000, 0)
+	for age, want := range map[time.Duration]int{25 * time.Hour: 0, 37 * time.Hour: 1} {
+		meta := exchange.Meta{Level: wire.Level3, BackedUpUnixMs: taken.UnixMilli(), BackupNotedMs: 1, ClockMs: uint64(age.Milliseconds())}
+		if notes := attentionNotes(exchange.Load(&exchange.Changes{Meta: meta}), taken); len(notes) != want {
+			t.Errorf("after %s: %q", age, notes)
+		}
+	}
+}

@@ -49,6 +49,7 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	var slots int
 	n.Machine.View(func(s *exchange.State) {
 		head.Incarnation, head.Level = s.Incarnation, s.LoggedLevel()
+		head.AuditEntries = s.AuditEntries
 		slots = s.Slots()
 	})
 	// A payload may be replaced or withdrawn between the snapshot and its pin.

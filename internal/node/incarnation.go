@@ -15,10 +15,8 @@ const (
 	incarnationPoll = 50 * time.Millisecond
 	// incarnationClockWait is how long a node waits for its clock to pass an incarnation that another clock has numbered.
 	incarnationClockWait = 2 * time.Second
-	// incarnationSpread is the range of the random step that numbers an incarnation if the clock is further behind than that.
-	incarnationSpread = 1 << 10
 	// forkStep is the most by which a fork raises the incarnation. That leaves the other log room for 2^33 versions of a shard,
-	// and keeps a clock that is days ahead from blocking every override and restore until the others have caught up with it.
+	// and keeps a clock that is days ahead from taking the numbers away from the clocks that measure a later restore's lost time.
 	forkStep = 1 << 12
 )
 
@@ -55,19 +53,24 @@ func (n *Node) keepIncarnation(ctx context.Context) {
 // a fork of its own, and sites must still see a change.
 func afterFork(incarnation uint32) uint32 { return incarnation + forkStep - rand.Uint32N(forkStep/2) }
 
+// isAboutToPass is true of a clock that is worth waiting for, so that it can number the next incarnation.
+func isAboutToPass(now time.Time, incarnation uint32) bool {
+	_, hasPassed := wire.IncarnationAt(now, incarnation)
+	_, soon := wire.IncarnationAt(now.Add(incarnationClockWait), incarnation)
+	return soon && !hasPassed
+}
+
 // beginIncarnation says whether a later incarnation than after has begun, at this node's request or another's.
 func (n *Node) beginIncarnation(ctx context.Context, after, highest uint32, why string) bool {
 	// The incarnation is that of the next second, and begins only then, so that no later request can get the same number.
 	now := n.WallClock().UTC()
 	c := exchange.BeginIncarnation{After: after, Time: now.Truncate(time.Second).Add(time.Second), Why: why}
 	var ok bool
-	c.Incarnation, ok = wire.IncarnationAt(c.Time, after)
+	c.Incarnation, ok = wire.IncarnationAfter(after, c.Time)
 	if !ok {
-		if _, soon := wire.IncarnationAt(c.Time.Add(incarnationClockWait), after); soon {
+		if isAboutToPass(c.Time, after) {
 			return false
 		}
-		// A fixed step would give the same number to each cluster that is restored from the same files.
-		c.Incarnation = after + 1 + rand.Uint32N(incarnationSpread)
 		n.Log.Warn("this node's clock does not fit the history, and cannot number the next one", "clock", now, "history", after)
 	}
 	c.Incarnation = min(c.Incarnation, highest)

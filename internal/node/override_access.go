@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
@@ -60,11 +61,13 @@ func (n *Node) planList(s *exchange.State, next *exchange.Genesis, list *wire.Re
 	case s.IsPast(list):
 		detail = fmt.Sprintf(" %s has every act of the list of revocations, and later ones, so ", n.Self.Name)
 		own, corrections, err := s.CarryCorrections(list)
+		unused := slices.DeleteFunc(s.NotInForce(list), func(words string) bool { return slices.Contains(corrections, words) })
+		toRepeat := askToRepeat("The list also has these, which are not applied", unused)
 		if own == nil {
-			return list, detail + "neither the list nor any correction of it is used.", err
+			return list, detail + "neither the list nor any correction of it is used." + toRepeat, err
 		}
 		next.Apply(own)
-		return own, detail + "only these corrections of it are used: " + firstNames(corrections) + ".", nil
+		return own, detail + "only these corrections of it are used: " + firstNames(corrections) + "." + toRepeat, nil
 	}
 	if err := s.CheckRevocations(list); err != nil {
 		return nil, "", refuseList(fmt.Sprintf("with the state of %s as the backup, %v", n.Self.Name, err))
@@ -73,15 +76,31 @@ func (n *Node) planList(s *exchange.State, next *exchange.Genesis, list *wire.Re
 	return list, fmt.Sprintf(" The revocations up to line %d of the audit log stay in force.", list.AuditEntries), nil
 }
 
-// givesUpTail says whether an override that applies a list must do without the commands that are in doubt.
-// It keeps all or none, since each may rest on those before it.
-func (n *Node) givesUpTail(next *exchange.Genesis, list *wire.Revocations) (givesUp bool, _ error) {
+func askToRepeat(what string, acts []string) string {
+	if len(acts) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" %s: %s. Repeat any that should hold, before you open the cluster.", what, strings.Join(acts, ", "))
+}
+
+// planTail says whether an override that applies a list must do without the commands that are in doubt, and gives sentences for the plan.
+// It keeps all or none, since each may rest on those before it. Any act that it keeps may be later than the list, and so prevail.
+func (n *Node) planTail(next *exchange.Genesis, list *wire.Revocations) (givesUp bool, detail string, _ error) {
 	if next.Revocations == nil {
-		return false, nil
+		return false, "", nil
 	}
 	commands, err := n.unapplied()
-	n.Machine.View(func(s *exchange.State) { givesUp = s.MayHaveBranched(list, commands) })
-	return givesUp, err
+	hasActs := slices.ContainsFunc(commands, func(c exchange.Command) bool {
+		return c.AdminOp != nil || c.SetLevel != nil || c.RecallGeneration != nil
+	})
+	n.Machine.View(func(s *exchange.State) {
+		if givesUp = s.MayHaveBranched(list, commands); givesUp {
+			detail = " The entries that are not known to be committed have acts that the list does not confirm, so they are given up after all. Sites send their uploads again."
+		} else if hasActs {
+			detail = askToRepeat("The log ends in acts that may be later than the list, so these may not be applied", s.NotInForce(list))
+		}
+	})
+	return givesUp, detail, err
 }
 
 func refuseList(why string) error {

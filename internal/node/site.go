@@ -24,12 +24,8 @@ func (n *Node) NumberModels(c Caller, models wire.Models) (wire.Numbering, error
 	// After a restore, the client of release 0.1 declares its fixed models again in this way.
 	mayBeRepeated := !models.AboveIsParent && models.Above == 0 && slices.ContainsFunc(models.Models, func(m wire.Model) bool { return m.Fixed })
 	n.Machine.View(func(s *exchange.State) {
-		command.Models.AboveIsParent = models.AboveIsParent && s.Level >= wire.Level1
+		command.Models = models.At(s.Level)
 		isRestored := s.Level >= wire.Level2 && s.Incarnation != 0
-		if s.Level < wire.Level2 {
-			command.Models.Made = nil
-			command.Models.AskedAtMs = 0
-		}
 		command.AfterRestore = isRestored
 		command.MayBeRepeated = isRestored && mayBeRepeated
 	})

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -159,6 +160,21 @@ type OverridePlan struct {
 	// If none is possible, it is that of the override at this node by which it serves, if any.
 	Incarnation uint32 `json:"history,omitzero"`
 }
+
+// IncarnationSpread is the range of the random step that numbers an incarnation when the clock cannot.
+const IncarnationSpread = 1 << 10
+
+// IncarnationAfter numbers the incarnation that follows highest: by the clock if that fits, and otherwise by a step.
+// The step is random, because a fixed one would give the same number to all clusters that go on from the same files.
+func IncarnationAfter(highest uint32, now time.Time) (incarnation uint32, clockFits bool) {
+	if incarnation, clockFits = IncarnationAt(now, highest); clockFits && HasRoomAfter(incarnation) {
+		return incarnation, true
+	}
+	return highest + 1 + rand.Uint32N(IncarnationSpread), false
+}
+
+// HasRoomAfter is false of a number so high that no clock can have given it, and that leaves no room for a step.
+func HasRoomAfter(incarnation uint32) bool { return incarnation < 1<<31-4*IncarnationSpread }
 
 // IncarnationAt numbers an incarnation by the second at which it is declared. Nothing on a disk or in a backup can tell how
 // often it has been gone on from before, and a note kept elsewhere may be lost in the same disaster. A clock can.

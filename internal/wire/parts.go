@@ -28,6 +28,8 @@ type Backup struct {
 	Time time.Time `json:"time"`
 	// Incarnation is the one that the backup was taken in.
 	Incarnation uint32 `json:"history"`
+	// AuditEntries is how many lines its audit log has at least. It is 0 if release 0.3 or earlier took it.
+	AuditEntries uint64 `json:"acts,omitempty"`
 	// Level is the least that a release must know to restore it.
 	Level Level `json:"level,omitempty"`
 	// Uploads counts the live receipts. The backup has the content of each, unless no node had it.

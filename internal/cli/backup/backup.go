@@ -14,7 +14,6 @@ import (
 	"filippo.io/age"
 
 	"github.com/lanternway/logitx/internal/cli/client"
-	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -136,23 +135,4 @@ func (w *steadyWriter) Write(b []byte) (int, error) {
 		w.synced, err = w.at, w.file.Sync()
 	}
 	return n, err
-}
-
-// Declare numbers a new incarnation that goes on from a backup. It takes up to a second, so that the next gets another.
-func Declare(s Summary) (config.Restore, error) {
-	now := time.Now().UTC().Truncate(time.Second).Add(time.Second)
-	restore, err := declareAt(s, now)
-	time.Sleep(time.Until(now))
-	return restore, err
-}
-
-func declareAt(s Summary, now time.Time) (config.Restore, error) {
-	// The nodes' clock and this one need not agree to the second.
-	const tolerance = time.Minute
-	incarnation, ok := wire.IncarnationAt(now, s.Incarnation)
-	if !ok || now.Add(tolerance).Before(s.Time) {
-		return config.Restore{}, fmt.Errorf("this machine's clock says %s, which does not fit a backup taken at %s in history %d\n"+
-			"Next: set the clock; it numbers the new history", now.Format(time.RFC3339), s.Time.Format(time.RFC3339), s.Incarnation)
-	}
-	return config.Restore{Backup: s.Checksum, Incarnation: incarnation, Time: now}, nil
 }

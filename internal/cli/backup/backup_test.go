@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -35,26 +34,5 @@ func TestAFileWhoseStateHasAnEarlierFormatIsNotUsable(t *testing.T) {
 	}
 	if _, err := CheckFile(path); err == nil || !strings.Contains(err.Error(), "format 5") {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestAClockThatCannotBeRightDeclaresNothing(t *testing.T) {
-	taken := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Add(1000 * time.Hour)
-	first, err := declareAt(Summary{Backup: wire.Backup{Time: taken}}, taken.Add(time.Hour))
-	if err != nil || first.Incarnation != 1001*3600 {
-		t.Fatalf("declared %+v, %v", first, err)
-	}
-	for why, test := range map[string]struct {
-		backup wire.Backup
-		now    time.Time
-	}{
-		"before the backup":  {wire.Backup{Time: taken}, taken.Add(-time.Hour)},
-		"before its history": {wire.Backup{Time: taken, Incarnation: first.Incarnation}, first.Time},
-		"never set":          {wire.Backup{}, time.Unix(0, 0)},
-		"a century ahead":    {wire.Backup{Time: taken}, taken.AddDate(100, 0, 0)},
-	} {
-		if restore, err := declareAt(Summary{Backup: test.backup}, test.now); err == nil {
-			t.Errorf("a clock %s declared %+v", why, restore)
-		}
 	}
 }

@@ -26,6 +26,7 @@ func (a *API) models(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	models.AboveIsParent = r.URL.Query().Get("parent") == "above"
 	siteMs, _ := strconv.ParseInt(r.URL.Query().Get("clock_ms"), 10, 54) // ParseMade refuses a bad one
 	models.AskedAtMs = a.node.UnixMsBeside(siteMs)
+	models.SiteClockMs = siteMs
 	made, refusal := wire.ParseMade(r.URL.Query().Get("made"), r.URL.Query().Get("clock_ms"), models.AskedAtMs)
 	if refusal != nil {
 		return refusal
