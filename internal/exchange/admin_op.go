@@ -254,11 +254,11 @@ func (s *State) create(n wire.NewExchange, nonce uint64) (string, *wire.Refusal)
 	lastVersion, lastCalibration := s.numbersUsedBy(n.Name)
 	e := s.addExchange(Config{ID: uint32(len(s.Exchanges)), Settings: n.Settings, VersionFloor: lastVersion})
 	e.LastCalibration = lastCalibration // giveIdentity saves it
+	e.giveIdentity(nonce)               // before the set, whose mark needs the key
 	if len(n.ValidationLabels) > 0 {
 		e.setValidation(wire.InitialValidationSet, n.ValidationLabels, false, nil)
 	}
 	s.changes.Configs = append(s.changes.Configs, e.Config)
-	e.giveIdentity(nonce)
 	return fmt.Sprintf("created exchange %s: %d classes, %d shards of %d items", n.Name, len(n.Classes), n.Shards, n.ItemsPerShard), nil
 }
 

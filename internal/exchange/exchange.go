@@ -144,7 +144,7 @@ func (e *Exchange) Describe() wire.Exchange {
 		EarlierManifests: e.earlierManifests(), LengthenedIn: e.LengthenedIn,
 		UnconfirmedAppends: e.UnconfirmedAppends(), ReturnedTo: e.GivenBack.Below,
 		AwaitedValidationSet: cmp.Or(e.Awaited, new(AwaitedSet)).Name,
-		ValidationItems:      uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name,
+		ValidationItems:      uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name, ValidationMark: e.Validation.Mark,
 		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,
 		WithdrawalMarks: e.withdrawalMarks(), Identity: e.Identity, SmallCopy: e.SmallCopy,
 	}

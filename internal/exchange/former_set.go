@@ -5,7 +5,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// After a restore with no list, the operator may replace the validation set again before the sites have had their undone
+// After a restore, the operator may replace the validation set again before the sites have had their undone
 // scores made again. So the set that is then replaced keeps its labels, for the models from before the restore.
 
 // FormerSet is that set.
@@ -13,6 +13,7 @@ type FormerSet struct {
 	Name   string
 	Serial uint32
 	Labels []byte
+	Mark   uint64 `json:",omitempty"`
 	// Classes is how many the labels have, and Apart is as in Score.FrozenApart.
 	Classes uint32
 	Apart   []uint16 `json:",omitempty"`
@@ -30,7 +31,7 @@ func (e *Exchange) keepAsFormer(next *wire.ValidationSet, apart []uint16) *Forme
 		}
 	}
 	set := e.TestedValidation()
-	return &FormerSet{Name: set.Name, Serial: set.Serial, Labels: set.Labels, Classes: uint32(len(e.Classes)), Apart: apart}
+	return &FormerSet{Name: set.Name, Serial: set.Serial, Labels: set.Labels, Mark: set.Mark, Classes: uint32(len(e.Classes)), Apart: apart}
 }
 
 // FormerSetNamed gives the former set with a column for each present class, or nil if it has another name.
@@ -40,7 +41,7 @@ func (e *Exchange) FormerSetNamed(name string) *ValidationSet {
 		return nil
 	}
 	size := len(former.Labels) / int(former.Classes) * len(e.Classes)
-	return &ValidationSet{Name: name, Serial: former.Serial, Labels: wire.Padded(former.Labels, size, wire.NotLabelled)}
+	return &ValidationSet{Name: name, Serial: former.Serial, Mark: former.Mark, Labels: wire.Padded(former.Labels, size, wire.NotLabelled)}
 }
 
 func (e *Exchange) mayScoreOnFormerSet(r *ScoreRequest) bool {

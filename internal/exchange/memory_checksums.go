@@ -176,7 +176,7 @@ func (e *Exchange) updateValidationChecksums() {
 }
 
 func (v *ValidationSet) headChecksum() checksum.Sum {
-	return checksum.Sum(0).WithText(v.Name).With(uint64(v.Serial), uint64(len(v.Labels)))
+	return checksum.Sum(0).WithText(v.Name).With(uint64(v.Serial), uint64(len(v.Labels)), v.Mark)
 }
 
 // testSettings tests all that Describe gives.

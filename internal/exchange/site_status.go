@@ -22,7 +22,7 @@ func (e *Exchange) SiteStatus(id uint32) wire.SiteStatus {
 // which classes a hospital yields, and its mutes. A loss, the reference loss, a calibration or
 // advice that depended on them would each let a site read the labels out faster.
 func (e *Exchange) SiteStatusOf(id uint32, revision uint64) wire.SiteStatus {
-	st := wire.SiteStatus{Site: e.DescribeSite(id), Generation: e.Clock(), ValidationSet: e.Validation.Name, ScoresLeft: e.scoresLeft(id)}
+	st := wire.SiteStatus{Site: e.DescribeSite(id), Generation: e.Clock(), ValidationSet: e.Validation.Name, ValidationMark: e.Validation.Mark, ScoresLeft: e.scoresLeft(id)}
 	if given := e.Sites[id].Models.newest(); given.Revision > st.HighestRevision {
 		st.HighestRevision, st.ModelGeneration = given.Revision, given.Generation
 	}

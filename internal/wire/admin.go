@@ -82,6 +82,8 @@ type Exchange struct {
 	ValidationItems uint32 `json:"validation_items"`
 	// ValidationSet is the name of the validation set, if there is one.
 	ValidationSet string `json:"validation_set,omitempty"`
+	// ValidationMark tells that set from an undone one of its name. It is 0 for a set from below level 3.
+	ValidationMark uint64 `json:"validation_mark,omitempty"`
 	// Manifest is the digest of the reference set, if the exchange is pinned to one.
 	Manifest Digest `json:"manifest,omitzero"`
 	// ExtendedManifest also lists the shards that have been appended since. Uploads go on naming Manifest.

@@ -13,7 +13,6 @@ from steps import drain, outcomes, submit
 
 import logitx
 from lab.cluster import Cluster, Link, rewrite, wait_for
-from lab.known_bug import known_bug
 from lab.proxy import Forward, Proxy
 
 
@@ -147,17 +146,18 @@ def test_a_removed_machine_cannot_make_a_client_refuse_the_members_for_good(tmp_
             reader._link.ask("GET", "/generation", timeout_s=60)
 
 
-def restore_at(cluster: Cluster, retired: dict[str, str], folder: Path) -> tuple[object, ...]:
+def restore_at(cluster: Cluster, retired: dict[str, str], folder: Path, *authority: object) -> tuple[object, ...]:
     """Takes a backup, and gives the command that restores it at the addresses of the retired node."""
     cluster.run("backup", folder / "backup")
-    places = "--authority", cluster.directory / "authority.json", "--dir", folder / "rehearsal", "--data-dir", "{name}"
+    authority = authority or ("--authority", cluster.directory / "authority.json")
+    places = *authority, "--dir", folder / "rehearsal", "--data-dir", "{name}"
     host = f"{retired['public']},{retired['peer']}".removeprefix("https://")
     return "restore", "--backup", folder / "backup", *places, host
 
 
-def rehearse(cluster: Cluster, retired: dict[str, str], folder: Path) -> None:
+def rehearse(cluster: Cluster, retired: dict[str, str], folder: Path, *authority: object) -> None:
     """Leaves only a restored copy within reach, of the sites and of the operator."""
-    restore, rehearsal = restore_at(cluster, retired, folder), folder / "rehearsal"
+    restore, rehearsal = restore_at(cluster, retired, folder, *authority), folder / "rehearsal"
     cluster._end_nodes()  # the ports stay kept, so that no other test answers there
     cluster.run(*restore)
     cluster.run("create", "--config", rehearsal / "node1.json", "--backup", folder / "backup")
@@ -187,17 +187,22 @@ def test_no_restore_is_rehearsed_on_a_host_that_a_running_cluster_has_left(tmp_p
         retired = json.loads((cluster.directory / "node1.json").read_text())["nodes"][0]
         cluster.replace("node1")
         restore = restore_at(cluster, retired, tmp_path)
-        with pytest.raises(RuntimeError, match="use hosts that the cluster has never had"):
+        with pytest.raises(RuntimeError, match="to rehearse, pass --new-authority"):
             cluster.run(*restore)
 
 
-@known_bug("SITE-115: to such a site, a rehearsal looks like a real restore", symptom="^the rehearsal gave a receipt")
-def test_a_rehearsed_restore_gets_no_site_that_never_heard_of_the_move(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_rehearsal", [True, False])
+def test_a_rehearsed_restore_gets_no_site_that_never_heard_of_the_move(tmp_path: Path, is_rehearsal: bool) -> None:
+    """Only the authority tells a rehearsal from a real restore, which must serve such a site."""
     with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
         file = cluster.enrol(cluster.exchange(), tmp_path / "clinic.json")
         retired = json.loads((cluster.directory / "node1.json").read_text())["nodes"][0]
         cluster.replace("node1")
-        rehearse(cluster, retired, tmp_path)
-        with logitx.Site(file) as site, suppress(logitx.UnreachableError):
+        rehearse(cluster, retired, tmp_path, *["--new-authority"] * is_rehearsal)
+        with logitx.Site(file) as site:
             submit(site, 1, [0])
-            assert logitx.Receipt not in map(type, site.flush(120)), "the rehearsal gave a receipt"
+            if is_rehearsal:
+                assert "certificate" in str(site._describe(60)[1])
+                assert site.pending == 1
+            else:
+                assert [type(answer) for answer in site.flush(120)] == [logitx.Receipt]

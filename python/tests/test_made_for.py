@@ -18,7 +18,6 @@ from test_migration import as_release_0_2
 
 import logitx
 from lab.cluster import Cluster
-from lab.known_bug import known_bug
 from logitx import _reader, _sender
 from logitx._made_for import Fit, Verdict
 
@@ -448,17 +447,7 @@ def test_no_value_appears_under_another_name_and_no_upload_goes_unanswered(
     assert sorted(answer.shard for answer in answers if answer.replaces not in returned) == sorted(submitted)
 
 
-@pytest.mark.parametrize(
-    "change",
-    [
-        "new exchange",
-        "restore",
-        pytest.param(
-            "restore and the same name",
-            marks=known_bug("SITE-134: a restore forgets which labels a name had", symptom="scored on another set"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("change", ["new exchange", "restore", "restore and the same name", "restore and a repeat"])
 def test_saved_predictions_are_not_scored_on_another_validation_set(scene: Scene, change: str) -> None:
     rng = np.random.default_rng(0)
     first, other = (rng.random((200, 3)) < 0.3 for _ in range(2))
@@ -481,7 +470,7 @@ def test_saved_predictions_are_not_scored_on_another_validation_set(scene: Scene
         scene.cluster.enrol(scene.exchange, scene.file)
     else:
         scene.restore()
-    give("summer" if change == "restore" else "spring", other)
+    give("summer" if change == "restore" else "spring", first if "repeat" in change else other)
     scene.connect()
     with logitx.Site(scene.file) as site:
-        assert not site.standing().scored_revision, "it is scored on another set"
+        assert bool(site.standing().scored_revision) == ("repeat" in change), "it is scored only on its own set"

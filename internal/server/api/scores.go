@@ -44,6 +44,14 @@ func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Cal
 	if err != nil {
 		return p, err
 	}
+	stated := cmp.Or(r.URL.Query().Get("mark"), "0")
+	mark, err := strconv.ParseUint(stated, 10, 53)
+	if err != nil {
+		return p, wire.Refuse(wire.Malformed, "mark=%.40q; it takes the validation_mark of the set that was predicted", stated)
+	}
+	if refusal := p.set.CheckMark(mark); refusal != nil {
+		return p, refusal
+	}
 	frames := wire.NewFrameReader(patiently(w, r), p.shape)
 	frames.Accept(p.shape, earlierClasses)
 	if !frames.Next() {

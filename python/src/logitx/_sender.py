@@ -355,9 +355,10 @@ class Sender:
             f"/revisions/{revision}/validation",
             made_for(model["identity"], model["reference"], model["is_fixed"], checked_in),
         )
+        predicted = {"set": model["validation_set"], "mark": str(model["validation_mark"] or 0)}
         began = time.monotonic()
         try:
-            answer = self._link.put(path, content, {"set": model["validation_set"]}, origin)
+            answer = self._link.put(path, content, predicted, origin)
         except RefusedError as error:
             if error.reason in SET_ASIDE or waits_for_appending(error.args[0], self._spool.note("histories") or 0):
                 self._barred.add(model["id"])
