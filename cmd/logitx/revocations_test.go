@@ -72,8 +72,7 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 	foreign.Exchanges[0].Fingerprint--
 	foreign.Incarnation, foreign.Ancestors = 7, []wire.AuditPoint{{AuditEntries: 2}}
 	ensure(config.WriteJSON(d.file("branch.list"), foreign))
-	d.run("restore --data-dir {name} --new-authority --dir branch --revocations branch.list" + hosts + from)
-	d.fails("create --config branch/node1.json --revocations branch.list"+from, "do not follow from the backup")
+	d.fails("restore --data-dir {name} --new-authority --dir branch --revocations branch.list"+hosts+from, "does not follow from it")
 	foreign.Authority[0]++
 	ensure(config.WriteJSON(d.file("foreign.list"), foreign))
 	d.fails(restore+"foreign.list --dir .", "another cluster's")

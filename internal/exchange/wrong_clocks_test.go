@@ -90,3 +90,17 @@ func TestAStaleUploadIsRefusedAfterTheRestoreOfABackupThatIsDatedTooLate(t *test
 		c.reload()
 	})
 }
+
+// A backup of an earlier release does not say how long its audit log is, so only its state can tell.
+func TestTheAuditLogsAndNotTheDatesOrderAListAndABackup(t *testing.T) {
+	c := newCluster(t, wire.Level2)
+	older, branched := c.list(), c.list()
+	older.Time = older.Time.Add(time.Hour)
+	branched.Incarnation, branched.Ancestors = 7, []wire.AuditPoint{older.AuditPoint}
+	c.amend("site-0", revocation)
+	newer := c.list()
+	newer.Time = newer.Time.Add(-time.Hour)
+	if a, b, ok := c.state.CheckRevocations(older), c.state.CheckRevocations(branched), c.state.CheckRevocations(newer); a == nil || b == nil || ok != nil {
+		t.Errorf("the older list gets %v, that of another branch %v, and the newer %v", a, b, ok)
+	}
+}

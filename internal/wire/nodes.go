@@ -140,7 +140,7 @@ type Override struct {
 	Confirm bool `json:"confirm"`
 	// Proof shows that the caller has that node's file. An override is not carried out without it.
 	Proof Digest `json:"proof,omitzero"`
-	// After is an incarnation that the caller knows to have begun. The override is refused unless the node's clock is past it.
+	// After is an incarnation that the caller knows to have begun. The override is numbered above it.
 	After uint32 `json:"after,omitzero"`
 	// Revocations, if given, are put in force by the override itself.
 	Revocations *Revocations `json:"revocations,omitempty"`

@@ -1,6 +1,6 @@
 # KNOWN-B12. The Python client misses a restore whose history has a lower number
 
-State: partly fixed. No fix is possible for the rest.
+State: a limit.
 
 **How it showed.** A cluster was restored on a machine whose clock was an hour ahead, and then from the same backup with a right clock. A site never looked up the receipt that the second restore had lost, and no longer took in the generation.
 
@@ -26,4 +26,8 @@ What remains cannot be fixed. If the note is lost, a restore whose clock says T 
 
 **An independent check** read the fix for late answers, old credentials and old spools, and found nothing. The test fails with the fix taken out.
 
-**What remains** is shown by `TestVersionsDoNotFallAfterARestoreBehindAHistoryThatWasNotNoted`, which is expected to fail.
+**What remains** is shown by `TestVersionsDoNotFallAfterARestoreBehindAHistoryThatWasNotNoted`, which was expected to fail.
+
+## Closing
+
+[No clock orders a backup](../clocks-and-backups.md), and a restore is numbered above every incarnation of which it has a record. No number can be above one of which none is left. `TestVersionsFallBehindAHistoryOfWhichNoRecordIsLeft` asserts that.

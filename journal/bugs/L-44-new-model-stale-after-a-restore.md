@@ -1,6 +1,6 @@
 # L-44. A model that was made just after a restore was stale for good
 
-State: partly fixed at level 2.
+State: a limit, with no log backup.
 
 **Found by.** A reading of the known issues.
 
@@ -13,4 +13,8 @@ State: partly fixed at level 2.
 **Cost and limits.** A field in the description, and one in the agent's record. A model that has learnt from the backup's labels keeps their date. A program that dates its own models gets the backup's generation until the return, as it would offline. Earlier agents [wait](SITE-96-old-agent-dates-its-model-by-the-backup.md).
 
 **Test.** `TestAListBringsBackTheGeneration` and `test_a_model_that_is_made_just_after_a_restore_with_no_list_is_fresh`.
-`TestAModelThatAProgramDatesJustAfterARestoreWithNoListIsFresh` shows what remains, and is expected to fail.
+`TestAModelThatAProgramDatesJustAfterARestoreWithNoListIsFresh` showed what remained, and was expected to fail.
+
+## Closing
+
+A replayed log backup has the missing fact. Without one this is a limit: a restore undoes what came after the end of what it is given. `TestAModelThatIsDatedBeforeTheGenerationReturnsHasTheBackups` asserts it.

@@ -1,6 +1,6 @@
 # L-56. An earlier client's uploads can count for another class or other items after a restore
 
-State: partly fixed at level 2.
+State: fixed at level 3.
 
 **Found by** a reading of the code. It is what remains of [REST-3](REST-3-undone-class-keeps-its-name.md) and [SITE-108](SITE-108-other-items-get-old-predictions.md).
 
@@ -13,4 +13,8 @@ State: partly fixed at level 2.
 **Cost and limits.** The right uploads of such clients wait too. A list from level 2 is taken at its word, so an append from after the last list is not covered. [The design](../waiting-after-a-restore.md) has the reasons.
 
 **Test.** `test_an_earlier_clients_uploads_do_not_go_to_another_class` and `TestWhatIsAppendedAfterARestoreWithNoListAwaitsConfirmation`.
-`TestAnUploadForAClassFromAfterTheListDoesNotCountForAnother` shows what remains, and is expected to fail.
+`TestAnUploadForAClassFromAfterTheListDoesNotCountForAnother` showed what remained, and was expected to fail.
+
+## Closing
+
+Every restore and override now [starts closed](../closed-after-a-restore.md). What is appended after the opening is in doubt, with a list too, until the undone uploads are stale. `TestOnlyWhatIsAppendedWhileClosedCountsAsRepeated` shows it.

@@ -1,6 +1,6 @@
 # L-58. An undone shard's predictions counted for a new one that was pinned to other items
 
-State: fixed at level 2.
+State: fixed at level 3.
 
 **Found by** a reading of the code, and then shown by an independent check of restores.
 
@@ -13,3 +13,7 @@ State: fixed at level 2.
 **Cost.** The operator must run `exchange set --confirm-repeated`, as the append and `status` say. [The design](../waiting-after-a-restore.md) has the other option.
 
 **Test.** The three whose names begin with `test_an_undone_shards_uploads`, and `test_only_undone_shards_wait_for_the_operators_word`.
+
+## Closing
+
+As for [L-56](L-56-earlier-clients-after-a-restore.md), and with the same test.

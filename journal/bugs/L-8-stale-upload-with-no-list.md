@@ -1,6 +1,6 @@
 # L-8. After a restore with no list, a stale upload can count until the generation is back
 
-State: partly fixed at level 2.
+State: a limit, with no log backup.
 
 **Found by.** A reading of the known issues.
 
@@ -13,4 +13,8 @@ State: partly fixed at level 2.
 **What remains.** A site that alone knows of later generations may come after any wait that ends. An override begins no wait.
 
 **Test.** `TestAStaleUploadWithNoProofIsRefusedAfterARestoreWithNoList`, `TestUploadsDoNotWaitForGoodIfTheGenerationHadStoodStill` and `TestNothingWaitsIfThereWasNoTimeForAnotherGeneration`.
-`TestAStaleUploadIsRefusedThoughOnlyALateSiteKnowsTheGeneration` shows what remains, and is expected to fail.
+`TestAStaleUploadIsRefusedThoughOnlyALateSiteKnowsTheGeneration` showed what remained, and was expected to fail.
+
+## Closing
+
+A list is no longer taken to have the last generation, so every restore waits for the sites. A replayed log backup has the missing fact. Without one this is a limit: a restore undoes what came after the end of what it is given. `TestAListIsNotTakenToHaveTheLastGeneration` shows the first, and `TestUndoneGenerationsReturnOnlyWithASiteThatHasSeenThem` asserts the limit.

@@ -1,6 +1,6 @@
 # OPS-35. After a restore, an unscored site got the full weight while the validation set was awaited
 
-State: partly fixed at level 2.
+State: fixed at level 3.
 
 **Found by** an independent check of restores.
 
@@ -13,4 +13,8 @@ State: partly fixed at level 2.
 **Limit.** With no list, nothing tells the cluster that there was a set, so give it before the sites connect.
 
 **Test.** `test_an_unscored_site_gets_no_weight_while_the_first_set_is_awaited`.
-`TestAnUnscoredSiteGetsNoWeightAfterARestoreWithNoListHasUndoneTheFirstSet` shows what remains, and is expected to fail.
+`TestAnUnscoredSiteGetsNoWeightAfterARestoreWithNoListHasUndoneTheFirstSet` showed what remained, and was expected to fail.
+
+## Closing
+
+A restored cluster [starts closed](../closed-after-a-restore.md), so the set is back before any site is served. `TestAnUnscoredSiteGetsNoWeightAfterARestoreHasUndoneTheFirstSet` shows it.

@@ -1,6 +1,6 @@
 # OPS-50. A restore made uploads stale by a bound that had been raised
 
-State: partly fixed at level 2.
+State: a limit, with no log backup.
 
 **Found by.** An independent check of restores.
 
@@ -12,4 +12,8 @@ State: partly fixed at level 2.
 
 **What stays open.** With no list there is no fix. A raise just after the backup and one just before the loss leave the same backup and proofs, and in the second case the upload was stale. The third promise decides.
 
-**Test.** `TestAListsRaisedBoundHoldsForTheUndoneGenerations`. `TestARaisedBoundThatIsRepeatedHoldsForTheUndoneGenerations` is expected to fail.
+**Test.** `TestAListsRaisedBoundHoldsForTheUndoneGenerations`. `TestARaisedBoundThatIsRepeatedHoldsForTheUndoneGenerations` was expected to fail.
+
+## Closing
+
+A replayed log backup has the missing fact. Without one this is a limit: a restore undoes what came after the end of what it is given. `TestTheBackupsBoundHoldsForTheUndoneGenerations` asserts it.

@@ -1,6 +1,6 @@
 # OPS-53. After a restore, a replaced validation set scored new models
 
-State: open.
+State: fixed at level 3.
 
 **Found by.** An independent check of restores.
 
@@ -17,4 +17,8 @@ State: open.
 Agents of this release now wait for the awaited set, so programs and earlier agents remain. A node could put off the scores of only their new models, with no change of the rules. That was weighed and not built:
 once the set is back it refuses those predictions for good, so a site whose only score the restore had undone would upload unscored, as in REST-44.
 
-**Test.** `TestASetThatTheListShowsToBeReplacedScoresNothing` is expected to fail.
+**Test.** `TestASetThatTheListShowsToBeReplacedScoresNothing` was expected to fail.
+
+## Closing
+
+A restored cluster [starts closed](../closed-after-a-restore.md), so the replacement is repeated before any model is scored. `TestASetThatHadBeenReplacedScoresNoNewModel` shows it.

@@ -1,6 +1,6 @@
 # OPS-55. A list that was saved while a set was awaited lacked frozen scores
 
-State: fixed at level 2.
+State: fixed at level 3.
 
 **Found by.** An independent check of restores.
 
@@ -13,3 +13,7 @@ State: fixed at level 2.
 **Limit.** A score that is made again on the old set meanwhile ([OPS-53](OPS-53-a-replaced-set-scores-again.md)) is not frozen.
 
 **Test.** `TestFrozenScoresOutlastAListThatIsSavedWhileTheirSetIsAwaited`.
+
+## Closing
+
+Its remainder needed a score on the replaced set, which ended with [OPS-53](OPS-53-a-replaced-set-scores-again.md).

@@ -1,6 +1,6 @@
 # OPS-60. One node's wrong clock dated a backup, which spoilt its restore and the alarm
 
-State: partly fixed. OPS-61, OPS-62 and OPS-65 have the same cause.
+State: fixed at level 3, with OPS-61, OPS-62 and OPS-65.
 
 **Found by.** An independent check of the operator's tools, with one node's clock ahead while it served a backup.
 
@@ -22,4 +22,8 @@ The command's own clock was weighed as the judge. It would have covered a cluste
 
 **What stays open.** Clocks that nothing outvotes, backups that have been misdated already, and an override's last act, if the clock that dated it was ahead by less than the time since. To poll for each act would delay every command beside a silent node. `restore` goes on refusing a date in its future, since it cannot tell that from its own clock being behind.
 
-**Test.** `TestOneWrongClockMisdatesNoBackupOrList` and `TestAnOverrideDoesNotDateItsStateByAnActFromTheFuture`. `TestAStaleUploadIsRefusedAfterTheRestoreOfABackupThatIsDatedTooLate` shows what remains, and is expected to fail.
+**Test.** `TestOneWrongClockMisdatesNoBackupOrList` and `TestAnOverrideDoesNotDateItsStateByAnActFromTheFuture`. `TestAStaleUploadIsRefusedAfterTheRestoreOfABackupThatIsDatedTooLate` showed what remained, and was expected to fail.
+
+## Closing
+
+[No clock orders a backup](../clocks-and-backups.md) any more, or refuses one. `TestNoClockMakesTheNumbersOfRestoresFall`, `TestABackupThatIsDatedTooLateHidesNoLaterOneAndNoLackOfOne` and `TestAStaleUploadIsRefusedAfterTheRestoreOfABackupThatIsDatedTooLate` show it.

@@ -1,6 +1,6 @@
 # OPS-64. A node's wrong clock puts the models of a site's two disks in the wrong order
 
-State: partly fixed.
+State: fixed at level 3, but for a refusal.
 
 **Found by** an independent check of the operator's tools.
 
@@ -24,4 +24,8 @@ Each moves the harm to a box with a wrong clock, which is likelier than such a n
 
 **Cost.** While sites with wrong clocks ask, a node polls the others every 10 s. Such a request waits for a silent node, for up to 0.9 s, only if too few others agree with this one.
 
-**Test.** `TestANodeWhoseClockIsAheadCostsNoNewModel` and `TestANodeWhoseClockIsBehindLetsNoOldModelIn` have a wrong clock that nothing outvotes, and are expected to fail. `TestOneWrongClockMisdatesNoModel` shows the fix. `TestABoxWhoseClockIsAheadHasItsModelsPutInOrder` and `TestASlowClockDoesNotMakeAModelSeemOld` have the other side.
+**Test.** `TestANodeWhoseClockIsAheadCostsNoNewModel` and `TestANodeWhoseClockIsBehindLetsNoOldModelIn` have a wrong clock that nothing outvotes, and were expected to fail. `TestOneWrongClockMisdatesNoModel` shows the fix. `TestABoxWhoseClockIsAheadHasItsModelsPutInOrder` and `TestASlowClockDoesNotMakeAModelSeemOld` have the other side.
+
+## Closing
+
+A model is newer only if the site's own times and the corrected ones both say so, so no node's clock lets an old model in. A node that is ahead can still cost a new model a refusal, which says how to submit it again. That is a limit: such a node sees what a right one does of a box whose clock has been set. `TestANodeWhoseClockIsBehindLetsNoOldModelIn` now passes, and `TestANodeWhoseClockIsAheadCostsANewModelARefusal` asserts the limit.

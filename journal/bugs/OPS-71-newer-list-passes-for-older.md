@@ -1,6 +1,6 @@
 # OPS-71. `restore` takes a newer list for older
 
-State: open.
+State: fixed.
 
 **Found by.** An independent check of the fix of [OPS-60](OPS-60-one-nodes-clock-dates-a-backup.md).
 
@@ -10,4 +10,8 @@ State: open.
 
 **Fix.** None was tried. Without the early refusal, a list that is really older would be found only on the hosts, after the files had been copied out.
 
-**Test.** `TestARestoreTakesANewerListThatASlowClockHasDated` is expected to fail.
+**Test.** `TestARestoreTakesANewerListThatASlowClockHasDated` was expected to fail.
+
+## Closing
+
+A backup's head has the length of its audit log, and `restore` compares that. `TestARestoreTakesANewerListThatASlowClockHasDated` now passes.

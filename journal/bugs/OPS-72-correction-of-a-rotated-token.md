@@ -1,6 +1,6 @@
 # OPS-72. An override drops the correction of a token that was rotated after the list
 
-State: open.
+State: fixed at level 3.
 
 **Found by.** An independent check of the fix of [REST-50](REST-50-override-past-its-list.md).
 
@@ -10,4 +10,8 @@ State: open.
 
 **Fix.** None was tried. A revocation by hand is mostly one whose token the list does not have among the ended ones. But a real one can lack that too, if it lands while the list is being written.
 
-**Test.** `TestARevocationByHandEndsATokenThatWasRotatedAfterTheList` is expected to fail.
+**Test.** `TestARevocationByHandEndsATokenThatWasRotatedAfterTheList` was expected to fail.
+
+## Closing
+
+As for [REST-37](REST-37-override-drops-corrections.md). `TestThePlanOfAnOverrideNamesWhatItWillNotApplyOfItsList` shows it on real nodes.

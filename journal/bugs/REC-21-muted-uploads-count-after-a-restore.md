@@ -1,6 +1,6 @@
 # REC-21. Undone uploads escaped a mute that ended before they were sent again
 
-State: partly fixed at level 2.
+State: fixed at level 3.
 
 **Found by.** An independent check of clients' records.
 
@@ -13,4 +13,8 @@ State: partly fixed at level 2.
 **Cost and limits.** With a client of 0.1 or 0.2, so do the unsent shards of the same models. An audit's mute that begins in the very generation of the restore cannot be told from one that the list had. [REST-30](REST-30-repeated-unmute-silences-uploads.md) has the case of a mute that the backup has.
 
 **Test.** `TestAMuteAfterARestoreReachesTheUploadsThatWereUndone` and `TestAnAuditsMuteThatLapsesBetweenTwoRestoresStillCoversItsUploads`.
-`TestAnUploadThatWasMutedAfterTheListStaysSoWhenTheMuteEnds` shows what remains, and is expected to fail.
+`TestAnUploadThatWasMutedAfterTheListStaysSoWhenTheMuteEnds` showed what remained, and was expected to fail.
+
+## Closing
+
+A restored cluster [starts closed](../closed-after-a-restore.md), and that tells a repeated end of a mute from a new one. A mute that is still in force at the opening covers all undone uploads. `TestAnUploadThatWasMutedAfterTheListStaysSoWhenTheMuteEnds` now passes.

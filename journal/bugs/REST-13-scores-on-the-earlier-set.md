@@ -1,6 +1,6 @@
 # REST-13. Scores on an earlier validation set were lost if the operator was quicker than the sites
 
-State: partly fixed at level 2.
+State: a limit, with no log backup.
 
 **Found by.** An independent check of the fixes to restores.
 
@@ -14,4 +14,8 @@ With no list from level 2, a set that is replaced before `--confirm-repeated` ke
 **Cost and limits.** The list is larger for one staleness bound after a replacement. With no list, only the last set that was replaced is kept, and only if the two have at most 1,048,576 labels together. So let the sites connect between two repeated replacements.
 
 **Test.** `TestScoresOnAReplacedSetOutlastARestore` and `test_undone_scores_return_though_their_set_has_been_replaced_again`.
-`TestAnUndoneScoreReturnsAfterTwoRepeatedReplacements` shows what remains, and is expected to fail.
+`TestAnUndoneScoreReturnsAfterTwoRepeatedReplacements` showed what remained, and was expected to fail.
+
+## Closing
+
+A replayed log backup has the missing fact. Without one this is a limit: a restore undoes what came after the end of what it is given. `TestUndoneScoresAreMadeAgainOnlyOnTheLastTwoSets` asserts it.

@@ -1,6 +1,6 @@
 # REST-14. Erased uploads counted when their site was admitted after the restore
 
-State: fixed at level 2.
+State: a limit, with no log backup.
 
 **Found by.** An independent check of the fixes to restores.
 
@@ -14,4 +14,8 @@ State: fixed at level 2.
 
 **Test.** `test_a_withdrawal_after_a_restore_ends_the_uploads_that_were_undone`.
 `test_an_earlier_clients_erased_upload_stays_out_once_it_is_admitted` runs the client of release 0.2.
-`TestAWithdrawalAfterARestoreSparesTheUnsentShardsOfAnEarlierClient` and `TestAnErasedUploadStaysOutThoughItsClientNamesNoReceipt` show the limits, and are expected to fail.
+`TestAWithdrawalAfterARestoreSparesTheUnsentShardsOfAnEarlierClient` and `TestAnErasedUploadStaysOutThoughItsClientNamesNoReceipt` show the limits, and were expected to fail.
+
+## Closing
+
+A replayed log backup has the missing fact. Without one this is a limit: a restore undoes what came after the end of what it is given. `TestAnUndoneReceiptIsErasedOnlyIfItsClientNamesIt` asserts it.

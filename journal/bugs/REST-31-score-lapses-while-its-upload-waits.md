@@ -1,6 +1,6 @@
 # REST-31. An inherited score lapsed while its upload waited for the generation
 
-State: fixed at level 2.
+State: a limit, with no log backup.
 
 **Found by.** An independent check of the fix of [L-8](L-8-stale-upload-with-no-list.md), which caused it.
 
@@ -13,4 +13,8 @@ State: fixed at level 2.
 **Cost.** An upload that had first been sent only after the lapse now returns with the score, which then ages from the restore.
 
 **Test.** `TestAnUndoneUploadKeepsAScoreThatLapsesAsTheGenerationReturns`.
-`TestAnUploadThatCameAfterItsScoreHadLapsedReturnsWithoutIt` shows the cost, and is expected to fail.
+`TestAnUploadThatCameAfterItsScoreHadLapsedReturnsWithoutIt` showed the cost, and was expected to fail.
+
+## Closing
+
+A replayed log backup has the missing fact. Without one this is a limit: a restore undoes what came after the end of what it is given. `TestAnUndoneUploadGetsTheScoreThatItMayHaveHad` asserts it.

@@ -1,6 +1,6 @@
 # REST-37. An override dropped the corrections in its list
 
-State: fixed at level 2.
+State: fixed at level 3.
 
 **Found by.** An independent check of the fix of [OPS-33](OPS-33-override-drops-the-list.md).
 
@@ -15,4 +15,8 @@ State: fixed at level 2.
 **Limit.** A list from below level 2 does not show which withdrawals were set by hand. So only its revocations are applied then, and none if the node had applied the later act.
 
 **Test.** `TestAnOverrideWhoseLogIsPastTheListObeysItsCorrections`.
-`TestAnOverrideWhoseLogIsPastAListOfLevel1ObeysAWithdrawalInIt` shows the limit, and is expected to fail.
+`TestAnOverrideWhoseLogIsPastAListOfLevel1ObeysAWithdrawalInIt` showed the limit, and was expected to fail.
+
+## Closing
+
+The plan names each listed revocation and withdrawal that it will not apply, and the cluster [starts closed](../closed-after-a-restore.md), so the operator repeats them first. The guide no longer teaches edits by hand. `TestWhatAnOverrideLeavesOutOfItsListIsNamed` shows it.

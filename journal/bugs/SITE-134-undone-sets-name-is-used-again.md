@@ -1,6 +1,6 @@
 # SITE-134. After a restore, another validation set can take an undone one's name
 
-State: open.
+State: fixed at level 3.
 
 **Found by** a check of whether anything that a site saves can be used with the wrong validation set.
 
@@ -18,3 +18,10 @@ State: open.
 **Why it is not fixed.** After the restore nothing knows the labels that the name had. A site must not be told their digest, since it could test guesses by it, and the list of revocations has no field for it. The digest of the items would serve only for a set that is pinned, and the spool has no column for it. Both are stored formats, which this release no longer changes. Nothing was built.
 
 **Test.** `test_saved_predictions_are_not_scored_on_another_validation_set` has the second and third rows, and this case as an expected failure.
+
+## Closing
+
+A set has a mark: a MAC of its labels under the exchange's key, which a backup has and a site has not. The Python client saves it with its predictions, and other labels under the same name refuse them.
+The manifest is not part of it, since that is pinned later than the set is given. The mark also names its key, so that an exchange which a list has created again refuses nothing wrongly.
+The first version made a first set's mark before the exchange had its key, so a site could have tested guesses by it. `TestASetsMarkNeedsTheExchangesKey` caught that.
+`test_saved_predictions_are_not_scored_on_another_validation_set` now passes in every case. A client of release 0.3 sends no mark.
