@@ -146,7 +146,7 @@ func replayLog(cmd *cobra.Command, args []string, flags *backupFlags) (err error
 	if *flags.asJSON {
 		return console.PrintJSON(cmd.OutOrStdout(), r)
 	}
-	cmd.Printf("applied %d entries to %s, up to line %d of the audit log and %s\n", r.Entries, r.From, r.Acts, r.Time.Format(time.RFC3339))
+	cmd.Printf("applied %d entries to %s, up to line %d of the audit log and %s\n", r.Entries, r.From, r.AuditEntries, r.Time.Format(time.RFC3339))
 	if *flags.revocations != "" {
 		cmd.Printf("%s is the list for \"logitx node override --revocations\"\n", *flags.revocations)
 	}

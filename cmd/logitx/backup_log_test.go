@@ -260,6 +260,37 @@ func TestWhileTheFollowerIsDownEveryActIsInForceAndNoneIsConfirmed(t *testing.T)
 	d.run("audit-log", "began a log backup", "turned the log backup off")
 }
 
+func TestAnOverrideTakesTheLogBackupsListAndTheFollowerBeginsANewChain(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	const patiently = " --timeout 2m"
+	d.run(smallExchange + patiently)
+	d.run("site add liar --exchange x --out liar.json" + patiently)
+	d.run("user add nightly --role backup --out nightly.json" + patiently)
+	d.start(followLogs, "follower.log")
+	d.awaitLogBackup()
+	await(t, "node3 to know of the log backup", func() bool { return d.passesBarrier("admin.json", 3) })
+	end(nodes[2], syscall.SIGKILL)
+	d.run("site revoke liar --exchange x" + patiently)
+	end(nodes[0], syscall.SIGKILL)
+	end(nodes[1], syscall.SIGKILL)
+
+	d.run("backup --replay logs --revocations list.json")
+	d.serve(3)
+	await(t, "the override", func() bool {
+		_, _, err := d.try("node override node3 --confirm --revocations list.json")
+		return err == nil
+	})
+	d.run("open" + patiently)
+	if err := tryToken(t.Context(), d.file("liar.json"), nil); !refused(err, wire.BadToken) {
+		t.Errorf("the revoked site got %v", err)
+	}
+	d.awaitLogBackup()
+	d.run("site add later --exchange x --out later.json" + patiently)
+	d.run("backup --replay logs --revocations second.json", "chain-000000002")
+	d.contains("the second list", d.read("second.json"), "later")
+}
+
 func TestTheFormsOfBackupRefuseEachOthersFlags(t *testing.T) {
 	d := newDesk(t)
 	for line, words := range map[string]string{

@@ -87,8 +87,8 @@ func (m *model) locked(f func()) {
 func wantReplay(t *testing.T, dir string, act uint64, chainNumbers []int, edits ...func(*ReplayOptions)) Replayed {
 	t.Helper()
 	r, _, err := replayOf(t, dir, edits...)
-	if err != nil || r.Acts < act {
-		t.Fatalf("act %d was confirmed, and the replay comes to %d: %v", act, r.Acts, err)
+	if err != nil || r.AuditEntries < act {
+		t.Fatalf("act %d was confirmed, and the replay comes to %d: %v", act, r.AuditEntries, err)
 	}
 	var numbers []int
 	for _, c := range must(listChains(dir)) {
@@ -172,8 +172,8 @@ func TestNoActIsConfirmedAfterAGapUntilTheFullBackupIsWhole(t *testing.T) {
 	if m.hasConfirmed(act) {
 		t.Error("the act is confirmed")
 	}
-	if r := wantReplay(t, dir, before, []int{1, 2}); r.Acts >= act || len(r.Warnings) != 1 {
-		t.Errorf("the replay comes to act %d, with the warnings %q", r.Acts, r.Warnings)
+	if r := wantReplay(t, dir, before, []int{1, 2}); r.AuditEntries >= act || len(r.Warnings) != 1 {
+		t.Errorf("the replay comes to act %d, with the warnings %q", r.AuditEntries, r.Warnings)
 	}
 	refusesBackups.Store(false)
 	await(t, "the act to be confirmed", func() bool { return m.hasConfirmed(act) })
@@ -187,12 +187,12 @@ func TestAFollowerWhoseFilesAreDeletedConfirmsNothingOnTheirStrength(t *testing.
 		stop := follow(t, serve(t, always(m)), dir)
 		m.confirmedAct()
 		for _, path := range must(filepath.Glob(dir + pattern)) {
-			ensure(os.RemoveAll(path))
+			await(t, "the deletion", func() bool { return os.RemoveAll(path) == nil }) // the follower may be adding a file
 		}
 		act := m.confirmedAct()
 		stop()
-		if r, _, err := replayOf(t, dir); err != nil || r.Acts < act {
-			t.Errorf("without %s, act %d was confirmed, and the replay comes to %d: %v", pattern, act, r.Acts, err)
+		if r, _, err := replayOf(t, dir); err != nil || r.AuditEntries < act {
+			t.Errorf("without %s, act %d was confirmed, and the replay comes to %d: %v", pattern, act, r.AuditEntries, err)
 		}
 	}
 }
@@ -250,7 +250,7 @@ func TestChainsAreBoundedInTimeAndSizeAndOnlyTheNewestStay(t *testing.T) {
 		// The chains continue each other, so an earlier backup stands in for a damaged one.
 		newest, _ := withFull[1].full()
 		flip(newest, -1)
-		if r, _, err := replayOf(t, dir); err != nil || r.Acts < act || r.From == newest || len(r.Warnings) != 1 {
+		if r, _, err := replayOf(t, dir); err != nil || r.AuditEntries < act || r.From == newest || len(r.Warnings) != 1 {
 			t.Errorf("act %d was confirmed, and the replay gives %+v: %v", act, r, err)
 		}
 	}

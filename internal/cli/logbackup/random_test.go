@@ -64,7 +64,11 @@ func decisions(s *exchange.State) string {
 		for _, site := range e.Sites {
 			_, works := s.Principal(site.TokenHash)
 			all = append(all, site.Name, site.TokenHash, works, site.Withdrawn, site.ReleasedBeforeS, site.Kind, site.Region, site.PositivesCap,
-				site.OwnQuotaBytes, site.Mutes, site.Scores, site.Models, site.WithdrawnUploads)
+				site.OwnQuotaBytes, site.Scores, site.Models, site.WithdrawnUploads)
+			for _, m := range site.Mutes {
+				m.BelowVersion = 0 // the opening extends it to the uploads that the restore has undone
+				all = append(all, m)
+			}
 		}
 	}
 	return string(must(json.MarshalIndent(all, "", " ")))

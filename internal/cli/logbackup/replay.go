@@ -49,8 +49,6 @@ type Replayed struct {
 	// From is the full backup that it began with, and Entries is how many it applied to that.
 	From    string `json:"from"`
 	Entries uint64 `json:"entries"`
-	// Acts is the length of the audit log at the end.
-	Acts uint64 `json:"acts"`
 	// Warnings say what was passed over.
 	Warnings []string `json:"warnings,omitempty"`
 	// List is for an override.
@@ -275,7 +273,7 @@ func (r *replay) makeList() error {
 	if err != nil {
 		return err
 	}
-	r.Acts, r.Incarnation, r.Level = r.state.AuditEntries, r.state.Incarnation, r.state.LoggedLevel()
+	r.AuditEntries, r.Incarnation, r.Level = r.state.AuditEntries, r.state.Incarnation, r.state.LoggedLevel()
 	r.List = wire.Revocations{Format: wire.Format, Authority: r.authority, Time: r.Time}
 	err = exchange.ListRevocations(&r.List, func(read func(*exchange.State) error) error { return read(r.state) })
 	exchange.CompleteFromAuditLog(&r.List, log)

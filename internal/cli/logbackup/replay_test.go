@@ -43,8 +43,8 @@ func TestAReplayRefusesALogWithAHoleUnlessItIsToldToStopThere(t *testing.T) {
 			if _, _, err := replayOf(t, tape.dir); err == nil || !strings.Contains(err.Error(), "missing or damaged, before or in "+paths[2]) {
 				t.Errorf("the replay got %v", err)
 			}
-			if r, _, err := replayOf(t, tape.dir, allowMissing); err != nil || r.Acts != acts[0] || len(r.Warnings) != 1 {
-				t.Errorf("it comes to act %d, and not %d, with the warnings %q: %v", r.Acts, acts[0], r.Warnings, err)
+			if r, _, err := replayOf(t, tape.dir, allowMissing); err != nil || r.AuditEntries != acts[0] || len(r.Warnings) != 1 {
+				t.Errorf("it comes to act %d, and not %d, with the warnings %q: %v", r.AuditEntries, acts[0], r.Warnings, err)
 			}
 		})
 	}
@@ -54,10 +54,10 @@ func TestAReplayTellsOfATornEnd(t *testing.T) {
 	tape, paths, acts := threeSegments(t)
 	flip(paths[2], -1)
 	r, out, err := replayOf(t, tape.dir)
-	if err != nil || r.Acts != acts[1] || len(r.Warnings) != 1 || !strings.Contains(r.Warnings[0], "no whole record") {
-		t.Fatalf("it comes to act %d, and not %d, with the warnings %q: %v", r.Acts, acts[1], r.Warnings, err)
+	if err != nil || r.AuditEntries != acts[1] || len(r.Warnings) != 1 || !strings.Contains(r.Warnings[0], "no whole record") {
+		t.Fatalf("it comes to act %d, and not %d, with the warnings %q: %v", r.AuditEntries, acts[1], r.Warnings, err)
 	}
-	if s := must(backup.CheckFile(out)); s.Checksum != r.Checksum || !s.Time.Equal(tape.now().Add(-250e6)) {
+	if s := must(backup.CheckFile(out)); s.Checksum != r.Checksum || s.AuditEntries != acts[1] || !s.Time.Equal(tape.now().Add(-250e6)) {
 		t.Errorf("the file is %+v, and the replay has said %+v", s, r.Summary)
 	}
 }
@@ -78,8 +78,8 @@ func TestAReplayComparesTheLogHashAndTheState(t *testing.T) {
 			if _, _, err := replayOf(t, tape.dir); err == nil || !strings.Contains(err.Error(), words) {
 				t.Errorf("the replay got %v", err)
 			}
-			if r, _, err := replayOf(t, tape.dir, allowMissing); err != nil || r.Acts != acts[2] {
-				t.Errorf("it comes to act %d, and not %d: %v", r.Acts, acts[2], err)
+			if r, _, err := replayOf(t, tape.dir, allowMissing); err != nil || r.AuditEntries != acts[2] {
+				t.Errorf("it comes to act %d, and not %d: %v", r.AuditEntries, acts[2], err)
 			}
 		})
 	}
@@ -96,8 +96,8 @@ func TestAnEarlierChainDoesNotPassForALaterOneThatHasLostItsFullBackup(t *testin
 	if _, _, err := replayOf(t, tape.dir); err == nil || !strings.Contains(err.Error(), "does not go on from") {
 		t.Errorf("the replay got %v", err)
 	}
-	if r, _, err := replayOf(t, first); err != nil || r.Acts != acts[2] {
-		t.Errorf("the first chain alone comes to act %d, and not %d: %v", r.Acts, acts[2], err)
+	if r, _, err := replayOf(t, first); err != nil || r.AuditEntries != acts[2] {
+		t.Errorf("the first chain alone comes to act %d, and not %d: %v", r.AuditEntries, acts[2], err)
 	}
 }
 
@@ -113,7 +113,7 @@ func TestRecordsThatWereWrittenAgainAfterAFailedSyncCountOnce(t *testing.T) {
 	act := tape.addUser()
 	tape.save()
 	r, _, err := replayOf(t, tape.dir)
-	if err != nil || r.Acts != act || len(r.List.Users) != 5 || must(resume(must(listChains(tape.dir)))).end != tape.end() {
+	if err != nil || r.AuditEntries != act || len(r.List.Users) != 5 || must(resume(must(listChains(tape.dir)))).end != tape.end() {
 		t.Errorf("the replay gives %+v: %v", r, err)
 	}
 	if !slices.Equal(r.Warnings, nil) {
