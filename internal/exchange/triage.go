@@ -6,8 +6,8 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// TriageScore is how a model that is used on patients did on the validation set. It is for the operator alone:
-// it gives no voice, weight or calibration, and nothing that a site is told follows from it.
+// TriageScore is how a model that is used on patients did on the validation set. It is for the operator alone,
+// and gives no voice, weight or calibration. Its count also bounds how often a site is told which of its heads is best.
 type TriageScore struct {
 	// Serial counts the site's triage scores.
 	Serial           uint32

@@ -3,13 +3,18 @@ package node
 import (
 	"time"
 
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 // ScoreTriage measures a site's triage model, or a reader's student, by its predictions for a validation set, and records that for the operator.
-func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, shape wire.Shape, content wire.Content) (wire.TriageAnswer, error) {
+//
+// The content may have several heads, one after another. The site is then told the best in each class, and the operator
+// sees the model that is made of those. The winners tell something of the labels, so they are given only once the ledger
+// has counted the request. They follow from the request alone, so any node gives a retry the same ones.
+func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, shape wire.Shape, heads int, content wire.Content) (wire.TriageAnswer, error) {
 	ctx, cancel := n.inContact()
 	defer cancel()
 	// As for any other score, requests that arrive together must not all find that the site has one left.
@@ -21,12 +26,16 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, sha
 
 	record := &exchange.RecordTriage{By: c.Principal, ValidationSerial: set.Serial, Digest: content.Digest()}
 	var answer wire.TriageAnswer
-	var wanted bool
+	var wanted, isSoftmax bool
 	err := n.after(b, func(s *exchange.State) error {
 		var refusal *wire.Refusal
 		answer.Scored, wanted, refusal = s.CheckTriage(record)
+		if refusal != nil {
+			return refusal
+		}
+		e := s.Exchanges[c.Exchange]
+		isSoftmax = e.SingleLabel
 		if wanted {
-			e := s.Exchanges[c.Exchange]
 			record.After = e.TriageScore(c.Principal).Serial
 			if c.Role == wire.RoleSite { // a reader has no quota
 				refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
@@ -34,19 +43,43 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, sha
 		}
 		return asError(refusal)
 	})
-	if err != nil || !wanted {
+	isContestsRetry := answer.Scored && heads > 1
+	if err != nil || !wanted && !isContestsRetry {
 		return answer, err
 	}
-	if err := n.fit(ctx, c, func() { record.AUROCs = quality.ClassAUROCs(content.Widened(shape), set.Labels, shape.Classes) }); err != nil {
-		return answer, n.refusal(err)
+	var winners []int
+	err = n.fit(ctx, c, func() {
+		model := content.Widened(shape)
+		if rows := heads * shape.Classes; heads > 1 {
+			winners = scoring.Winners(set.Labels, content.Values(rows), content.Positives(rows), shape.Classes, isSoftmax)
+			model = modelOf(winners, content, rows, shape.Items)
+		}
+		record.AUROCs = quality.ClassAUROCs(model, set.Labels, shape.Classes)
+	})
+	if err == nil && wanted {
+		err = n.command(exchange.Command{RecordTriage: record})
 	}
-	if err := n.command(exchange.Command{RecordTriage: record}); err != nil {
-		return answer, n.refusal(err)
+	if err != nil {
+		return wire.TriageAnswer{}, n.refusal(err)
 	}
 	err = n.current(func(s *exchange.State) error { // a request to another node may have made the command void
 		var refusal *wire.Refusal
 		answer.Scored, _, refusal = s.CheckTriage(record)
 		return asError(refusal)
 	})
+	if err == nil && answer.Scored {
+		answer.Winners = winners
+	}
 	return answer, err
+}
+
+// modelOf takes each class from its winner, or from the first head if it has none.
+func modelOf(winners []int, heads wire.Content, rows, items int) wire.Content {
+	var positives, values []byte
+	for class, winner := range winners {
+		row := max(winner, 0)*len(winners) + class
+		positives = append(positives, heads.Positives(rows)[row])
+		values = append(values, heads.Values(rows)[row*items:][:items]...)
+	}
+	return wire.NewContent(heads.Generation(), positives, values)
 }

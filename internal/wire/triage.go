@@ -13,10 +13,16 @@ type TriageQuality struct {
 	BestClassAUROCs []*float64 `json:"best_class_aurocs"`
 }
 
-// TriageAnswer is all that a site is told of its triage model's score, so it can learn nothing of the validation labels.
+// MaxHeads is how many heads one triage score may compare. With "none", that makes two bits for each class.
+const MaxHeads = 3
+
+// TriageAnswer is all that a site is told of its triage model's score.
 type TriageAnswer struct {
 	// Scored is false if the site has used this generation's scores, and may send the model again in the next.
 	Scored bool `json:"scored"`
+	// Winners has, for each class, the index of the best head, or -1 if the validation set cannot tell.
+	// It is given only if several heads were sent, and were scored.
+	Winners []int `json:"winners,omitempty"`
 }
 
 // LearningPoint compares the consensus, in one generation, with those who teach it and learn from it.

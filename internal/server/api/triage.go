@@ -1,20 +1,28 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
+	"strconv"
 
 	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func (a *API) scoreTriage(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	stated := cmp.Or(r.URL.Query().Get("heads"), "1")
+	heads, err := strconv.Atoi(stated)
+	if err != nil || heads < 1 || heads > wire.MaxHeads {
+		return wire.Refuse(wire.Malformed, "heads=%.40q; it takes a number from 1 to %d", stated, wire.MaxHeads)
+	}
 	barrier, err := a.node.Barrier()
 	if err != nil {
 		return err
 	}
-	p, err := a.readPredictions(w, r, c)
+	p, err := a.readPredictions(w, r, c, heads)
 	if err != nil {
 		return err
 	}
-	answer, err := a.node.ScoreTriage(barrier, c, p.set, p.shape, p.frame.Content)
+	answer, err := a.node.ScoreTriage(barrier, c, p.set, p.shape, heads, p.frame.Content)
 	return reply(w, answer, err)
 }
