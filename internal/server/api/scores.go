@@ -16,7 +16,7 @@ func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if err != nil {
 		return err
 	}
-	p, err := a.readPredictions(w, r, c)
+	p, err := a.readPredictions(w, r, c, 1)
 	if err != nil {
 		return err
 	}
@@ -38,20 +38,25 @@ type predictions struct {
 	classes int
 }
 
-func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Caller) (p predictions, err error) {
+// readPredictions reads one frame. If that is of several heads, it has all the exchange's classes for each.
+func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Caller, heads int) (p predictions, err error) {
 	var earlierClasses []uint32
 	p.set, p.shape, earlierClasses, err = a.node.ValidationSet(c, cmp.Or(r.URL.Query().Get("set"), wire.InitialValidationSet))
 	if err != nil {
 		return p, err
 	}
-	frames := wire.NewFrameReader(patiently(w, r), p.shape)
-	frames.Accept(p.shape, earlierClasses)
+	framed := p.shape
+	if heads > 1 {
+		framed.Classes, earlierClasses = heads*p.shape.Classes, nil
+	}
+	frames := wire.NewFrameReader(patiently(w, r), framed)
+	frames.Accept(framed, earlierClasses)
 	if !frames.Next() {
 		return p, wire.Refuse(wire.Malformed, "the body must be one frame, and is empty")
 	}
 	p.classes = frames.Classes()
 	refuse := func(refusal *wire.Refusal) *wire.Refusal {
-		if p.classes > p.shape.Classes {
+		if p.classes > framed.Classes {
 			return a.unlessAppended(c, p.shape.Classes, untilAppended(refusal, r.UserAgent()))
 		}
 		return refusal
@@ -71,7 +76,7 @@ func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Cal
 		}
 	}
 	var refusal *wire.Refusal
-	if p.frame, refusal = frames.Read(make([]byte, p.shape.ContentBytes())); refusal != nil {
+	if p.frame, refusal = frames.Read(make([]byte, framed.ContentBytes())); refusal != nil {
 		return p, refuse(refusal)
 	}
 	if frames.Next() || p.frame.Shard != 0 {
