@@ -4,9 +4,7 @@ from __future__ import annotations
 
 from contextlib import suppress
 
-from .._agent import cases, export, keeper
-from .._agent.models import fingerprint
-from .._agent.problems import ProblemError
+from .._agent import export, keeper
 from .._agent.record import Record
 from .._agent.settings import LearnerSettings
 from .._exchange import Exchange
@@ -21,7 +19,6 @@ def upgrade_record(record: Record, learner: LearnerSettings | None, exchange: Ex
         record.lesson.setdefault("borrowed_classes", keeper.without_cases(record.lesson, exchange.classes))
     if learner:
         _note_content(record, learner, exchange)
-        _note_whole_paths(record, learner, exchange)
     record.format = FORMAT
 
 
@@ -31,14 +28,3 @@ def _note_content(record: Record, learner: LearnerSettings, exchange: Exchange) 
         size_and_time = keeper.export_stamp(learner.export)[:2]
         if "export_content" not in record.lesson and record.lesson.get("export") == size_and_time:
             record.lesson["export_content"] = export.content_of(learner.export, exchange)
-
-
-def _note_whole_paths(record: Record, learner: LearnerSettings, exchange: Exchange) -> None:
-    """Cases were known only by the last part of their paths."""
-    saw = set(record.kept_saw)
-    with suppress(OSError, ProblemError):
-        if not saw or learner.cases is None:
-            return
-        for case in cases.read(learner.cases, exchange):
-            if fingerprint(case.path.name)[: keeper.NAME_DIGITS] in saw:
-                record.kept_saw.append(keeper.case_name(case.path, learner.cases.parent))
