@@ -20,8 +20,7 @@ from test_agent import ITEMS, SHARDS, Clinic, make_clinic
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster, wait_for
-from lab.known_bug import known_bug
-from logitx._agent import cases, export, items, keeper, learner, models, settings
+from logitx._agent import cases, export, items, learner, models, settings
 from logitx._agent.earlier import EarlierModels
 from logitx._agent.head import Head
 from logitx._agent.problems import ProblemError
@@ -100,16 +99,7 @@ def test_a_model_that_is_wrong_on_the_cases_goes_whatever_its_recorded_loss(clus
     assert accuracy(tmp_path / "triage.onnx", paths, truth) > 0.9
 
 
-@pytest.mark.parametrize(
-    ("renamed", "is_retested"),
-    [
-        (80, False),
-        (0, True),
-        pytest.param(
-            24, False, marks=known_bug("SITE-136: some new names look like new cases", symptom="is_retested is wrong")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("renamed", "is_retested"), [(80, False), (0, True), (24, False)])
 def test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names(
     cluster: Cluster, tmp_path: Path, renamed: int, is_retested: bool
 ) -> None:
@@ -128,23 +118,7 @@ def test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names(
     assert ("cannot be tested again" not in printed) == is_retested, "is_retested is wrong"
 
 
-@pytest.mark.parametrize("later", [range(40, 80), range(64, 80)], ids=["rolling", "replaced by few"])
-def test_a_kept_head_is_tested_again_on_other_patients(later: range, tmp_path: Path) -> None:
-    """Its recorded loss is of other cases. If these are easier, a worse model would beat that."""
-    listed = [cases.Case(tmp_path / f"{n}.png", (), (1,), held_out=n % 4 == 0) for n in range(80)]
-    saw = {keeper.case_name(case.path, tmp_path) for case in listed[:60] if not case.held_out}
-    assert not keeper._may_have_seen_held_out(saw, [listed[n] for n in later], tmp_path)
-
-
-@pytest.mark.parametrize(
-    "is_divided_afresh",
-    [
-        False,
-        pytest.param(
-            True, marks=known_bug("SITE-138: only the last head's cases are noted", symptom="tested on its own cases")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_divided_afresh", [False, True])
 @pytest.mark.parametrize("event", ["rollback", "lost record"])
 def test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones(
     cluster: Cluster, tmp_path: Path, event: str, is_divided_afresh: bool
@@ -177,11 +151,22 @@ def test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones(
     assert ("cannot be tested again" in printed) == is_divided_afresh, "it is tested on its own cases"
 
 
-@known_bug("SITE-136: a whole table of new cases looks like a renamed one", symptom="it is not tested again")
-def test_a_kept_head_is_tested_again_on_as_many_other_patients(tmp_path: Path) -> None:
-    listed = [cases.Case(tmp_path / f"{n}.png", (), (1,), held_out=n % 4 == 0) for n in range(80)]
-    saw = {keeper.case_name(case.path, tmp_path) for case in listed[:40] if not case.held_out}
-    assert not keeper._may_have_seen_held_out(saw, listed[40:], tmp_path), "it is not tested again"
+@pytest.mark.parametrize("later", [range(40, 120), range(104, 120)], ids=["rolling", "replaced by few"])
+def test_a_worse_head_does_not_replace_the_kept_one_on_other_patients(
+    cluster: Cluster, tmp_path: Path, later: range
+) -> None:
+    """The later table has wrong labels outside the held-out cases."""
+    rng, table = np.random.default_rng(3), tmp_path / "cases.csv"
+    truth = rng.integers(2, size=(120, 1))
+    paths = [files.write_png(tmp_path / f"own/{n}.png", (rng.random((8, 8)) + truth[n]) / 2) for n in range(120)]
+    files.write_cases(table, paths, ["c0"], truth)
+    held_out = np.array([[case.held_out] for case in cases.read(table, logitx.Exchange("x", ("c0",), 1, 1))])
+    files.write_cases(table, paths[:80], ["c0"], truth[:80])
+    clinic = make_learner(cluster, tmp_path)
+    clinic.once()
+    files.write_cases(table, [paths[n] for n in later], ["c0"], np.where(held_out, truth, 1 - truth)[later])
+    assert "an earlier one stays" in clinic.once()
+    assert accuracy(tmp_path / "triage.onnx", paths, truth) > 0.95
 
 
 def test_init_can_be_repeated_after_a_full_disk(cluster: Cluster, tmp_path: Path) -> None:

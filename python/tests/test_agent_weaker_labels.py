@@ -431,9 +431,14 @@ def test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers(clu
 
 
 def without_cases(
-    network: Network, credentials: str, rest: str = 'model.backbone = "backbone.onnx"\n[learn]\n'
+    network: Network,
+    credentials: str,
+    rest: str = 'model.backbone = "backbone.onnx"\n[learn]\n',
+    *,
+    upload: bool = True,
 ) -> None:
-    top = f'credentials = "{credentials}"\nreference = "reference"\nlink = "fast"\nupload = true\n'
+    """With no `upload` there is no contest, and the guard decides alone."""
+    top = f'credentials = "{credentials}"\nreference = "reference"\nlink = "fast"\nupload = {json.dumps(upload)}\n'
     (network.folder / "site.toml").write_text(top + rest)
 
 
@@ -488,7 +493,7 @@ def test_a_model_with_no_cases_warns_of_flatter_labels_and_of_a_hold_that_ends(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     network = Network(cluster, tmp_path, validated=True)
-    without_cases(network, "own.json")
+    without_cases(network, "own.json", upload=False)
     network.teach(HOSPITALS[:2])
     network.once()
     network.teach(HOSPITALS[:2] * 2, confusion=1.2)

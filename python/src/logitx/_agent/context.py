@@ -17,6 +17,7 @@ from .._reference import Item
 from .._support import Counts
 from .._values import COARSE, FINE
 from . import devices, models, stated
+from .contest import Referee
 from .outputs import Outputs, Table
 from .probe import Probe
 from .problems import TooManyUnreadableError, count, duration
@@ -61,6 +62,10 @@ class Context:
         """How many the settings and the coordinator allow. Items that have gone missing do not lower it."""
         self.unfetched: set[int] = set()
         """The shards whose labels, or the counts of whose teachers, could not be had when they were last wanted."""
+        self.referee: Callable[[], Referee | None] = lambda: None
+        """Prepares a contest of heads, if this turn can have one. That may take long."""
+        self.contested = ""
+        """A digest of the validation predictions that the last contest has left the operator to see."""
         self.some_items: Sequence[Item] = ()
         """Reference items to try a function on, once there are any."""
         self._network: models.Network | None = None
@@ -122,6 +127,7 @@ class Context:
             self.record.contact_at = time.time()
             is_restored = bool(self.described["history"])
             self.record.follow(self.generation, may_return=is_restored and "generation_proof" in self.described)
+        self.record.lacks_validation_set = self.described.get("validation_items") == 0
         self._choose_step()
 
     def contact_again(self, after_s: float = _RECENT_S) -> bool:

@@ -8,6 +8,8 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 
+import numpy as np
+
 from .._errors import RefusedError, UnavailableShardsError, UnreachableError
 from .._reader import OFFLINE_S
 from .._support import counts_of
@@ -22,7 +24,10 @@ def note(context: Context, labels: RoundLabels) -> None:
     record = context.record
     given = [int(shard) for shard in labels.shards]
     unfetched = context.unfetched.intersection(given)
-    bare = {shard for shard, classes in zip(given, labels.labelled, strict=True) if not classes.any()}
+    # The means are of all that was fetched, also where the student has left out labels of no proven skill.
+    bare = {
+        s for s, means in zip(given, labels.means, strict=True) if s not in labels.versions or np.isnan(means).all()
+    }
     lacking = unfetched, set(record.assigned) - set(given), bare - unfetched
     record.gap = {cause: sorted(shards) for cause, shards in zip(_CAUSES, lacking, strict=True) if shards}
 

@@ -145,6 +145,14 @@ def mean_loss(logits: Doubles, labels: Doubles, *, single_label: bool) -> float:
     return _log_loss(np.nan_to_num(logits), labels, single_label=single_label)[0] / len(labels)
 
 
+def losses(logits: Doubles, labels: Doubles, *, single_label: bool) -> Doubles:
+    """Cases x classes. It is 0 where the label is not known. A softmax's loss stands under the case's own class."""
+    logits = np.nan_to_num(logits)
+    if single_label:
+        return np.asarray(labels * (_log_sum_exp(logits) - logits))
+    return np.nan_to_num(np.logaddexp(0, logits) - labels * logits)
+
+
 def mean_auroc(logits: Doubles, labels: Doubles, *, single_label: bool) -> float | None:
     """The mean over the classes that have cases of both kinds, if any has."""
     scores = np.nan_to_num(logits - _log_sum_exp(logits) if single_label else logits)

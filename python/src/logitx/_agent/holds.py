@@ -54,6 +54,14 @@ class Holds:
             for name, is_unjudged, is_orphaned in zip(self._classes, unjudged, self.orphaned, strict=True)
         ]
         self.discredited = np.array([verdict.is_discredited for verdict in verdicts])
+        self.tainted = np.array(
+            [
+                (is_unjudged or name in self._taught)
+                and teaching.has_lost_teachers(self._taught, name, is_orphaned=is_orphaned)
+                for name, is_unjudged, is_orphaned in zip(self._classes, unjudged, self.orphaned, strict=True)
+            ]
+        )
+        """The validation set cannot show a lie on a few items, so no contest may keep these classes in the model."""
         self.held = np.array([bool(verdict.hold) for verdict in verdicts])
         self.reasons = {name: verdict.hold for name, verdict in zip(self._classes, verdicts, strict=True)}
         self._in_doubt = np.array([verdict.is_in_doubt for verdict in verdicts])

@@ -1,11 +1,15 @@
 """Whether a round of learning replaces the exported triage model.
 
-The exported head, `triage`, was fitted to all the cases, so no case can test it fairly. It is judged by its twin,
-`kept`, which was fitted in the same way without the held-out cases. The twin speaks for the file only while the file
-gives what `triage` gives, and only if it never saw a case that is held out now.
+The guard chooses first, by who stands behind the labels and by the held-out cases. Then a contest on the validation set
+may overrule it: see `contest`.
 
-Otherwise the twin's last recorded loss stands, unless the file itself does worse than that on the held-out cases. The
-file may have seen those cases, but that can only flatter it.
+The exported head, `triage`, was fitted to all the cases, so no case can test it fairly. It is judged by its twin,
+`kept`, which was fitted in the same way without the cases that were held out then. The twin speaks for the file only
+while the file gives what `triage` gives.
+
+Cases may since have been renamed or divided afresh, so the twin may have seen those that are held out now. That can
+only flatter it. So the file notes the twin's loss in its own round. If the present cases give another, the new head is
+turned down only if it is clearly worse than both.
 
 The file carries both heads and what is known of them, so that neither a crash nor a lost record can part them.
 
@@ -19,7 +23,6 @@ from __future__ import annotations
 import base64
 import io
 import logging
-import os
 from collections.abc import Callable, Mapping, Sequence
 from itertools import compress
 from pathlib import Path
@@ -30,11 +33,11 @@ from numpy.typing import NDArray
 
 from .._values import Doubles, Floats
 from . import export
-from .cases import Case
+from .contest import CASES, EXPORTED, LEARNER, Classes, Contest, Terms
 from .context import Context
 from .depth import SliverError
 from .earlier import EarlierModels
-from .head import Head, mean_loss
+from .head import Head
 from .holds import Holds, lost_teachers
 from .labels import RoundLabels
 from .learner import HeldOut, Lesson, load_heads, pack_heads
@@ -45,9 +48,10 @@ from .strength import Teaching
 
 log = logging.getLogger("logitx")
 
-NAME_DIGITS = 12
-_NEARLY_NONE = 0.1
-_ABOUT_AS_MANY = 0.75
+_ABOUT_AS_MANY = 2 / 3
+_ROUNDING = 1e-6
+_NOTED = "kept", "losses", "most_cases", "taught_items", "withdrawals", "taught", "versions"
+"""The facts of a lesson that stand in for the notes of a damaged file."""
 
 
 class Exported(NamedTuple):
@@ -74,14 +78,16 @@ def replace_export(
     labels: RoundLabels,
     paths: Sequence[Path],
     features: Floats,
-    choose: Callable[[Exported], Choice],
+    choose: Callable[[Exported, Contest], Choice],
 ) -> tuple[dict[str, Head], dict[str, Any]]:
     """Installs what `choose` makes of the triage model, unless that is to be left alone. Both are tried on `paths`."""
     record, x, models = context.record, context.exchange, EarlierModels(context.settings, settings)
     left_alone = {"is_rolled_back": True, "withdrawals": record.labels_withdrawals}
+    saved = saved_heads(context, backbone)
+    contest = Contest(context.referee(), saved, features, single_label=x.single_label)
     with models.locked():
         try:
-            old = examine(context, settings, backbone, saved_heads(context, backbone), paths, features)
+            old = examine(context, settings, backbone, saved, paths, features)
             if old.logits is not None and not old.has_failed:
                 models.keep_present(is_tried=True)
             if models.is_held():
@@ -90,9 +96,9 @@ def replace_export(
                 return {}, left_alone
             digest = export.digest_of(settings.export) if old.notes else None
             if record.lesson.get("is_rolled_back") or (digest and digest != record.lesson.get("export_digest", digest)):
-                for fact in ("kept", "withdrawals", "taught", "versions"):  # the file's own notes are to be believed
+                for fact in _NOTED:  # the file's own notes are to be believed
                     record.lesson.pop(fact, None)
-            heads, notes, facts = choose(old)
+            heads, notes, facts = choose(old, contest)
             if notes is not None:
                 head, threads = heads["triage"], context.top.threads
                 models.install(
@@ -110,10 +116,12 @@ def replace_export(
         facts["export_content"] = export.content_of(settings.export, x)
         if present := models.present():
             facts |= {"weights": present.weights, "export_digest": present.digest}
+    if facts.get("is_forced"):
+        context.warn(f"A worse model replaces {settings.export}, since that may have learnt from a withdrawn site.")
     warn_of_withdrawal(context, settings.export, facts)
     for name, why in facts["held_back"].items():
         log.info("%s: the triage model keeps what stronger labels taught of %s: %s", x.name, name, why)
-    return heads, facts
+    return heads | contest.to_save, facts | {"why_no_contest": contest.why_unanswered}
 
 
 def examine(
@@ -159,23 +167,15 @@ def examine(
 
 
 def choose(
-    context: Context,
-    settings: LearnerSettings,
-    cases: Sequence[Case],
-    lesson: Lesson,
-    judge: HeldOut,
-    teaching: Teaching,
-    old: Exported,
+    context: Context, lesson: Lesson, judge: HeldOut, teaching: Teaching, old: Exported, contest: Contest
 ) -> Choice:
-    """Takes the lesson if it is no worse than the old model.
+    """The guard takes the lesson if it is no worse than the old model. The contest then has the last word.
 
     What the consensus taught the file of a class goes once its teachers are discredited, even if the whole file must go
     with it. Nothing else would drive a lie out of it. Otherwise weaker labels do not replace what stronger ones taught.
     """
     record, x = context.record, context.exchange
-    assert settings.cases
     heads, notes, old_logits, has_failed = old
-    is_retested = bool(heads) and not _may_have_seen_held_out(set(record.kept_saw), cases, settings.cases.parent)
 
     stated = {**record.lesson, **notes}  # a damaged file may give no notes
     old_known: NDArray[np.bool_] = np.zeros(len(x.classes), bool)
@@ -201,21 +201,13 @@ def choose(
     # nor exchange it for what the site's first few cases teach, unless that is better.
     unrenewed = old_borrowed & ~lesson.borrowed & ~lesson.judged
     dropped = discredited | unrenewed & ~lesson.trial.passed_by(heads["kept"]) if heads else discredited
-    lacking = (old_known & ~lesson.known | unrenewed | weaker & ~proven) & ~dropped
+    forgotten = (old_known & ~lesson.known | unrenewed) & ~dropped
+    lacking = forgotten | weaker & ~proven & ~dropped
     can_carry_over = bool(heads) and not x.single_label
     learnt = {"kept": lesson.twin, "triage": lesson.triage}
-    new_loss = judge.loss(with_classes(learnt, heads, lacking)["kept"] if can_carry_over else lesson.twin)
-    marks = record.lesson.get("kept") or notes.get("kept")
-    is_no_worse = True
-    if is_retested:
-        marks = judge.marks(heads["kept"])
-        is_no_worse = new_loss <= marks["loss"]
-        # A head that had little of the consensus may have been lucky with so few cases.
-        if lesson.is_trusted and notes.get("worth", 0) < lesson.worth:
-            is_no_worse = is_no_worse or judge.marks(lesson.twin)["auroc"] >= marks["auroc"]
-    elif old_logits is not None:
-        file_loss = mean_loss(old_logits, judge.labels, single_label=x.single_label)
-        is_no_worse = new_loss <= max(marks["loss"] if marks else 0, file_loss)
+    twin = with_classes(learnt, heads, lacking)["kept"] if can_carry_over else lesson.twin
+    earlier = _Earlier(old, labels_before, judge, x.classes)
+    is_no_worse = earlier.gives_way_to(twin, lesson, len(teaching.labels))
     is_kept = is_no_worse and (can_carry_over or not lacking.any())
     # The held-out cases say nothing of a class that they lack, so they must not keep the model from learning it.
     if x.single_label and heads and (lesson.borrowed & ~old_borrowed).any() and not lacking.any():
@@ -223,39 +215,141 @@ def choose(
     is_forced = not is_kept and not can_carry_over and bool(discredited.any())
     if is_forced:
         is_kept, lacking = True, np.zeros_like(lacking)
-        context.warn(f"A worse model replaces {settings.export}, since that may have learnt from a withdrawn site.")
 
-    taken = ~lacking if is_kept else (lesson.borrowed & ~lacking | dropped) & can_carry_over
+    outdone = earlier.outdone_by_fewer_cases(lesson) & ~lacking & (can_carry_over and not is_kept)
+    taken = ~lacking if is_kept else (lesson.borrowed & ~lacking | dropped | outdone) & can_carry_over
+    may_stay = ~taken | ~dropped & ~holds.tainted & (old_known | ~lesson.known)
+    may_come = taken | bool(heads) & ~(forgotten & x.single_label)  # a model with an earlier backbone cannot compete
+    rivals = {LEARNER: learnt, CASES: lesson.from_cases, EXPORTED: heads}
+    rivals = {k: of for k, of in rivals.items() if of and not (k == CASES and x.single_label)}
+    allowed = _not_struck_out(rivals, {LEARNER: may_come, CASES: may_come, EXPORTED: may_stay}, lesson, judge)
+    entered = {k: of["triage"] for k, of in rivals.items()}
+    winners, is_named = contest.decide(entered, allowed, taken, Terms(lesson.has_cases, weaker & ~taken))
+    is_overruled = bool((taken != (winners != EXPORTED)).any())
+    taken, learners = winners != EXPORTED, winners == LEARNER
+    won = is_named & ~taken & old_known
+    lacking &= ~taken
+    if is_overruled:
+        is_kept = bool(taken.any() and (is_kept or (taken | lacking | won | ~lesson.known).all()))
+
+    learnt = with_classes(learnt, lesson.from_cases, winners == CASES)
     heads = learnt if taken.all() else with_classes(heads, learnt, taken)
     known = np.where(taken, lesson.known, old_known)
+    is_retested = earlier.is_retested(~taken)
     notes = {
-        "kept": judge.marks(heads["kept"]) if is_kept else marks,
+        "kept": judge.marks(heads["kept"]) if is_retested else labels_before.get("kept"),
         "worth": lesson.worth if is_kept else notes.get("worth", 0),
         "known_classes": _names(x.classes, known),
-        "borrowed_classes": _names(x.classes, np.where(taken, lesson.borrowed, old_borrowed)),
+        "borrowed_classes": _names(x.classes, np.where(taken, learners & lesson.borrowed, old_borrowed)),
         "case_classes": _names(x.classes, known & np.where(taken, lesson.has_cases, from_cases(stated, x.classes))),
         "withdrawals": holds.marks,
-        **teaching.notes(labels_before, taken, lesson.from_consensus),
+        **earlier.notes(heads.get("kept"), taken, lesson, len(teaching.labels)),
+        **teaching.notes(labels_before, taken, learners & lesson.from_consensus, is_named & allowed[EXPORTED]),
     }
-    renewed = taken & lesson.borrowed
+    renewed = learners & lesson.borrowed
     labelled = teaching.labels.labelled.any(axis=0)  # a class with no labels has nothing to hold back
     facts = {
         **notes,
         **holds.facts(taken, renewed),
         "is_kept": is_kept,
-        "is_retested": is_kept or is_retested,
+        "is_retested": is_retested,
         "is_no_worse": is_no_worse,
+        "has_fewer_cases": earlier.has_had_more_cases(lesson),
         "is_forced": is_forced,
         "is_softmax": x.single_label,
         "lacking_classes": _names(x.classes, lacking),
         "held_back": {name: holds.reasons[name] for name in _names(x.classes, weaker & lacking & labelled)},
-        "renewed_classes": _names(x.classes, lesson.borrowed & taken & (can_carry_over and not is_kept)),
-        "frozen_classes": _names(x.classes, lesson.borrowed & old_known & (not can_carry_over and not is_kept)),
+        "renewed_classes": _names(x.classes, renewed & ~is_named & (can_carry_over and not is_kept)),
+        "frozen_classes": _names(x.classes, lesson.borrowed & old_known & ~won & (not can_carry_over and not is_kept)),
+        "new_winners": _names(x.classes, (is_named | outdone) & taken),
+        "old_winners": _names(x.classes, won),
         "unknown_classes": _names(x.classes, ~known),
         "untested_classes": _names(x.classes, known & ~lesson.judged),
         "dropped_classes": _names(x.classes, taken & holds.discredited),
     }
     return Choice(heads, notes if is_kept or taken.any() or has_failed else None, facts)
+
+
+def _not_struck_out(
+    rivals: Mapping[int, Mapping[str, Head]], allowed: Mapping[int, Classes], lesson: Lesson, judge: HeldOut
+) -> dict[int, Classes]:
+    """Takes each head out of the classes in which a new one is surely better on the held-out cases.
+
+    The site's patients may be unlike the validation set's. The exported head strikes out none, since it may have seen
+    those cases.
+    """
+    asked = np.full(len(lesson.judged), lesson.judged.any()) if judge.single_label else lesson.judged
+    left = dict(allowed)
+    for k, heads in rivals.items():
+        for new in rivals.keys() - {k, EXPORTED}:
+            left[k] = left[k] & ~judge.surely_better_classes(rivals[new]["kept"], heads["kept"], asked)
+    return left
+
+
+class _Earlier:
+    """What the held-out cases show of the exported model."""
+
+    def __init__(self, old: Exported, notes: Mapping[str, Any], judge: HeldOut, classes: Sequence[str]) -> None:
+        self._notes, self._judge, self._classes, self._twin = notes, judge, classes, old.heads.get("kept")
+        self._exists = old.logits is not None
+        logits = self._twin.logits(judge.features) if self._twin else old.logits
+        self._present = np.zeros(len(classes)) if logits is None else judge.class_losses(logits)
+        self._losses: dict[str, float] = dict(notes.get("losses", {}))
+        """For each class, the twin's loss in its own round."""
+        if "losses" not in notes and notes.get("kept") and self._present.any():  # releases up to 0.3 noted only the sum
+            self._note(self._present * notes["kept"]["loss"] / self._present.sum(), judge.tested)
+        recorded = [self._losses.get(name, loss) for name, loss in zip(classes, self._present, strict=True)]
+        self._recorded = np.where(judge.tested, recorded, 0)
+
+    def _note(self, losses: Doubles, classes: NDArray[np.bool_]) -> None:
+        self._losses |= dict(compress(zip(self._classes, losses.tolist(), strict=True), classes))
+
+    def is_retested(self, classes: NDArray[np.bool_]) -> bool:
+        """Whether the twin has the losses of its own round in these classes. Only the same cases would give those."""
+        is_same = np.abs(self._present - self._recorded) <= _ROUNDING
+        return not classes.any() or bool(self._twin and is_same[classes].all())
+
+    def has_had_more_cases(self, lesson: Lesson) -> bool:
+        return bool(self._twin and lesson.cases < _ABOUT_AS_MANY * self._notes.get("most_cases", 0))
+
+    def outdone_by_fewer_cases(self, lesson: Lesson) -> NDArray[np.bool_]:
+        """If the table has lost many of its rows, the few that are left would often prefer the new head by luck."""
+        if self._twin and self.has_had_more_cases(lesson):
+            return self._judge.surely_better_classes(lesson.twin, self._twin, lesson.judged)
+        return np.zeros_like(lesson.judged)
+
+    def gives_way_to(self, twin: Head, lesson: Lesson, items: int) -> bool:
+        """`items` is how many labelled ones the lesson has had."""
+        judge = self._judge
+        if not self._exists:
+            return True
+        is_no_worse = bool(judge.loss(twin) <= max(self._recorded.sum(), self._present.sum()) + _ROUNDING)
+        if self._twin is None:
+            return is_no_worse
+        if self.has_had_more_cases(lesson):
+            return bool(self.outdone_by_fewer_cases(lesson)[lesson.judged | ~lesson.judged.any()].all())
+        if not self.is_retested(judge.tested):  # either loss may be low by luck, so the new head must be clearly worse
+            is_no_worse = judge.loss(twin) <= float(self._recorded.sum()) + judge.error_of_loss(twin)
+            is_no_worse = is_no_worse or not judge.is_surely_better(self._twin, twin)
+        # A head that had little of the consensus may have been lucky with so few cases.
+        if 0 < 2 * self._notes.get("taught_items", 0) <= items:
+            is_no_worse = is_no_worse or not judge.is_surely_better(self._twin, twin)
+        if lesson.is_trusted and self._notes.get("worth", 0) < lesson.worth:
+            is_no_worse = is_no_worse or judge.marks(lesson.twin)["auroc"] >= judge.marks(self._twin)["auroc"]
+        return is_no_worse
+
+    def notes(self, twin: Head | None, taken: NDArray[np.bool_], lesson: Lesson, items: int) -> dict[str, Any]:
+        """What the file notes once it has `taken` classes from the lesson, and so has this twin."""
+        judge = self._judge
+        for name in _names(self._classes, taken):
+            self._losses.pop(name, None)
+        if twin:
+            self._note(judge.class_losses(twin.logits(judge.features)), taken & judge.tested)
+        most_cases, taught_items = (self._notes.get(name, 0) for name in ("most_cases", "taught_items"))
+        if (taken | ~lesson.judged).all() and (taken & lesson.has_cases).any():
+            most_cases = lesson.cases if self.has_had_more_cases(lesson) else most_cases
+            taught_items = items
+        return {"losses": self._losses, "most_cases": max(most_cases, lesson.cases), "taught_items": taught_items}
 
 
 def warn_of_withdrawal(context: Context, file: Path, facts: Mapping[str, Any]) -> None:
@@ -347,15 +441,3 @@ def with_classes(heads: Mapping[str, Head], others: Mapping[str, Head], taken: N
 
 def _names(classes: Sequence[str], chosen: NDArray[np.bool_]) -> list[str]:
     return list(compress(classes, chosen))
-
-
-def case_name(path: Path, folder: Path) -> str:
-    """The whole path counts, since the files of different patients may have one name."""
-    return fingerprint("path", os.path.relpath(path, folder))[:NAME_DIGITS]
-
-
-def _may_have_seen_held_out(saw: set[str], cases: Sequence[Case], folder: Path) -> bool:
-    """If about as many cases have nearly all other names, they may have been saved again, and so divided afresh."""
-    held_out, others = ({case_name(c.path, folder) for c in cases if c.held_out == side} for side in (True, False))
-    is_renamed = len(saw & others) < _NEARLY_NONE * len(saw) and len(others) >= _ABOUT_AS_MANY * len(saw)
-    return is_renamed or not saw.isdisjoint(held_out)

@@ -19,9 +19,10 @@ from numpy.typing import NDArray
 from .._exchange import Exchange
 from .._values import Doubles, Floats
 from . import rare, trust
-from .head import Consensus, Fitter, Head, mean_auroc, mean_loss
+from .head import Consensus, Fitter, Head, losses, mean_auroc, mean_loss
 
 _DECAYS = (100.0, 10.0, 1.0, 0.1)
+_USUAL_DECAY = 10.0
 _WORTHS = (3000.0, 300.0, 30.0)
 """How many of the site's own cases the consensus may count as. Counting it as none is tried as well."""
 _TOLERATED_SHARE = 0.05
@@ -58,6 +59,9 @@ class Lesson:
     """The classes in which `twin` and `triage` have learnt from the consensus, judged or not."""
     is_trusted: bool
     """Whether all the cases bear out the consensus, which then has much worth whatever the held-out loss."""
+    from_cases: Mapping[str, Head]
+    """A rival of `triage` in the contest, which has nothing from the consensus, and its twin, which is `kept`."""
+    cases: int
 
 
 @dataclass(frozen=True)
@@ -71,25 +75,34 @@ class HeldOut:
     def loss(self, head: Head) -> float:
         return mean_loss(head.logits(self.features), self.labels, single_label=self.single_label)
 
+    @property
+    def tested(self) -> NDArray[np.bool_]:
+        """The classes that count towards the loss."""
+        return np.asarray(~np.isnan(self.labels).all(axis=0))
+
+    def class_losses(self, logits: Doubles) -> Doubles:
+        """They add up to the loss."""
+        return np.asarray(losses(logits, self.labels, single_label=self.single_label).mean(axis=0))
+
+    def error_of_loss(self, head: Head) -> float:
+        own = losses(head.logits(self.features), self.labels, single_label=self.single_label).sum(axis=1)
+        return float(own.std(ddof=1) / np.sqrt(len(own)))
+
+    def _gains(self, head: Head, other: Head) -> Doubles:
+        ours, theirs = (
+            losses(of.logits(self.features), self.labels, single_label=self.single_label) for of in (head, other)
+        )
+        return theirs - ours
+
     def is_surely_better(self, head: Head, other: Head) -> bool:
         """Whether its gain is above that gain's standard error."""
-        rows = zip(head.logits(self.features), other.logits(self.features), self.labels, strict=True)
-        gains = [
-            mean_loss(theirs[None], labels[None], single_label=self.single_label)
-            - mean_loss(ours[None], labels[None], single_label=self.single_label)
-            for ours, theirs, labels in rows
-        ]
-        return bool(np.mean(gains) > np.std(gains, ddof=1) / np.sqrt(len(gains)))
+        return bool(_is_clear(self._gains(head, other).sum(axis=1)))
 
     def surely_better_classes(self, head: Head, other: Head, asked: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Those of the classes in which it is surely better. A softmax is so in all of them or in none."""
-        if self.single_label:
-            return asked & (bool(asked.any()) and self.is_surely_better(head, other))
-        better = np.zeros_like(asked)
-        for c in np.flatnonzero(asked):
-            alone = HeldOut(self.features, np.where(np.arange(len(asked)) == c, self.labels, np.nan), False)
-            better[c] = alone.is_surely_better(head, other)
-        return better
+        return asked & (
+            self.is_surely_better(head, other) if self.single_label else _is_clear(self._gains(head, other))
+        )
 
     def is_about_as_right(self, logits: Doubles, others: Doubles) -> bool:
         """For a softmax. Its loss would count against it even a small share for a class that these cases lack."""
@@ -99,6 +112,10 @@ class HeldOut:
     def marks(self, head: Head) -> dict[str, Any]:
         auroc = mean_auroc(head.logits(self.features), self.labels, single_label=self.single_label)
         return {"loss": self.loss(head), "auroc": auroc}
+
+
+def _is_clear(gains: Doubles) -> NDArray[np.bool_]:
+    return np.asarray(gains.mean(axis=0) > gains.std(axis=0, ddof=1) / np.sqrt(len(gains)))
 
 
 def learn(
@@ -147,7 +164,9 @@ def learn(
         if judge.is_about_as_right(recipes[taught].logits(judge.features), recipes[best].logits(judge.features)):
             best = taught
     del fitter  # its matrices are most of the memory that learning takes
-    triage = Fitter(features, labels, consensus, single_label=single_label).fit(best[0], worths(best[1]))
+    fitter = Fitter(features, labels, consensus, single_label=single_label)
+    triage = fitter.fit(best[0], worths(best[1]))
+    from_cases = {"kept": alone[_USUAL_DECAY], "triage": fitter.fit(_USUAL_DECAY, np.zeros(len(judged)))}
     from_consensus = consensus.known & (worths(best[1]) > 0)
     known = has_cases | from_consensus
     borrowed = from_consensus & (wanted | untaught)
@@ -158,8 +177,9 @@ def learn(
     elif not echoed.any():
         shared = recipes[best]
     heads = recipes[best], shared, triage, alone[decay]
+    classes = has_cases, judged, borrowed, known
     return Lesson(
-        *heads, best[1], positives, has_cases, judged, borrowed, known, trial, from_consensus, is_trusted
+        *heads, best[1], positives, *classes, trial, from_consensus, is_trusted, from_cases, len(labels)
     ), judge
 
 

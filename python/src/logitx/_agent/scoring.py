@@ -1,16 +1,23 @@
-"""Has the triage model or the student scored on the validation set, for the operator. That gives it no voice."""
+"""Has the triage model or the student scored on the validation set, and has its heads compared. That gives no voice."""
 
 from __future__ import annotations
 
 import logging
+import random
+import time
+from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
 from .. import _frames as frames
 from .._errors import RefusedError, UnreachableError
-from .._values import Doubles, Layout, positives_codes
+from .._pace import backoff_s
+from .._values import Doubles, Layout, Values, positives_codes
 from . import export, keeper
+from .contest import Terms, UnansweredError
 from .context import Context
+from .head import Head
 from .models import fingerprint
 from .outputs import Outputs, Table
 from .settings import LearnerSettings
@@ -20,6 +27,11 @@ log = logging.getLogger("logitx")
 
 _OFFERED = "offered_for"
 """A fact of the lesson, so a model that is turned down is offered again after the next round, and not at every turn."""
+_WITH_OFFSET, _WITH_LEAD = 1, 2
+"""What a head's positives code in a contest may have on top of 1."""
+_CONTEST_S = 20.0
+"""How long a contest is offered again. That outlasts a failover."""
+_LONGEST_BACKOFF_S = 2.0
 
 
 def is_due(context: Context, validation: Validation) -> bool:
@@ -37,29 +49,100 @@ def score(context: Context, outputs: Outputs, validation: Validation, table: Tab
     else:
         given = np.full((len(table.rows), len(x.classes)), np.nan)
         given[:, [x.classes.index(name) for name in model.classes]] = table.rows
+    codes, values = _encoded(context, given, table)
+    if _key_of_values(context, validation, values) == context.contested:
+        context.record.scored = _key(context, validation)
+    elif not _may_send(context):
+        return
+    else:
+        try:
+            if _send(context, validation, codes, values)["scored"]:
+                context.record.scored = _key(context, validation)
+        except RefusedError as error:
+            log.info("%s: the triage model was not scored: %s", x.name, error)
+        except UnreachableError as error:
+            log.info("%s: the triage model is still to be scored: %s", x.name, error)
+            return
+    context.contested = ""
+    context.record.lesson[_OFFERED] = validation.name
+
+
+def compare(
+    context: Context, validation: Validation, table: Table, heads: Sequence[Head], terms: Terms
+) -> Sequence[int]:
+    """Is a `Referee`. The contest also counts as the score of the model that is made of the winners."""
+    record, classes = context.record, len(context.exchange.classes)
+    if not context.online:
+        raise UnansweredError("the coordinator could not be reached")
+    encoded = [_encoded(context, head.logits(table.rows), table) for head in heads]
+    flags = np.tile(_WITH_OFFSET * terms.has_cases, (len(heads), 1))
+    flags[0] += _WITH_LEAD * terms.is_held
+    codes = ((1 + flags) * [list(known) for known, _ in encoded]).astype(np.uint8).tobytes()
+    values = np.stack([of for _, of in encoded])
+    # From here on the operator may see a model that never comes into use, and so must be shown the real one again.
+    scored, record.scored, context.contested = record.scored, "", ""
+    record.lesson.pop(_OFFERED, None)
+    context.save()
+    try:
+        answer = _send_until_answered(context, validation, codes, np.concatenate(values))
+    except UnreachableError as error:
+        log.info("%s: there is no contest: %s", context.exchange.name, error)
+        raise UnansweredError("the coordinator could not be reached") from error
+    except RefusedError as error:
+        log.info("%s: there is no contest: %s", context.exchange.name, error)
+        record.scored = scored
+        why = "is of release 0.3" if error.reason == "wrong_shape" else f"refused it as {error.reason}"
+        raise UnansweredError(f"the coordinator {why}") from error
+    if not answer["scored"]:
+        record.scored = scored
+        raise UnansweredError("the site has had its three scores of this generation")
+    winners: list[int] = answer["winners"]
+    context.contested = _key_of_values(context, validation, values[np.maximum(winners, 0), np.arange(classes)])
+    return winners
+
+
+def _encoded(context: Context, given: Doubles, table: Table) -> tuple[bytes, Values]:
+    """Gives a code of 1 for each class that the model knows, and its values."""
+    x = context.exchange
     # A softmax has a number for every class, and patients meet those too.
-    codes = positives_codes(~np.isnan(given[table.readable[0]]), x.classes)
-    if model.gives_probabilities:
+    known = ~np.isnan(given[table.readable[0]])
+    if context.settings.model.gives_probabilities:
         probabilities = given
-    elif x.single_label:
+    elif x.single_label and known.any():
         odds = np.exp(given - np.nanmax(given, axis=1, keepdims=True))
         probabilities = odds / np.nansum(odds, axis=1, keepdims=True)
     else:
         probabilities = (1 + np.tanh(given / 2)) / 2
-    values = Layout(x, None, codes).values("", None, probabilities, items=None, stride=1, unreadable=table.unreadable)
-    frame = frames.frame(len(x.classes), 0, 1, context.generation, frames.with_checksum(codes, frames.pack(values, 1)))
+    codes = positives_codes(known, x.classes)
+    layout = Layout(x, None, codes)
+    return codes, layout.values("", None, probabilities, items=None, stride=1, unreadable=table.unreadable)
+
+
+def _may_send(context: Context) -> bool:
     present = context.top.present(context.settings)
-    if present is None or not present.is_scored:
-        return
-    try:
-        if context.client._link.put("/triage", frame, {"set": validation.name}, made_for={}).json()["scored"]:
-            context.record.scored = _key(context, validation)
-    except RefusedError as error:
-        log.info("%s: the triage model was not scored: %s", x.name, error)
-    except UnreachableError as error:
-        log.info("%s: the triage model is still to be scored: %s", x.name, error)
-        return
-    context.record.lesson[_OFFERED] = validation.name
+    return present is not None and present.is_scored
+
+
+def _send_until_answered(context: Context, validation: Validation, codes: bytes, values: Values) -> Any:
+    """Every node gives the same request the same answer, and counts it once."""
+    deadline, failures = time.monotonic() + _CONTEST_S, 0
+    while _may_send(context):
+        try:
+            return _send(context, validation, codes, values)
+        except UnreachableError as error:
+            failures += 1
+            wait_s = error.wait_s + backoff_s(failures, _LONGEST_BACKOFF_S, random.random())
+            if time.monotonic() + wait_s > deadline:
+                raise
+            time.sleep(wait_s)
+    raise UnansweredError("the settings no longer allow the site to send predictions")
+
+
+def _send(context: Context, validation: Validation, codes: bytes, values: Values) -> Any:
+    frame = frames.frame(len(codes), 0, 1, context.generation, frames.with_checksum(codes, frames.pack(values, 1)))
+    heads = len(codes) // len(context.exchange.classes)
+    params = {"set": validation.name} | ({"heads": str(heads)} if heads > 1 else {})
+    return context.client._link.put("/triage", frame, params, made_for={}).json()
 
 
 def _triage_logits(
@@ -73,6 +156,10 @@ def _triage_logits(
     logits = np.zeros((len(table.rows), len(context.exchange.classes)))  # it has an earlier backbone
     logits[table.readable] = triage.logits([validation.items[row].path for row in table.readable], context.on_progress)
     return logits
+
+
+def _key_of_values(context: Context, validation: Validation, values: Values) -> str:
+    return fingerprint(values.tobytes(), validation.name, context.described.get("history"))
 
 
 def _key(context: Context, validation: Validation) -> str:

@@ -153,6 +153,17 @@ class Strength:
         is_replaceable = not self.hospitals or bool(now.strength and now.strength.voices)
         return bool(muted or _rise(then.mutes, now.withdrawn.mutes)) and (hospitals > 0 or is_replaceable)
 
+    def has_lost_teachers(self, now: Evidence) -> bool:
+        """Whether any site that may have taught these labels has been withdrawn or muted since."""
+        then = Withdrawn(*self.withdrawn)
+        if None in (then.mutes, now.withdrawn.mutes):
+            mutes = _rise(self.muted, now.muted)
+        elif self.clinics:
+            mutes = _rise(then.mutes, now.withdrawn.mutes)
+        else:
+            mutes = _rise(then.hospital_mutes, now.withdrawn.hospital_mutes)
+        return mutes > 0 or self.after_withdrawals(now.withdrawn) is not self
+
     def is_sharper(self, other: Strength) -> bool:
         return self.spread is not None and other.spread is not None and _ABOUT_AS_TELLING * self.spread > other.spread
 
@@ -334,6 +345,10 @@ class Teaching:
         """`known` has the fields of `Evidence` that are about the model."""
         return judge(_strength_of(taught, name), replace(self._of(taught, name), **known))
 
+    def has_lost_teachers(self, taught: Taught, name: str, *, is_orphaned: bool) -> bool:
+        before = _strength_of(taught, name)
+        return before.has_lost_teachers(self._of(taught, name)) if before else is_orphaned
+
     def _of(self, taught: Taught, name: str) -> Evidence:
         noted = taught.get(name, {})
         last = self._likeness(noted.get("labels"), name)
@@ -400,16 +415,23 @@ class Teaching:
         before = _strength_of(taught, name)
         return before.after_withdrawals(self._withdrawn[name]) if before else None
 
-    def notes(self, before: Mapping[str, Any], taken: NDArray[np.bool_], used: NDArray[np.bool_]) -> dict[str, Any]:
-        """What a file notes of its labels once it has `taken` classes from this round, which `used` them or not."""
+    def notes(
+        self,
+        before: Mapping[str, Any],
+        taken: NDArray[np.bool_],
+        used: NDArray[np.bool_],
+        proven: NDArray[np.bool_] | None = None,
+    ) -> dict[str, Any]:
+        """What a file notes of its labels once it has `taken` classes from this round, which `used` them or not.
+
+        Nothing speaks against labels that have been `proven` better than the last ones.
+        """
         taught, digest = dict(before.get("taught", {})), self.labels.digest
-        for name, is_taken, is_used in zip(self._classes, taken, used, strict=True):
+        proven = np.zeros_like(taken) if proven is None else proven
+        for name, is_taken, is_used, is_proven in zip(self._classes, taken, used, proven, strict=True):
             if is_taken and is_used:
-                taught[name] = {
-                    "labels": digest,
-                    "strength": self._strength_after(taught, name),
-                    **self._doubts(taught, name),
-                }
+                doubts = {} if is_proven else self._doubts(taught, name)
+                taught[name] = {"labels": digest, "strength": self._strength_after(taught, name), **doubts}
             elif is_taken:
                 taught.pop(name, None)
         versions = {**before.get("versions", {}), digest: {str(s): n for s, n in self.labels.versions.items()}}

@@ -3,7 +3,8 @@
 Such a model only repeats the consensus. Uploaded, it would pass for a further opinion, and keep alive what a withdrawn
 site taught. So nothing here gives a model to upload, and the exported file says what it is.
 
-With no case to judge by, the best model is the one that the strongest labels taught: see `strength`.
+It has no case to judge by. So the validation set chooses between the old model and the new one: see `contest`. Failing
+that, the best model is the one that the strongest labels taught: see `strength`.
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ import json
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, closing, contextmanager, nullcontext
+from functools import partial
 from itertools import compress
 from typing import Any
 
@@ -23,6 +25,7 @@ from .._made_for import MadeFor
 from .._reference import Reference
 from .._version import parse_version
 from . import export, gap, keeper, learner
+from .contest import EXPORTED, LEARNER, Contest, Terms
 from .context import Context
 from .earlier import EarlierModels, Entry
 from .head import Consensus, Head
@@ -153,21 +156,24 @@ def learn(
         consensus = sum_up(teaching, outputs, shard_table, features.shape[1])
         if not consensus.known.any() and not settings.export.exists():
             return {}
-        learnt = dict.fromkeys(("kept", "triage"), learner.from_consensus_alone(features, consensus, x))
-
-        def choose(old: keeper.Exported) -> keeper.Choice:
-            before = {} if old.logits is None else {**context.record.lesson, **old.notes}
-            by_class = bool(old.heads) and not x.single_label
-            renewal = _Renewal(context, teaching, before, old.heads.get("triage"), learnt["triage"], by_class=by_class)
-            heads = learnt if renewal.taken.all() else keeper.with_classes(old.heads, learnt, renewal.taken)
-            notes = {**renewal.notes, export.ECHO: True} if renewal.taken.any() or old.has_failed else None
-            return keeper.Choice(heads, notes, renewal.notes | renewal.facts)
-
+        choose = partial(choose_head, context, teaching, learner.from_consensus_alone(features, consensus, x))
         heads, facts = keeper.replace_export(context, settings, backbone, teaching.labels, paths, features, choose)
         packed = learner.pack_heads(keeper.heads_key(context, backbone), heads)
         disk.replace(context.settings.state / "heads.npz", packed)
         facts.pop("versions", None)  # the file has them, and the record is saved every few seconds
         return {**facts, "reference_items": len(teaching.labels)}
+
+
+def choose_head(
+    context: Context, teaching: Teaching, head: Head, old: keeper.Exported, contest: Contest
+) -> keeper.Choice:
+    before = {} if old.logits is None else {**context.record.lesson, **old.notes}
+    by_class = bool(old.heads) and not context.exchange.single_label
+    renewal = _Renewal(context, teaching, before, old.heads.get("triage"), head, contest, by_class=by_class)
+    learnt = dict.fromkeys(("kept", "triage"), head)
+    heads = learnt if renewal.taken.all() else keeper.with_classes(old.heads, learnt, renewal.taken)
+    notes = {**renewal.notes, export.ECHO: True} if renewal.taken.any() or old.has_failed else None
+    return keeper.Choice(heads, notes, renewal.notes | renewal.facts)
 
 
 class _Renewal:
@@ -180,6 +186,7 @@ class _Renewal:
         before: Mapping[str, Any],
         head: Head | None = None,
         learnt: Head | None = None,
+        contest: Contest | None = None,
         *,
         by_class: bool,
         never_held: Sequence[str] = (),
@@ -193,11 +200,24 @@ class _Renewal:
         # With the cases gone, nothing can show that the consensus alone teaches a class as well as they did.
         held = was_known & (holds.held | ~labelled | from_cases) & ~discredited & ~np.isin(classes, never_held)
         taken = ~held if by_class else np.full(len(classes), discredited.any() or not held.any())
+        is_named = np.zeros(len(classes), bool)
+        if contest and head and learnt:
+            allowed = {
+                LEARNER: taken | ~was_known | labelled & ~from_cases,
+                EXPORTED: ~taken | ~discredited & ~holds.tainted & (was_known | ~labelled),
+            }
+            terms = Terms(has_cases=np.zeros(len(classes), bool), is_held=~taken)
+            winners, is_named = contest.decide({LEARNER: learnt, EXPORTED: head}, allowed, taken, terms)
+            taken = winners == LEARNER
         known = list(compress(classes, np.where(taken, labelled, was_known)))
         weaker = compress(classes, held & ~taken & ~from_cases)
         self.taken: NDArray[np.bool_] = taken
         self.discredited = list(compress(classes, discredited))
-        self.facts = holds.facts(taken, taken) | {"dropped_classes": self.discredited}
+        self.facts = holds.facts(taken, taken) | {
+            "dropped_classes": self.discredited,
+            "new_winners": list(compress(classes, is_named & taken)),
+            "old_winners": list(compress(classes, is_named & ~taken)),
+        }
         self.notes: dict[str, Any] = {
             "known_classes": known,
             "borrowed_classes": list(compress(classes, np.where(taken, labelled, was_borrowed))),
@@ -206,7 +226,7 @@ class _Renewal:
             "is_softmax": context.exchange.single_label,
             "held_back": {name: holds.reasons[name] or NO_LABELS for name in weaker},
             "withdrawals": holds.marks,
-            **teaching.notes(before, taken, labelled),
+            **teaching.notes(before, taken, labelled, is_named),
         }
 
 
