@@ -19,14 +19,14 @@ var leftOut = map[string][]string{
 	},
 	"it belongs to one incarnation": {
 		"Meta.ClockMs", "Meta.IncarnationRaisedBy", "Meta.IncarnationIsProvisional", "Meta.BackedUpUnixMs", "Meta.Losses",
-		"Meta.PendingList", "Meta.PendingAccess", "Meta.PendingChanges",
+		"Meta.Closed", "Meta.PendingList", "Meta.PendingAccess", "Meta.PendingChanges",
 		"Progress.StartedMs", "Progress.CrowdedIn", "Progress.CrowdedFor", "Progress.GivenBack", "Profile.ScoresTakenBack",
-		"Progress.Unsettled", "Profile.Heard",
+		"Progress.Unsettled", "Progress.LapsedBelow", "Profile.Heard",
 	},
 	"it only orders the commands that are under way": {
 		"Meta.RecentAdminOps", "Meta.Requests", "Meta.Decided", "Meta.Stagings", "Profile.Serial", "Profile.Declined", "Profile.Plans",
 	},
-	"a restore ends it": {"Meta.Admin", "Profile.Invitation"},
+	"a restore ends it": {"Meta.Admin", "Meta.LogBackup", "Profile.Invitation"},
 	"the sites bring it back": {
 		"Profile.Scores", "Profile.FormerLosses", "Profile.LastScoredIn", "Profile.ScoredCount", "Profile.Plan", "Profile.Models", "Profile.ClaimedGeneration", "Profile.Triage",
 	},
