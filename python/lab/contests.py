@@ -190,6 +190,7 @@ class Site:
             top=SimpleNamespace(present=lambda same: same),
             settings=settings,
             exchange=EXCHANGE,
+            described={},
             online=True,
             generation=1,
             save=lambda: None,
@@ -262,6 +263,12 @@ def play(job: Job) -> list[float]:
     return [best - world.auroc(site.heads["triage"]) for site in sites]
 
 
+def build_referee(folder: Path) -> Path:
+    program, source = folder / "referee", "./internal/consensus/scoring/testdata/referee"
+    subprocess.run(["go", "build", "-o", program, source], cwd=Path(__file__).parents[2], check=True)
+    return program
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--runs", type=int, default=52)
@@ -273,8 +280,7 @@ def main() -> None:
     args = parser.parse_args()
     saved = {}
     with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(args.jobs) as pool:
-        referee, source = Path(folder, "referee"), "./internal/consensus/scoring/testdata/referee"
-        subprocess.run(["go", "build", "-o", referee, source], cwd=Path(__file__).parents[2], check=True)
+        referee = build_referee(Path(folder))
         print("| scene | lost, contest | harmed % | lost, guard alone | harmed % |")
         for scene in (s for s in scenes() if any(part in s.title for part in args.only.split("|"))):
             seeds = range(args.first_seed, args.first_seed + args.runs)

@@ -15,8 +15,9 @@ from test_agent_holds import status_after_a_turn, turn_with_a_cut
 from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, without_cases
 
 import logitx
-from lab import agents, files
+from lab import agents, contests, files
 from lab.cluster import Cluster, rewrite
+from lab.contest_scenes import scenes
 from logitx import _frames as frames
 from logitx._agent import scoring
 from logitx._link import Link
@@ -41,7 +42,7 @@ def replace_teachers(network: Network, old: Sequence[str], new: Sequence[str], *
 
 def assert_the_operator_sees_the_file(network: Network) -> None:
     quality = json.loads(network.cluster.run("exchange", "quality", network.exchange, "--json"))
-    [seen] = [*quality.get("triage", []), *quality.get("students", [])]
+    [seen] = quality.get("triage", []) + quality.get("students", [])
     session = onnxruntime.InferenceSession(network.folder / "triage.onnx")
     [given] = session.run(["probabilities"], {"items": network.validation})
     wanted = roc_auc_score(np.load(network.folder / "labels.npy"), given, average=None)
@@ -85,7 +86,7 @@ def test_poor_hospitals_do_not_undo_a_rise_of_the_day_before(cluster: Cluster, t
     """L-15."""
     network = site_of(cluster, tmp_path)
     for confusion in (2, 0, 2):
-        network.teach(HOSPITALS, confusion=confusion)
+        network.teach(HOSPITALS * (1 + bool(confusion)), confusion=confusion)
         turn_with_a_cut(tmp_path)
     assert network.aurocs().min() > 0.95
 
@@ -109,7 +110,7 @@ def test_hospitals_that_outvote_the_others_for_one_round_leave_the_better_model(
 ) -> None:
     """AGENT-64, and its mirror image, which has the same labels and counts."""
     network, joining = site_of(cluster, tmp_path), [f"hospital{n}" for n in range(2, 5)]
-    faults = [np.asarray, lambda logits: -logits - 4][:: 1 if are_culprits else -1]
+    faults: list[Any] = [np.asarray, lambda logits: -logits - 4][:: 1 if are_culprits else -1]
     network.teach(GOOD, fault=faults[0])
     turn_with_a_cut(tmp_path)
     network.teach(joining, fault=faults[1])
@@ -159,22 +160,25 @@ def test_a_model_that_has_seen_the_held_out_cases_does_not_keep_out_a_better_one
     layers: Any = ("MatMul", [spread], {}), ("Sin", [], {})
     files.write_network(tmp_path / "backbone.onnx", (12,), *layers)
     own, truth = network.patients(60)
-    for n, item in enumerate(own):
-        np.save(tmp_path / f"case{n}.npy", item)
 
-    def write_table(renamed: int) -> None:
-        rows = (f"case{n}.npy,{'new' * (n < renamed)}{n},{truth[n, 1]}\n" for n in range(len(own)))
+    def write_table(patients: str = "", renamed: int = 0) -> None:
+        names = [f"{'renamed' if n < renamed else 'case'}{n}.npy" for n in range(len(own))]
+        for name, item in zip(names, own, strict=True):
+            np.save(tmp_path / name, item)
+        rows = (f"{name},{patients}{n},{truth[n, 1]}\n" for n, name in enumerate(names))
         (tmp_path / "cases.csv").write_text("file,patient,c1\n" + "".join(rows))
 
     def auroc() -> float:
         return float(roc_auc_score(network.test[1][:, 1], network.given()[:, 1]))
 
-    write_table(0)
+    write_table()
     turn_with_a_cut(tmp_path)
     alone = auroc()
-    write_table(60 if event == "lost record" else 40)
     if event == "lost record":
+        write_table("new")
         shutil.rmtree(tmp_path / "own.json.agent")
+    else:
+        write_table("new", renamed=48)
     network.teach(HOSPITALS)
     printed = status_after_a_turn(tmp_path)
     assert auroc() > alone + 0.05, printed
@@ -337,3 +341,17 @@ def test_with_no_contest_poor_hospitals_replace_as_many_good_ones(cluster: Clust
     assert ("no validation set" if lack == "validation set" else "tell the items apart less") in printed
     network.command("rollback")
     assert network.aurocs()[2] > 0.95
+
+
+def test_simulated_sites_lose_no_more_than_the_known_limits(tmp_path: Path) -> None:
+    """Each scene has a bound on the mean loss of AUROC. The journal's table has more scenes and runs."""
+    referee, by_title = contests.build_referee(tmp_path), {scene.title: scene for scene in scenes()}
+    for title, bound in (
+        ("2 validation cases; honest: hospitals away, clinics teach", 0.005),
+        ("honest: clinic's patients are unlike the exchange's", 0.03),
+        ("wrong validation column, hospitals improve", 0.01),
+        ("no validation set; the table loses most of its rows", 0.03),
+        ("no validation set; SITE-136: cases replaced by easier ones", 0.03),
+    ):
+        lost = [contests.play(contests.Job(by_title[title], seed, None, referee))[0] for seed in range(6)]
+        assert np.mean(lost) < bound, title
