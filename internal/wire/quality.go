@@ -22,8 +22,6 @@ type Quality struct {
 	Warnings []string `json:"warnings"`
 	// WarningKinds has the kind of each of the first Warnings. The rest are those of Shortage.
 	WarningKinds []WarningKind `json:"warning_kinds"`
-	// AuditAwaitsUploads says that no upload has come that the audit's labels could be compared with. Clinics are trimmed until some bear them out.
-	AuditAwaitsUploads bool `json:"audit_awaits_uploads,omitempty"`
 	// Shortage has the counts behind the warnings about too few voices. Its sentences are among Warnings too.
 	Shortage Shortage `json:"shortage"`
 	// Sites has every site that is neither withdrawn nor revoked, and any other that has a warning, in order of enrolment.
@@ -65,9 +63,9 @@ type ClassQuality struct {
 type AuditDoubt string
 
 const (
-	// DoubtUnchecked lasts from the first upload until the uploads have borne new labels out.
+	// DoubtUnchecked is for labels that release 0.3 took, and that no uploads had borne out by the upgrade.
 	DoubtUnchecked AuditDoubt = "unchecked"
-	// DoubtFitsNobody is for labels on which sites fail, while none bears them out.
+	// DoubtFitsNobody is for labels that release 0.3 found to fit no site, or that were unchecked and have been only partly loaded again.
 	DoubtFitsNobody AuditDoubt = "fits_nobody"
 	// DoubtValidationLabels is for an exchange whose validation labels no model bears out.
 	DoubtValidationLabels AuditDoubt = "validation_labels"
@@ -137,7 +135,7 @@ const (
 	WarnClassUncalibrated WarningKind = "class_uncalibrated"
 	// WarnLabelsFitNobody is for validation labels on which every model fails, as when they are in the wrong order.
 	WarnLabelsFitNobody WarningKind = "labels_fit_nobody"
-	// WarnAuditFitsNobody is the same for the audit's labels.
+	// WarnAuditFitsNobody is for audit labels that have DoubtUnchecked or DoubtFitsNobody.
 	WarnAuditFitsNobody WarningKind = "audit_fits_nobody"
 	// WarnGroupsDisagree is for shards on which the clinics agree with each other, and so do the hospitals, but the two groups do not.
 	WarnGroupsDisagree WarningKind = "groups_disagree"

@@ -85,11 +85,6 @@ func (c *Client) AmendSite(ctx context.Context, exchange, name string, a wire.Am
 	return c.Call(ctx, http.MethodPatch, ExchangePath(exchange)+"/sites/"+url.PathEscape(name), a, nil)
 }
 
-// ChangeAudit adds labels to an exchange's audit, or removes them.
-func (c *Client) ChangeAudit(ctx context.Context, exchange string, change wire.AuditChange) error {
-	return c.Call(ctx, http.MethodPatch, ExchangePath(exchange)+"/audit", change, nil)
-}
-
 // AmendReader revokes or rotates a reader's token.
 func (c *Client) AmendReader(ctx context.Context, exchange, name string, a wire.Amendment) error {
 	return c.Call(ctx, http.MethodPatch, ExchangePath(exchange)+"/readers/"+url.PathEscape(name), a, nil)

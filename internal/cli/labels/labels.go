@@ -33,6 +33,8 @@ type Set struct {
 	Files []string
 	// Numbered is how many items can go by their numbers.
 	Numbered uint64
+	// Alias, if set, is asked first for the item that a row names.
+	Alias func(name string) (item uint64, found bool)
 
 	needsEveryClass bool
 }
@@ -72,7 +74,7 @@ func (s Set) Read(file string) (labels wire.AuditChange, ignored []string, err e
 		if slices.Min(cells) == wire.NotLabelled {
 			continue
 		}
-		item, found := find(row)
+		item, found := s.aliasOr(find, row, key)
 		if !found {
 			continue
 		}

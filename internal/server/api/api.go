@@ -117,6 +117,7 @@ func (a *API) routes() []route {
 		{"PUT " + x + "/manifest", admin, a.pin},
 		{"PUT " + x + "/validation", admin, a.replaceValidationSet},
 		{"PATCH " + x + "/audit", admin, a.changeAudit},
+		{"GET " + x + "/audit/check-rows", admin, a.drawCheckRows},
 		{"GET " + x + "/coverage", viewers, a.coverage},
 		{"GET " + x + "/quality", viewers, a.quality},
 		{"GET " + x + "/overview", viewers, a.overview},
