@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,13 +41,19 @@ func auditDrawCommand() *cobra.Command {
 		Long: `Draw a few items of each shard at random, and write them to a CSV file with an empty column for each class.
 Have them labelled from the top down, with 1 or 0, and give the file to "logitx exchange audit load". A part is already of use.
 
+About 100 rows are validation items, by which "load" tests the table. Have these check rows labelled like the rest, and never
+fill them in from the validation labels. Their names show which they are, unless --copies gives every item a neutral name.
+Where no manifest lists it, a check row is named by its set and its place there, from 0, as in "validation initial 17".
+
 The audit works only while no site knows which items these are, so keep the file from the sites and their staff.
 The command changes nothing in the cluster, and draws other items each time.`,
-		Example: "  logitx exchange audit draw xray --manifest reference --out audit.csv",
+		Example: "  logitx exchange audit draw xray --manifest reference --copies to-label --out audit.csv",
 	}
 	out := requiredFlag(cmd, "out", "the new CSV `FILE`")
 	folder := cmd.Flags().String("manifest", "", manifestHelp)
+	copies := cmd.Flags().String("copies", "", "a new `FOLDER` for copies of the items, under neutral names that the table then uses")
 	perShard := cmd.Flags().Int("per-shard", 0, "items of each shard (default 4, or enough for 400 in all)")
+	parts := cmd.Flags().Int("parts", 1, "draw enough check rows to test the table in so many separate files")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		reference, err := referenceOf(ctx, c, args[0], *folder)
 		if err != nil {
@@ -55,39 +62,80 @@ The command changes nothing in the cluster, and draws other items each time.`,
 		if reference.ValidationItems == 0 {
 			return fmt.Errorf("exchange %s has no validation set, which an audit needs\nNext: give it one with \"logitx exchange replace-validation\"", args[0])
 		}
-		if err := manifest.CheckOutside(*out); err != nil {
-			return err
-		}
 		if !cmd.Flags().Changed("per-shard") {
 			*perShard = reference.UsualPerShard()
 		}
-		items, err := reference.Draw(*perShard)
+		check, err := c.DrawCheckRows(ctx, args[0], *parts)
+		if err != nil {
+			return explainEarlierNode(err)
+		}
+		rows, err := reference.Draw(*perShard, check)
 		if err != nil {
 			return err
 		}
-		file, err := os.OpenFile(*out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600) // one that exists may hold days of labelling
-		if err != nil {
+		if err := writeDraw(reference, rows, *out, *copies); err != nil {
 			return err
 		}
-		if err := errors.Join(reference.WriteTable(file, items), file.Close()); err != nil {
-			return errors.Join(err, os.Remove(*out))
+		cmd.Printf("%s has %d rows to label: %d items, %d of each shard, and %d check rows from the validation set. Keep it from the sites.\n",
+			*out, len(rows), len(rows)-len(check.Items), *perShard, len(check.Items))
+		if *copies == "" {
+			cmd.Println("Have the check rows labelled like the rest, and never from the validation labels. With --manifest and --copies, no name shows which they are.")
+		} else {
+			cmd.Printf("The items are in %s, under the names that the table has.\n", *copies)
 		}
-		cmd.Printf("%s has %d items to label, %d of each shard. Keep it from the sites.\n", *out, len(items), *perShard)
 		return nil
 	})
 }
 
+// writeDraw leaves nothing behind if it fails. It makes no copies if their folder is empty.
+func writeDraw(reference audit.Reference, rows []audit.Row, out, copies string) error {
+	if err := manifest.CheckOutside(out); err != nil {
+		return err
+	}
+	if err := manifest.CheckOutside(cmp.Or(copies, out)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600) // one that exists may hold days of labelling
+	if err != nil {
+		return err
+	}
+	names := reference.Names(rows)
+	if copies != "" {
+		if names, err = reference.CopyItems(rows, copies); err != nil {
+			return errors.Join(err, file.Close(), os.Remove(out))
+		}
+	}
+	if err := errors.Join(reference.WriteTable(file, names), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(out), os.RemoveAll(copies))
+	}
+	return nil
+}
+
+// explainEarlierNode adds the next step to the refusal of a node that knows no check rows.
+func explainEarlierNode(err error) error {
+	var refusal *wire.Refusal
+	if errors.As(err, &refusal) && (strings.HasPrefix(refusal.Detail, "there is no route") || strings.Contains(refusal.Detail, "json: unknown field")) {
+		return errors.New("the node that answered runs a release before 0.4, which cannot test audit labels\nNext: upgrade every node, and repeat the command; the upgrade need not be finalized")
+	}
+	return err
+}
+
 func auditLoadCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "load NAME FILE", Short: "Add the labels in a CSV file to the audit", Args: console.Arguments(2),
+		Use: "load NAME FILE", Short: "Test the labels in a CSV file, and add them to the audit", Args: console.Arguments(2),
 		Long: `Add the labels in a CSV file to the audit. Rows are joined by the column "item" or "file", and classes by their headings,
 in any order. A blank cell means that the label is not known, and leaves any earlier one as it is, so the labels can come in parts.
 
-The cluster then checks every live upload against them. A site that shows too little skill in a class is muted there
+Each column is first tested on the table's check rows, whose answers the validation set has. One that does not pass is left out.
+The command then takes the others, names the rows that disagree, and fails. The check rows themselves are not kept.
+
+The cluster then checks every live upload against the labels. A site that shows too little skill in a class is muted there
 for a generation, and for four times as long each further time. docs/guides/quality.md says what that costs honest sites.`,
-		Example: "  logitx exchange audit load xray audit.csv --manifest reference",
+		Example: "  logitx exchange audit load xray audit.csv --manifest reference\n  logitx exchange audit load xray audit.csv --manifest reference --confirm-class hernia",
 	}
 	folder := cmd.Flags().String("manifest", "", manifestHelp)
+	confirmed := cmd.Flags().StringSlice("confirm-class", nil, "the `NAMES` of columns that you have made sure of, which are taken whatever their check rows say")
+	unchecked := cmd.Flags().Bool("unchecked", false, "take a table that has no check rows, since you have made sure of it")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		reference, err := referenceOf(ctx, c, args[0], *folder)
 		if err != nil {
@@ -96,20 +144,30 @@ for a generation, and for four times as long each further time. docs/guides/qual
 		if err := manifest.CheckOutside(args[1]); err != nil {
 			return err
 		}
-		labels, ignored, err := reference.ReadTable(args[1])
+		table, err := reference.ReadTable(args[1])
 		if err != nil {
 			return err
 		}
-		warnOfIgnoredColumns(cmd, ignored, args[0])
-		if err := c.ChangeAudit(ctx, args[0], labels); err != nil {
+		warnOfIgnoredColumns(cmd, table.Ignored, args[0])
+		table.Request.Confirmed, table.Request.Unchecked = *confirmed, *unchecked
+		if err := table.CheckTestable(args[1]); err != nil && reference.ValidationItems > 0 { // the node says what else is lacking
 			return err
 		}
-		cmd.Printf("The audit of %s has taken labels for %d items.\n", args[0], len(labels.Items))
+		if table.HasReplacedRows {
+			cmd.PrintErrln("logitx: warning: the check rows of a replaced validation set were not read")
+		}
+		leftOut, err := c.ChangeAudit(ctx, args[0], table.Request)
+		if err != nil {
+			return explainEarlierNode(err)
+		}
+		if taken := table.Taken(leftOut); len(taken) > 0 {
+			cmd.Printf("The audit of %s has taken labels for %d items, in %s.\n", args[0], len(table.Request.Items), strings.Join(taken, ", "))
+		}
 		q, err := c.Quality(ctx, args[0])
 		if err == nil {
-			printProtection(cmd.OutOrStdout(), args[0], &q)
+			printProtection(cmd.OutOrStdout(), &reference.Exchange, &q)
 		}
-		return err
+		return cmp.Or(table.Explain(leftOut), err)
 	})
 }
 
@@ -124,7 +182,7 @@ which items they are. Muted uploads do not return: those sites count again from 
 		if !*confirmed {
 			return errors.New("this removes the audit's labels for good\nNext: repeat it with --confirm")
 		}
-		if err := c.ChangeAudit(ctx, args[0], wire.AuditChange{Clear: true}); err != nil {
+		if _, err := c.ChangeAudit(ctx, args[0], wire.AuditRequest{AuditChange: wire.AuditChange{Clear: true}}); err != nil {
 			return err
 		}
 		cmd.Println("exchange", args[0], "has no audit labels")
@@ -133,14 +191,33 @@ which items they are. Muted uploads do not return: those sites count again from 
 }
 
 var auditDoubts = map[wire.AuditDoubt]string{
-	wire.DoubtUnchecked:        `the uploads have not borne its labels out yet, and "logitx exchange quality" will say when they have`,
-	wire.DoubtFitsNobody:       "its labels fit no site's uploads, so check the order of the table's rows and columns",
+	wire.DoubtUnchecked:        "its labels have passed no test, so load the table again",
+	wire.DoubtFitsNobody:       "its labels are in doubt, so check the order of the table's rows and columns, and load it again",
 	wire.DoubtValidationLabels: "no model is better than a guess on the validation set, so check the order of that set's labels",
 }
 
+// auditSteps has the commands that lead to an audit, with every flag that the exchange needs.
+func auditSteps(x *wire.Exchange) string {
+	var folder, copies string
+	if x.Manifest != (wire.Digest{}) || x.ValidationManifest != (wire.Digest{}) {
+		folder = " --manifest FOLDER"
+	}
+	if x.ValidationManifest != (wire.Digest{}) {
+		copies = " --copies to-label"
+	}
+	steps := fmt.Sprintf(`run "logitx exchange audit draw %[1]s%[2]s%[3]s --out audit.csv", have its rows labelled, and run "logitx exchange audit load %[1]s audit.csv%[2]s"`,
+		x.Name, folder, copies)
+	if folder != "" {
+		steps += ", where FOLDER has the items and their manifest"
+	}
+	if x.ValidationItems == 0 {
+		steps = `give the exchange a validation set with "logitx exchange replace-validation", ` + steps
+	}
+	return steps
+}
+
 // printProtection says which classes the audit protects, and how to protect the rest.
-func printProtection(w io.Writer, exchange string, q *wire.Quality) {
-	const untested = "They will be relied on once uploads have come, and have borne them out."
+func printProtection(w io.Writer, x *wire.Exchange, q *wire.Quality) {
 	var protected, others []string
 	labelled := false
 	doubted := map[wire.AuditDoubt][]string{}
@@ -157,25 +234,18 @@ func printProtection(w io.Writer, exchange string, q *wire.Quality) {
 			others = append(others, fmt.Sprintf("%s (%d)", c.Class, c.AuditItems))
 		}
 	}
-	steps := fmt.Sprintf(`run "logitx exchange audit draw %s --out audit.csv", have those items labelled, and give them to "logitx exchange audit load"`, exchange)
-	if q.ValidationItems == 0 {
-		steps = "give the exchange a validation set, " + steps
-	}
+	steps := auditSteps(x)
 	for _, doubt := range slices.Sorted(maps.Keys(doubted)) {
 		fmt.Fprintf(w, "The audit does not protect %s: %s.\n", strings.Join(doubted[doubt], ", "), auditDoubts[doubt])
 	}
 	switch {
 	case len(others) == 0 && len(doubted) > 0:
-	case len(others) == 0 && q.AuditAwaitsUploads:
-		fmt.Fprintf(w, "The audit has enough labels for every class. %s\n", untested)
 	case len(others) == 0:
 		fmt.Fprintln(w, "The audit protects every class.")
 	case !labelled:
-		fmt.Fprintf(w, "No class is protected by an audit, so only the vote stands against a site that lies. To protect them, %s.\n", steps)
+		fmt.Fprintf(w, "No class is protected by an audit, so only the vote stands against a site that lies. One such site can ruin a class that only one or two others know. To protect them, %s.\n", steps)
 	default:
-		if len(protected) > 0 && q.AuditAwaitsUploads {
-			fmt.Fprintf(w, "The audit has enough labels for %s. %s ", strings.Join(protected, ", "), untested)
-		} else if len(protected) > 0 {
+		if len(protected) > 0 {
 			fmt.Fprintf(w, "The audit protects %s. ", strings.Join(protected, ", "))
 		}
 		fmt.Fprintf(w, "A class needs %d labelled items to be protected, and these are not: %s. Load more of the drawn items, or %s.\n",

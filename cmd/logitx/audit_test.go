@@ -16,9 +16,17 @@ import (
 // labelDrawnItems fills in the first classes of a drawn table. It takes as many items of each shard as were drawn, but
 // always the first, since sound sites fail the audit on about one draw in sixty.
 func (x *modelledExchange) labelDrawnItems(file string, classes int) {
-	lines := strings.Fields(x.read(file))
+	lines, validation := strings.Split(strings.TrimSpace(x.read(file)), "\n"), x.task.Labels()
 	taken, drawn := make([]int, x.task.Shards), map[int]bool{}
 	for i, line := range lines[1:] {
+		if name, isCheckRow := strings.CutPrefix(line, "validation initial "); isCheckRow {
+			item := must(strconv.Atoi(strings.Split(name, ",")[0]))
+			lines[1+i] = fmt.Sprint("validation initial ", item)
+			for class := range classes {
+				lines[1+i] += fmt.Sprint(",", validation[class*x.task.ValidationItems+item])
+			}
+			continue
+		}
 		number := must(strconv.Atoi(strings.Split(line, ",")[0]))
 		if drawn[number] || number < 0 {
 			x.Fatalf("item %d has been drawn twice, or is none", number)
@@ -47,7 +55,7 @@ func TestAnAuditMutesALiarAndAllOfItOutlastsARestartAndARestore(t *testing.T) {
 	d.run("exchange quality xray", "No class is protected", "audit draw xray")
 	d.run("export --exchange xray before")
 
-	d.run("exchange audit draw xray --out audit.csv", "402 items")
+	d.run("exchange audit draw xray --out audit.csv", "402 items", "100 check rows")
 	d.fails("exchange audit draw xray --out audit.csv", "exists")
 	d.fails("exchange audit load xray audit.csv", "no label")
 	x.labelDrawnItems("audit.csv", 1)

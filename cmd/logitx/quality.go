@@ -38,7 +38,11 @@ The AUROC cannot see a fault that is only in a site's uploads, so read the warni
 		if *asJSON {
 			return console.PrintJSON(cmd.OutOrStdout(), q)
 		}
-		if err := printQuality(cmd.OutOrStdout(), args[0], &q, *everySite); err != nil {
+		x, err := c.Exchange(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if err := printQuality(cmd.OutOrStdout(), &x, &q, *everySite); err != nil {
 			return err
 		}
 		if err := printLearning(cmd.OutOrStdout(), &q); err != nil {
@@ -48,12 +52,12 @@ The AUROC cannot see a fault that is only in a site's uploads, so read the warni
 	})
 }
 
-func printQuality(w io.Writer, exchange string, q *wire.Quality, everySite bool) error {
+func printQuality(w io.Writer, x *wire.Exchange, q *wire.Quality, everySite bool) error {
 	fmt.Fprintln(w, qualityHeadline(q))
 	if len(q.Trend) > 1 {
 		fmt.Fprintln(w, trendLine(q.Trend))
 	}
-	printProtection(w, exchange, q)
+	printProtection(w, x, q)
 	for _, warning := range q.Warnings {
 		fmt.Fprintln(w, "Warning:", warning)
 	}
@@ -94,7 +98,8 @@ func classNote(c *wire.ClassQuality) string {
 func qualityHeadline(q *wire.Quality) string {
 	switch {
 	case q.ValidationItems == 0:
-		return "This exchange has no validation set, so the consensus cannot be measured and models are not calibrated. Uploads are still compared with each other."
+		return "This exchange has no validation set, so the consensus cannot be measured and models are not calibrated. " +
+			"Nothing corrects a shifted model, there can be no audit, and an agent cannot tell poor teachers from good ones. Uploads are still compared with each other."
 	case q.ValidationAUROC == nil:
 		return "No site has recent predictions for the validation set, so the consensus cannot be measured yet."
 	}

@@ -35,9 +35,8 @@ class AuditedExchange:
         self.sites: dict[str, logitx.Site] = {}
         canary_rows = np.c_[len(truth) + np.arange(CANARY_ITEMS), np.zeros((CANARY_ITEMS, len(self.classes)))]
         rows = np.r_[np.c_[audited, truth[audited]], canary_rows]
-        self.cluster.admin(
-            "exchange", "audit", "load", name, self._table("audit", ["item", *self.classes], rows.astype(int))
-        )
+        table = self._table("audit", ["item", *self.classes], rows.astype(int))
+        self.cluster.admin("exchange", "audit", "load", name, table, "--unchecked")  # made from the truth, by no hand
         self.enrol({CANARY: CANARY})
 
     def close(self) -> None:

@@ -84,9 +84,9 @@ func (e *Exchange) reviewProtection() {
 	}
 }
 
-// AuditAfter gives the set that a change would lead to, or nil if it would change nothing.
-func (e *Exchange) AuditAfter(c *wire.AuditChange) (*AuditSet, *wire.Refusal) {
-	if refusal := e.checkAuditChange(c); refusal != nil {
+// auditAfter gives the set that a change would lead to, or nil if it would change nothing.
+func (e *Exchange) auditAfter(c *wire.AuditChange) (*AuditSet, *wire.Refusal) {
+	if refusal := e.CheckAuditChange(c); refusal != nil {
 		return nil, refusal
 	}
 	old, set := e.TestedAudit(), new(AuditSet)
@@ -107,16 +107,19 @@ const clearedAudit = "removed the audit labels"
 
 // changeAudit carries out an administrator's change. It returns words for the audit log, which name no item.
 func (e *Exchange) changeAudit(c *wire.AuditChange, awaitsUploads bool) (string, *wire.Refusal) {
-	set, refusal := e.AuditAfter(c)
-	if set == nil {
+	set, refusal := e.auditAfter(c)
+	if refusal != nil {
 		return "", refusal
+	}
+	if set == nil {
+		return e.relyOnAuditLabels(c), nil
 	}
 	what := clearedAudit
 	if !c.Clear {
 		what = fmt.Sprintf("gave the audit labels for %d items, of which it now has %d", len(c.Items), len(set.Items))
 	}
 	e.saveAudit(set)
-	e.awaitAuditVerdict(awaitsUploads && !c.Clear)
+	e.renewAuditVerdict(c, awaitsUploads)
 	e.reviewProtection()
 	e.voidQualityReports()
 	if c.Clear {
@@ -125,7 +128,8 @@ func (e *Exchange) changeAudit(c *wire.AuditChange, awaitsUploads bool) (string,
 	return what, nil
 }
 
-func (e *Exchange) checkAuditChange(c *wire.AuditChange) *wire.Refusal {
+// CheckAuditChange refuses a change that does not have the exchange's shape.
+func (e *Exchange) CheckAuditChange(c *wire.AuditChange) *wire.Refusal {
 	if c.Clear && len(c.Items)+len(c.Labels) == 0 {
 		return nil
 	}
@@ -204,10 +208,8 @@ type AuditScale struct {
 }
 
 // AuditScales has one for each class.
-func (e *Exchange) AuditScales() []AuditScale { return e.AuditScalesOf(e.TestedAudit()) }
-
-// AuditScalesOf is AuditScales for any set.
-func (e *Exchange) AuditScalesOf(set *AuditSet) []AuditScale {
+func (e *Exchange) AuditScales() []AuditScale {
+	set := e.TestedAudit()
 	e.TestedValidation()
 	scales := make([]AuditScale, len(e.Classes))
 	for class := range scales {
@@ -234,12 +236,11 @@ func (e *Exchange) LossesBehind(site uint32, l *wire.Listed) []uint32 {
 
 func (e *Exchange) describeAudit(q *wire.Quality) {
 	q.AuditItemsNeeded = uint32(e.auditItemsNeeded())
-	q.AuditAwaitsUploads = e.AuditAwaitsUploads()
 	for class, scale := range e.AuditScales() {
 		cases, items := countLabels(e.audit.Of(class))
 		c := &q.Classes[class]
 		c.AuditItems, c.AuditPositives = uint32(items), uint32(cases)
-		c.AuditDoubt = e.auditDoubt(class, q.AuditAwaitsUploads)
+		c.AuditDoubt = e.auditDoubt(class)
 		c.Protected = scale.Protects && c.AuditDoubt == ""
 	}
 	for _, site := range e.Sites {

@@ -6,23 +6,30 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// Audit labels that are those of other items, or of another class, would mute the sound sites and end the trimming of the others.
-// Only the leader can tell, from the uploads. So from level 2 it reports a verdict on the labels, and a class is not
-// protected while that verdict is against it, or is awaited.
+// A node tests audit labels on their check rows before it proposes them. Release 0.3 took them untested, and its leader
+// passed a verdict on them by the uploads. Where that verdict is against a class or is still awaited, the labels
+// mute nobody and protect nothing until they are loaded again.
+//
+// At level 2 every change of the labels awaits a verdict, so the node that has tested them reports it.
 
-// AuditVerdict is what the leader has made of the audit's labels. It is replaced, never modified.
+// AuditVerdict says which of the audit's labels are in doubt. It is replaced, never modified.
 type AuditVerdict struct {
-	// Awaited says that labels have come, and that the uploads have yet to bear them out.
+	// Awaited puts every class in doubt.
 	Awaited bool `json:",omitempty"`
-	// Misfits lists the classes whose labels fit no site, in rising order.
+	// Misfits lists the classes that are in doubt, in rising order.
 	Misfits []uint16 `json:",omitempty"`
-	// OnOneWord says that a single site speaks against each of those. It must not be able to bring back the trimming of the other classes.
+	// OnOneWord says that a single site spoke against each of those. It must not be able to bring back the trimming of the other classes.
 	OnOneWord bool `json:",omitempty"`
 }
 
 // Equal says whether two verdicts are the same.
 func (v AuditVerdict) Equal(w AuditVerdict) bool {
 	return v.Awaited == w.Awaited && v.OnOneWord == w.OnOneWord && slices.Equal(v.Misfits, w.Misfits)
+}
+
+// Doubts says whether a class's labels must not be relied on.
+func (v AuditVerdict) Doubts(class int) bool {
+	return v.Awaited || slices.Contains(v.Misfits, uint16(class))
 }
 
 func (v AuditVerdict) keepsTrimming() bool { return v.Awaited || len(v.Misfits) > 0 && !v.OnOneWord }
@@ -44,20 +51,54 @@ func (e *Exchange) setAuditVerdict(v AuditVerdict) {
 	e.reviewProtection()
 }
 
-// awaitAuditVerdict follows a change of the audit's labels.
-func (e *Exchange) awaitAuditVerdict(evenWithNoUploads bool) {
-	if e.state.Level >= wire.Level2 {
-		e.setAuditVerdict(AuditVerdict{Awaited: evenWithNoUploads || e.hasAuditedUploads()})
+// AuditVerdictAfter gives what is left of an earlier verdict once a change has been made.
+// A class stays in doubt if it has a label that the change did not bring.
+func (e *Exchange) AuditVerdictAfter(before AuditVerdict, c *wire.AuditChange) (after AuditVerdict) {
+	set, brought := e.TestedAudit(), &AuditSet{Items: c.Items, Labels: c.Labels}
+	for class := range e.Classes {
+		if before.Doubts(class) && !brought.includes(set, class) {
+			after.Misfits = append(after.Misfits, uint16(class))
+		}
 	}
+	after.OnOneWord = before.OnOneWord && !before.Awaited && len(after.Misfits) > 0
+	return after
+}
+
+// includes says whether a set has every label that another has of a class.
+func (a *AuditSet) includes(other *AuditSet, class int) bool {
+	own := a.Of(class)
+	for i, label := range other.Of(class) {
+		at, found := slices.BinarySearch(a.Items, other.Items[i])
+		if label != wire.NotLabelled && (!found || len(own) == 0 || own[at] != label) {
+			return false
+		}
+	}
+	return true
+}
+
+// renewAuditVerdict follows a change of the audit's labels.
+func (e *Exchange) renewAuditVerdict(c *wire.AuditChange, awaitsUploads bool) {
+	switch {
+	case e.state.Level >= wire.Level3:
+		e.setAuditVerdict(e.AuditVerdictAfter(e.AuditVerdict(), c))
+	case e.state.Level == wire.Level2:
+		e.setAuditVerdict(AuditVerdict{Awaited: awaitsUploads && !c.Clear || e.hasAuditedUploads()})
+	}
+}
+
+// relyOnAuditLabels ends the doubt about labels that have been loaded again unchanged. It returns words for the audit log, if it does.
+func (e *Exchange) relyOnAuditLabels(c *wire.AuditChange) string {
+	after := e.AuditVerdictAfter(e.AuditVerdict(), c)
+	if e.state.Level < wire.Level3 || after.Equal(e.AuditVerdict()) {
+		return ""
+	}
+	e.setAuditVerdict(after)
+	e.voidQualityReports()
+	return "gave the audit again some labels that were in doubt"
 }
 
 func (e *Exchange) hasAuditedUploads() bool {
 	return slices.ContainsFunc(e.audit.Items, func(item uint64) bool { return e.NewestNumber(uint32(item/uint64(e.ItemsPerShard))) != 0 })
-}
-
-// AuditAwaitsUploads says that there can be no verdict yet, since no shard with an audit item has had an upload.
-func (e *Exchange) AuditAwaitsUploads() bool {
-	return e.AuditVerdict().Awaited && !e.hasAuditedUploads()
 }
 
 // recordAuditVerdict also ends the mutes that misfitting labels had led to before there were enough uploads to show them up.
@@ -74,21 +115,16 @@ func (e *Exchange) recordAuditVerdict(v AuditVerdict) {
 	}
 }
 
-// HasAuditMutes says whether the audit has muted a site that has live uploads in a class.
-func (e *Exchange) HasAuditMutes(class uint16) bool {
-	return slices.ContainsFunc(e.Sites, func(s *Site) bool { return s.Live > 0 && s.muteOf(class).Until > e.Generation })
-}
-
 // auditDoubt says what keeps a class from being protected, however many labels it has.
-func (e *Exchange) auditDoubt(class int, awaitsUploads bool) wire.AuditDoubt {
+func (e *Exchange) auditDoubt(class int) wire.AuditDoubt {
 	switch v := e.AuditVerdict(); {
-	case len(e.audit.Of(class)) == 0:
+	case !e.audit.hasLabels(class):
 		return ""
 	case e.suspendsAudit():
 		return wire.DoubtValidationLabels
 	case slices.Contains(v.Misfits, uint16(class)):
 		return wire.DoubtFitsNobody
-	case v.Awaited && !awaitsUploads:
+	case v.Awaited:
 		return wire.DoubtUnchecked
 	}
 	return ""
@@ -97,14 +133,21 @@ func (e *Exchange) auditDoubt(class int, awaitsUploads bool) wire.AuditDoubt {
 // suspendsAudit is true while the audit can mute nobody, since no upload is calibrated.
 func (e *Exchange) suspendsAudit() bool { return e.state.Level >= wire.Level2 && e.LabelsFitNobody() }
 
+func (a *AuditSet) hasLabels(class int) bool {
+	_, items := countLabels(a.Of(class))
+	return items > 0
+}
+
 func (e *Exchange) warnOfAuditLabels(q *wire.Quality) {
 	var names []string
-	for _, class := range e.AuditVerdict().Misfits {
-		names = append(names, e.Classes[class])
+	for class, name := range e.Classes {
+		if e.AuditVerdict().Doubts(class) && e.audit.hasLabels(class) {
+			names = append(names, name)
+		}
 	}
 	if len(names) > 0 {
-		warn(q, wire.WarnAuditFitsNobody, "The audit's labels of %s fit no site's uploads, so its rows or columns are probably out of order. "+
-			"Correct the table, run \"logitx exchange audit clear\", and load it again. Meanwhile the audit mutes only crude liars there, and protects nothing. "+
-			"If the table is right, the uploads of the sites that teach those classes are wrong.", listed(names))
+		warn(q, wire.WarnAuditFitsNobody, "The audit's labels of %s have passed no test, so they mute nobody and protect nothing. "+
+			"Check the order of the table's rows and columns, and give all of its labels to \"logitx exchange audit load\" again, in one file. "+
+			"To begin with a new table, run \"logitx exchange audit clear\" first.", listed(names))
 	}
 }

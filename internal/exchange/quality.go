@@ -94,7 +94,7 @@ type RecordQuality struct {
 	Sites     []SiteFindings `json:",omitempty"`
 	// Failing are to be muted. Only an exchange with audit labels has any, so level 0 never does.
 	Failing []SiteClass `json:",omitempty"`
-	// Verdict is nil if it has not changed, and below level 2.
+	// Verdict comes only at level 2, after a change of the audit's labels.
 	Verdict *AuditVerdict `json:",omitempty"`
 }
 

@@ -415,10 +415,12 @@ def test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers(clu
     network.once()
     assert network.aurocs()[2] < 0.9
     cluster.run("exchange", "audit", "draw", network.exchange, "--out", tmp_path / "audit.csv")
+    truth = {str(n): labels for n, labels in enumerate(network.truth)}
+    truth |= {f"validation initial {n}": labels for n, labels in enumerate(np.load(tmp_path / "labels.npy"))}
     with (tmp_path / "audit.csv").open(encoding="utf-8-sig") as file:
         rows = list(csv.DictReader(file))
     for row in rows:
-        row.update({f"c{c}": int(label) for c, label in enumerate(network.truth[int(row["item"])])})
+        row.update({f"c{c}": int(label) for c, label in enumerate(truth[row["item"]])})
     with (tmp_path / "audit.csv").open("w") as file:
         table = csv.DictWriter(file, list(rows[0]))
         table.writeheader()

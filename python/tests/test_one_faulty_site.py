@@ -101,7 +101,7 @@ class Network:
         table = np.c_[items, LABELS[FIRST_ROW:][items]]
         headings = ",".join(["item", *(f"c{c}" for c in range(CLASSES))])
         np.savetxt(self.folder / "audit.csv", table, "%d", ",", header=headings, comments="")
-        self.cluster.run("exchange", "audit", "load", self.name, self.folder / "audit.csv")
+        self.cluster.run("exchange", "audit", "load", self.name, self.folder / "audit.csv", "--unchecked")
 
     def muted(self, name: str) -> list[str]:
         with logitx.Site(self.folder / f"{name}.json") as site:

@@ -22,22 +22,26 @@ func readText(t *testing.T, r Reference, text string) (wire.AuditChange, []strin
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return r.ReadTable(path)
+	table, err := r.ReadTable(path)
+	if err != nil {
+		return wire.AuditChange{}, nil, err
+	}
+	return table.Request.AuditChange, table.Ignored, nil
 }
 
 func TestADrawIsNewEachTimeAndItsFirstRowsCoverEveryShard(t *testing.T) {
 	r := reference()
 	r.Shards, r.ItemsPerShard = 51, 500
-	items, err := r.Draw(r.UsualPerShard())
-	again, _ := r.Draw(r.UsualPerShard())
+	items, err := r.Draw(r.UsualPerShard(), wire.CheckRows{})
+	again, _ := r.Draw(r.UsualPerShard(), wire.CheckRows{})
 	if err != nil || len(slices.Compact(slices.Sorted(slices.Values(items)))) != 8*51 || slices.Equal(items, again) {
 		t.Fatalf("drew %v, %v", items, err)
 	}
-	shards := map[uint64]bool{}
+	shards := map[Row]bool{}
 	for _, item := range items[:51] {
 		shards[item/500] = true
 	}
-	if _, err := r.Draw(501); len(shards) != 51 || err == nil {
+	if _, err := r.Draw(501, wire.CheckRows{}); len(shards) != 51 || err == nil {
 		t.Errorf("the first rows cover %d shards, and too many items give %v", len(shards), err)
 	}
 }
@@ -45,7 +49,7 @@ func TestADrawIsNewEachTimeAndItsFirstRowsCoverEveryShard(t *testing.T) {
 func TestATableIsJoinedByName(t *testing.T) {
 	named := reference("a/1.png", "a/\u00e9.png", "=b.png", "b/4.png")
 	var drawn bytes.Buffer
-	if err := named.WriteTable(&drawn, []uint64{2, 1}); err != nil || drawn.String() != "\uFEFFfile,Pleural effusion,'=mass\n./=b.png,,\na/\u00e9.png,,\n" {
+	if err := named.WriteTable(&drawn, named.Names([]Row{2, 1})); err != nil || drawn.String() != "\uFEFFfile,Pleural effusion,'=mass\n./=b.png,,\na/\u00e9.png,,\n" {
 		t.Fatalf("wrote %q, %v", drawn.String(), err)
 	}
 	for text, r := range map[string]Reference{

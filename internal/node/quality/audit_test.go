@@ -136,14 +136,13 @@ func TestWhatAllSitesLoseAlikeMutesNoneOfThem(t *testing.T) {
 	task := func() *qualitytest.Task {
 		return &qualitytest.Task{Classes: 3, Shards: 100, Items: 20, ValidationItems: 2000, Spread: 2}
 	}
-	t.Run("labels of which half are a row off", func(t *testing.T) {
+	t.Run("labels of a class that no model knows as well as its score claims", func(t *testing.T) {
 		n := newNetwork(t, task())
-		n.publishHonest(5, 3)
-		labels := n.Audit(4)
-		for class := range slices.Chunk(labels.Labels, len(labels.Items)) {
-			copy(class[:len(class)/2], class[1:])
+		for i := range uint64(5) {
+			sound := n.Honest(i, 0.5)
+			n.publish(fmt.Sprint("h", i), qualitytest.OnShards(sound, n.InFirstClass(n.Shuffled(sound), sound)))
 		}
-		n.administer(exchange.AdminOp{Audit: labels})
+		n.load(n.Audit(4))
 		n.wantMuted()
 	})
 	t.Run("shifted models that have no score yet", func(t *testing.T) {
@@ -154,6 +153,25 @@ func TestWhatAllSitesLoseAlikeMutesNoneOfThem(t *testing.T) {
 		n.administer(exchange.AdminOp{Audit: n.Audit(4)})
 		n.wantMuted()
 	})
+}
+
+// A limit (L-13): half of the known cases are still marked, which is far beyond luck, so the table is taken.
+func TestATableOfWhichHalfIsARowOffMutesSomeSoundSitesButNeverAWholeClass(t *testing.T) {
+	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 100, Items: 20, ValidationItems: 2000, Spread: 2})
+	n.publishHonest(5, 3)
+	labels := n.Audit(4)
+	for class := range slices.Chunk(labels.Labels, len(labels.Items)) {
+		copy(class[:len(class)/2], class[1:])
+	}
+	n.administer(exchange.AdminOp{Audit: labels})
+	n.wait(promised)
+	var muted []uint32
+	for _, class := range n.exchange().DescribeQuality().Classes {
+		muted = append(muted, class.MutedSites)
+	}
+	if most := slices.Max(muted); most == 0 || most > 4 {
+		t.Errorf("of eight sound sites, the classes have %v muted; the limit is up to half", muted)
+	}
 }
 
 func TestTheAuditGoesOnOnceItHasLabelsOfAnAppendedClass(t *testing.T) {

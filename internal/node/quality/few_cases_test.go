@@ -10,7 +10,6 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // The first item of each shard is a case of the first class, and the validation set has four: too few for a fit.
@@ -90,7 +89,7 @@ func TestAWrongColumnWithFewValidationCasesMutesNoHospitalsThatAgree(t *testing.
 		for i := range hospitals {
 			n.publish(fmt.Sprint("h", i), n.goingBy(i, 0, 1.5))
 		}
-		n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+		n.load(audit, firstColumnARowOff)
 		n.wantMuted()
 		n.wantProtected(false, true, true)
 	}
@@ -115,7 +114,7 @@ func TestBlindClinicsDoNotHideAWrongColumnWithFewValidationCases(t *testing.T) {
 			}
 			n.publish("h0", n.goingBy(0, 0, 1.5))
 			cast.second(n)
-			n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+			n.load(audit, firstColumnARowOff)
 			n.wantMuted()
 			n.wantProtected(false, true, true)
 		})
@@ -126,7 +125,7 @@ func TestOneBlindHospitalDoesNotHaveTheSoundOnesMutedInTurnByAWrongColumn(t *tes
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			n, audit := fewCasesNetwork(t, seed)
-			n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+			n.load(audit, firstColumnARowOff)
 			n.publishKnowingClinics()
 			sure := func(m qualitytest.Model) qualitytest.Model { // or the loss that all share would excuse it
 				return n.InFirstClass(qualitytest.Mapped(m, func(logit float64) float64 { return 2*logit + 4 }), m)
@@ -150,7 +149,7 @@ func TestAWrongColumnWithFewValidationCasesDoesNotMuteALoneExpert(t *testing.T) 
 			n.score(peer, blind)
 			n.upload(peer, blind, 0, shards)
 			n.publish("h-expert", n.goingBy(0, 0, 1.5))
-			n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+			n.load(audit, firstColumnARowOff)
 			n.wait(promised)
 			if len(n.exchange().SiteStatus(n.site("h-expert").ID).Mutes) > 0 {
 				t.Error("the only site that knows the class is muted")
@@ -161,7 +160,7 @@ func TestAWrongColumnWithFewValidationCasesDoesNotMuteALoneExpert(t *testing.T) 
 
 func TestAWrongColumnWithFewValidationCasesMutesNoSoundHospitalsWhoseErrorsAreUnrelated(t *testing.T) {
 	n, audit := fewCasesNetwork(t, 0)
-	n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+	n.load(audit, firstColumnARowOff)
 	for i := range uint64(5) {
 		n.publish(fmt.Sprint("h", i), n.goingBy(i, 1+i, 2.5))
 		n.wait(time.Second)
@@ -173,11 +172,8 @@ func TestAWrongColumnWithFewValidationCasesMutesNoSoundHospitalsWhoseErrorsAreUn
 func TestAWrongColumnWithFewValidationCasesDoesNotMuteUnscoredHospitalsInTurn(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			if (seed == 12 || seed == 21) && knownbug.Expect(t, "L-13", "are muted, want []") {
-				return
-			}
 			n, audit := fewCasesNetwork(t, seed)
-			n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+			n.load(audit, firstColumnARowOff)
 			for i := range 3 {
 				n.revisions[fmt.Sprint("c", i)]++
 				n.upload(fmt.Sprint("c", i), n.goingBy(uint64(100+i), 0, 1.5), i, i+1)

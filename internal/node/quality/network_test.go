@@ -97,7 +97,7 @@ func (n *network) administer(a exchange.AdminOp) {
 	n.Helper()
 	a.By, _ = n.state.Principal(wire.HashToken("admin"))
 	a.Exchange = "x"
-	a.AwaitsUploads = a.Audit != nil && n.state.Level >= wire.Level2
+	a.AwaitsUploads = a.Audit != nil && n.state.Level == wire.Level2
 	a.AdminOpID = exchange.AdminOpID{StampMs: n.state.ClockMs, Nonce: n.nonce}
 	n.nonce++
 	n.apply(exchange.Command{AdminOp: &a})

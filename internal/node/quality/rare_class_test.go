@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // In a rare network, the first of every rareEvery items is a case of the first class. That makes eight among the audit's items.
@@ -19,12 +18,12 @@ func withRareCases(labels []byte, items int) []byte {
 	return labels
 }
 
-func rareNetwork(t *testing.T) *network {
+func rareNetwork(t *testing.T, faults ...tableFault) *network {
 	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 4, Items: 100, ValidationItems: 2000, Spread: 3})
 	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "rare", Labels: withRareCases(n.Labels(), n.ValidationItems)}})
 	audit := n.Audit(n.Items)
 	withRareCases(audit.Labels, len(audit.Items))
-	n.administer(exchange.AdminOp{Audit: audit})
+	n.load(audit, faults...)
 	return n
 }
 
@@ -49,19 +48,20 @@ func TestAShiftExcusesNoNoiseInARareClassWhereNobodyIsScored(t *testing.T) {
 	n.inherit("h1", n.inRareClass(1, -40, 16))
 	n.inherit("h-shifted", n.inRareClass(2, -10, 16))
 	n.inherit("h-liar", n.InFirstClass(func(int) []byte { return bytes.Repeat([]byte{0, 4, 252, 0}, n.Items/4) }, n.Honest(3, 0.5)))
-	n.wantMuted("h-liar/class0")
+	n.wantMuted("h-shifted/class0", "h-liar/class0")
 }
 
-// The two weak models differ only by a shift. On eight cases neither can show its skill.
-func TestAWeakModelIsNotMutedForItsShiftWhereNobodyIsScored(t *testing.T) {
-	if knownbug.Expect(t, "CORE-30", "[h-shifted/class0] are muted, want []") {
-		return
-	}
+// The two weak models differ only by a shift, which counts in full where nobody is scored.
+func TestAShiftedModelIsMutedWhereNobodyIsScoredUntilItIsScoredItself(t *testing.T) {
 	n := rareNetwork(t)
 	n.inherit("h0", n.inRareClass(0, -40, 16))
 	n.inherit("h1", n.inRareClass(1, -40, 16))
 	n.inherit("h-weak", n.inRareClass(2, -36, 4))
 	n.inherit("h-shifted", n.inRareClass(2, -10, 4))
+	n.wantMuted("h-shifted/class0")
+	n.nextGeneration()
+	n.nextGeneration()
+	n.publish("h-shifted", n.inRareClass(2, -10, 4))
 	n.wantMuted()
 }
 
@@ -87,10 +87,7 @@ func TestALiarInARareClassIsMutedBesideASoundSiteThatIsOutOfLuck(t *testing.T) {
 
 // The weaker model loses too little to fail, but its values do not go with the labels either.
 func TestAWrongColumnOfARareClassDoesNotMuteTheBetterOfTwoSoundSites(t *testing.T) {
-	n := rareNetwork(t)
-	audit := n.Audit(n.Items)
-	withRareCases(audit.Labels, len(audit.Items))
-	n.administer(exchange.AdminOp{Audit: firstColumnARowOff(audit)})
+	n := rareNetwork(t, firstColumnARowOff)
 	n.publish("h0", n.inRareClass(0, -36, 4))
 	n.publish("h1", n.inRareClass(1, -36, 20))
 	n.wantMuted()

@@ -28,5 +28,9 @@ func TestTheLackOfAScoreExcusesNoLie(t *testing.T) {
 	n.inherit("constant", n.InFirstClass(qualitytest.Mapped(shifted, func(float64) float64 { return 1 }), shifted))
 	n.inherit("by-shard", n.InFirstClass(func(shard int) []byte { return qualitytest.Shifted(shifted, float64(-6*(shard%2)))(shard) }, shifted))
 	n.publish("scored", qualitytest.OnShards(n.Honest(9, 0.6), n.InFirstClass(shifted, n.Honest(9, 0.6))))
-	n.wantMuted("shuffled/class0", "constant/class0", "by-shard/class0", "scored/class0")
+	n.wantMuted("shuffled/class0", "by-shard/class0", "scored/class0")
+	// A constant is a shifted guess, so it passes. It ranks no item, and beside scored sites it has no weight.
+	if _, weights := n.inFirstClass(); weights[n.site("constant").ID] != 0 {
+		t.Errorf("the weights are %v", weights)
+	}
 }

@@ -87,7 +87,9 @@ func TestEachWarningHasACaseThatOnlyItCatches(t *testing.T) {
 		},
 		wire.WarnAuditFitsNobody: func(n *network) {
 			n.publishHonest(5, 0)
-			n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(100))})
+			n.administer(exchange.AdminOp{Audit: firstColumnARowOff(n.Audit(100))})
+			verdict := &exchange.AuditVerdict{Misfits: []uint16{0}} // as release 0.3 has left it
+			n.apply(exchange.Command{RecordQuality: &exchange.RecordQuality{After: n.exchange().QualityRecords, Verdict: verdict}})
 		},
 		wire.WarnGenerationHeld: func(n *network) {
 			n.publishHonest(5, 0)

@@ -5,11 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func firstColumnARowOff(labels *wire.AuditChange) *wire.AuditChange {
@@ -25,7 +23,7 @@ func turnedRound(m qualitytest.Model) qualitytest.Model {
 func TestAWrongAuditColumnNeverMutesSitesThatUploadSideBySide(t *testing.T) {
 	for seed := range uint64(8) {
 		n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 20, Items: 20, ValidationItems: 1000, Spread: 2, Seed: seed})
-		n.administer(exchange.AdminOp{Audit: firstColumnARowOff(n.Audit(20))})
+		n.load(n.Audit(20), firstColumnARowOff)
 		for i := range uint64(2) {
 			n.score(fmt.Sprint("h", i), n.Honest(i, 0.5))
 		}
@@ -39,34 +37,25 @@ func TestAWrongAuditColumnNeverMutesSitesThatUploadSideBySide(t *testing.T) {
 	}
 }
 
-func TestLabelsThatComeBeforeAnyUploadEndNoTrimmingUntilTheyAreBorneOut(t *testing.T) {
-	for _, right := range []bool{false, true} {
+func TestLabelsThatComeBeforeAnyUploadEndTheTrimmingOnlyIfTheyAreRight(t *testing.T) {
+	for rule, faults := range map[wire.Rule][]tableFault{wire.RuleAudited: nil, wire.RuleUnaudited: {aRowOff}} {
 		n := newNetwork(t, auditedTask(0))
-		labels := n.Audit(80)
-		if !right {
-			aRowOff(labels)
-		}
-		n.administer(exchange.AdminOp{Audit: labels})
-		n.wait(promised)
-		if !n.exchange().DescribeQuality().AuditAwaitsUploads {
-			t.Error("nothing says that the labels are untested")
-		}
+		n.load(n.Audit(80), faults...)
 		n.publishHonest(0, 3)
-		n.wantProtected(false, false, false)
 		for r := range n.exchange().LiveRows(0) {
-			if r.Rule != wire.RuleUnaudited {
-				t.Errorf("an upload has rule %d before the labels were compared with any", r.Rule)
+			if r.Rule != rule {
+				t.Errorf("an upload has rule %d, want %d", r.Rule, rule)
 			}
 		}
 		n.wantMuted()
-		n.wantProtected(right, right, right)
+		n.wantProtected(faults == nil, faults == nil, faults == nil)
 	}
 }
 
 func TestLabelsThatNoSiteIsGoodEnoughToFailProtectNothing(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	n.publish("c0", n.Honest(0, 8))
-	n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(80))})
+	n.load(n.Audit(80), aRowOff)
 	n.wantMuted()
 	n.wantProtected(false, false, false)
 }
@@ -80,7 +69,7 @@ func TestTheOnlyTeacherOfAClassCannotSwitchTheAuditOff(t *testing.T) {
 		n.administer(exchange.AdminOp{Audit: n.Audit(80)})
 		return n, n.Honest(9, 0.5)
 	}
-	t.Run("by a lie that no wrong column explains", func(*testing.T) {
+	t.Run("by a loud lie", func(*testing.T) {
 		for lie := range 3 {
 			n, sound := begin()
 			tripled := qualitytest.Mapped(n.Shuffled(sound), func(logit float64) float64 { return 3*logit + 6 })
@@ -90,13 +79,11 @@ func TestTheOnlyTeacherOfAClassCannotSwitchTheAuditOff(t *testing.T) {
 			n.wantProtected(true, true, true)
 		}
 	})
-	t.Run("in other classes, by one that it does", func(t *testing.T) {
+	t.Run("by one that looks like a wrong column", func(*testing.T) {
 		n, sound := begin()
 		n.publish("h-liar", qualitytest.OnShards(sound, n.Shuffled(sound)))
-		n.wantMuted("h-liar/class1", "h-liar/class2")
-		if q := n.exchange().DescribeQuality(); q.Classes[0].Protected || !q.Classes[1].Protected || n.exchange().Rule() != wire.RuleAudited {
-			t.Errorf("under rule %d, the classes are %+v", n.exchange().Rule(), q.Classes)
-		}
+		n.wantMuted("h-liar/class0", "h-liar/class1", "h-liar/class2")
+		n.wantProtected(true, true, true)
 		n.publish("h-second", n.Honest(8, 0.5))
 		n.wantMuted("h-liar/class0", "h-liar/class1", "h-liar/class2")
 		n.wantProtected(true, true, true)
@@ -145,57 +132,42 @@ func TestSwappedColumnsOfOppositeClassesDoNotMuteALoneSite(t *testing.T) {
 		}
 		return values.values
 	})
-	n.administer(exchange.AdminOp{Audit: firstColumnsSwapped(labels)})
+	n.load(labels, firstColumnsSwapped)
 	n.wantMuted()
 	n.wantProtected(false, false, true)
 }
 
-func TestAtLevel1AuditLabelsAreTriedBeforeTheyAreTaken(t *testing.T) {
+func TestAtLevel1AuditLabelsAreTestedBeforeTheyAreTaken(t *testing.T) {
 	n := newNetworkAt(t, auditedTask(0), wire.Level1)
-	want := func(what string, labels *wire.AuditChange, reason wire.Reason) {
-		t.Helper()
-		refusal := TryAuditLabels(t.Context(), n, n.exchange(), labels, sched.Unlimited, nil)
-		if (refusal == nil) != (reason == "") || refusal != nil && refusal.Reason != reason {
-			t.Errorf("%s: got %v, want %q", what, refusal, reason)
-		}
-	}
-	want("before any upload", n.Audit(80), wire.NeedsUpgrade)
-	want("too few to end the trimming", n.Audit(20), "")
 	n.publishHonest(2, 0)
 	n.publish("liar", n.crude(n.Honest(9, 0.5)))
-	want("a row off", aRowOff(n.Audit(80)), wire.Malformed)
-	want("one wrong column", firstColumnARowOff(n.Audit(80)), wire.Malformed)
-	want("right, beside a liar", n.Audit(80), "")
-	want("clearing", &wire.AuditChange{Clear: true}, "")
+	n.load(n.Audit(80), aRowOff)
 	if slices.ContainsFunc(n.exchange().AuditScales(), func(s exchange.AuditScale) bool { return s.Labelled > 0 }) {
-		t.Error("a trial has changed the audit")
+		t.Error("a table that is a row off has changed the audit")
 	}
+	n.wantLeftOut(n.load(n.Audit(80), firstColumnARowOff), "class0 disagrees")
+	n.wantLeftOut(n.load(n.Audit(80)))
+	n.wantMuted("liar/class0")
 }
 
-func TestNoClassIsCalledProtectedBeforeAnyUpload(t *testing.T) {
-	if knownbug.Expect(t, "L-13", "is called protected by labels that no upload has borne out") {
-		return
-	}
+func TestNoClassIsCalledProtectedByWrongLabelsBeforeAnyUpload(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
-	n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(80))})
+	n.load(n.Audit(80), aRowOff)
 	n.wait(promised)
 	for class, q := range n.exchange().DescribeQuality().Classes {
 		if q.Protected {
-			t.Errorf("class %d is called protected by labels that no upload has borne out", class)
+			t.Errorf("class %d is called protected by labels that are a row off", class)
 		}
 	}
 }
 
 func TestAnAuditColumnWithZeroAndOneSwappedDoesNotMuteALoneSite(t *testing.T) {
-	if knownbug.Expect(t, "L-13", "with 0 and 1 swapped, the sound site is muted") {
-		return
-	}
 	for flip, column := range []string{"a right column", "0 and 1 swapped"} {
 		n := newNetwork(t, auditedTask(0))
 		// Every other item is a case, so that the swap leaves the prevalence as it is.
 		labels, validation := n.Audit(80), n.Labels()
 		for i := range labels.Items {
-			labels.Labels[i] = byte((i + flip) % 2)
+			labels.Labels[i] = byte(i % 2)
 		}
 		for i := range n.ValidationItems {
 			validation[i] = byte(i % 2)
@@ -208,22 +180,29 @@ func TestAnAuditColumnWithZeroAndOneSwappedDoesNotMuteALoneSite(t *testing.T) {
 			}
 			return values.values
 		})
-		n.administer(exchange.AdminOp{Audit: labels})
+		n.load(labels, func(table *wire.AuditChange) *wire.AuditChange {
+			for i := range table.Items {
+				table.Labels[i] ^= byte(flip)
+			}
+			return table
+		})
 		n.wait(promised)
+		n.wantProtected(flip == 0, true, true)
 		if mutes := n.exchange().SiteStatus(n.site("h0").ID).Mutes; len(mutes) > 0 {
 			t.Errorf("with %s, the sound site is muted: %+v", column, mutes)
 		}
 	}
 }
 
-func TestAVerdictAgainstTheLabelsSheltersNoCrudeLiar(t *testing.T) {
+func TestAColumnThatWasLeftOutMutesALiarOnceItHasBeenCorrected(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	n.publishHonest(3, 0)
-	n.administer(exchange.AdminOp{Audit: firstColumnARowOff(n.Audit(80))})
-	n.wantMuted()
+	n.load(n.Audit(80), firstColumnARowOff)
 	n.publish("h-liar", n.crude(n.Honest(9, 0.5)))
-	n.wantMuted("h-liar/class0")
+	n.wantMuted()
 	n.wantProtected(false, true, true)
+	n.load(n.Audit(80))
+	n.wantMuted("h-liar/class0")
 }
 
 func TestAReversedColumnMutesNoSoundSiteWhoseMeanHasMoved(t *testing.T) {
@@ -234,22 +213,20 @@ func TestAReversedColumnMutesNoSoundSiteWhoseMeanHasMoved(t *testing.T) {
 	sound := n.Honest(9, 0.1)
 	n.score("h-best", sound)
 	n.upload("h-best", n.InFirstClass(qualitytest.Shifted(sound, 24), sound), 0, n.Shards)
-	audit := n.Audit(80)
-	for i := range audit.Items {
-		audit.Labels[i] ^= 1
-		if audit.Labels[i] == 1 && i%12 != 0 { // or the prevalence would give it away
-			audit.Labels[i] = wire.NotLabelled
+	n.load(n.Audit(80), func(table *wire.AuditChange) *wire.AuditChange {
+		for i := range table.Items {
+			table.Labels[i] ^= 1
+			if table.Labels[i] == 1 && i%12 != 0 { // or the prevalence would give it away
+				table.Labels[i] = wire.NotLabelled
+			}
 		}
-	}
-	n.administer(exchange.AdminOp{Audit: audit})
+		return table
+	})
 	n.wantMuted()
 }
 
 // With so few validation cases, no score shows that the hospitals are blind. And they agree, as sound ones would on a wrong column.
 func TestBlindHospitalsThatAgreeDoNotDiscreditRightLabelsOfAClassWithFewValidationCases(t *testing.T) {
-	if knownbug.Expect(t, "L-61", "right labels are said to fit nobody") {
-		return
-	}
 	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 40, Items: 100, ValidationItems: 1000, Spread: 3})
 	withFewCases := func(labels []byte, items int) []byte { // which no model knows of
 		const every = 250
@@ -260,9 +237,12 @@ func TestBlindHospitalsThatAgreeDoNotDiscreditRightLabelsOfAClassWithFewValidati
 	n.publishHonest(3, 0)
 	audit := n.Audit(n.Items)
 	withFewCases(audit.Labels, len(audit.Items))
-	n.administer(exchange.AdminOp{Audit: audit})
+	n.load(audit)
 	n.wait(promised)
-	if len(n.exchange().AuditVerdict().Misfits) > 0 {
-		t.Error("right labels are said to fit nobody")
+	n.wantProtected(true, true, true)
+	n.publish("h-liar", qualitytest.OnShards(n.Honest(9, 0.5), n.InFirstClass(qualitytest.Shifted(n.Honest(9, 0.5), 3), n.Honest(9, 0.5))))
+	n.wait(promised)
+	if len(n.exchange().SiteStatus(n.site("h-liar").ID).Mutes) == 0 {
+		t.Error("the blind hospitals shelter a liar")
 	}
 }

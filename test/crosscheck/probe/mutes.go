@@ -12,7 +12,6 @@ import (
 const spareShards = 400
 
 // protect gives audit labels to the spare shards that follow those in use, so that nobody is muted by them.
-// A site that knows those items then bears the labels out.
 func (t *trial) protect(inUse int) {
 	var numbers []int
 	for i := range spareShards * items {
@@ -24,18 +23,7 @@ func (t *trial) protect(inUse int) {
 			labels = append(labels, class[i%len(class)])
 		}
 	}
-	t.want("giving audit labels", t.ask(t.admin, "PATCH", "/audit", api.Object{"items": numbers, "labels": labels}, nil), "yes")
-	var bodies [][]byte
-	for spare := range spareShards {
-		f := api.Frame{Shard: inUse + spare, Revision: 1, Generation: 1, Positives: []byte{4, 4, 4}}
-		for class := range slices.Chunk(labels, len(numbers)) {
-			for _, label := range class[spare*items:][:items] {
-				f.Values = append(f.Values, 40*label-20)
-			}
-		}
-		bodies = append(bodies, f.Plain())
-	}
-	t.post(t.a, bodies...)
+	t.want("giving audit labels", t.ask(t.admin, "PATCH", "/audit", api.Object{"items": numbers, "labels": labels, "unchecked": true}, nil), "yes")
 	t.await("the protection of every class", func() bool {
 		var quality struct{ Classes []struct{ Protected bool } }
 		t.ask(t.admin, "GET", "/quality", nil, &quality)
@@ -98,6 +86,8 @@ func exactBalance(t *trial) {
 	t.create(api.Object{"validation_labels": slices.Repeat(validation, classes)})
 	change := api.Object{"items": []int{0, 1, 2, 3, 4}, "labels": slices.Repeat(truth, classes)}
 	t.want("audit labels from a site", t.ask(t.a, "PATCH", "/audit", change, nil), "forbidden")
+	t.want("audit labels with no check rows", t.ask(t.admin, "PATCH", "/audit", change, nil), "malformed")
+	change["unchecked"] = true
 	t.want("giving audit labels", t.ask(t.admin, "PATCH", "/audit", change, nil), "yes")
 	wrong := 0
 	for rule.Entry(validation, rule.NoLoss, []int{wrong, 0, 0, 0, 0}, truth) > rule.FailingBalance {

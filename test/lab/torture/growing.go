@@ -57,7 +57,7 @@ func (g *growth) step(ctx context.Context, admin *client.Client) (err error) {
 		g.task.Shards += 1 + g.IntN(10)
 		_, err = admin.ChangeExchange(ctx, growingExchange, wire.ExchangeChange{Shards: uint32(g.task.Shards)})
 	case draw < 30:
-		err = admin.ChangeAudit(ctx, growingExchange, *g.task.Audit(1 + g.IntN(g.task.Items)))
+		_, err = admin.ChangeAudit(ctx, growingExchange, wire.AuditRequest{AuditChange: *g.task.Audit(1 + g.IntN(g.task.Items)), Unchecked: true})
 	case draw < 33:
 		mute := wire.MuteChange{Class: fmt.Sprint("class", g.IntN(g.task.Classes)), Undo: g.IntN(2) == 0}
 		err = admin.AmendSite(ctx, growingExchange, site.Name, wire.Amendment{Mute: &mute})

@@ -77,6 +77,22 @@ func (t *Task) Audit(perShard int) *wire.AuditChange {
 	return change
 }
 
+// DrawAudit labels some items of every shard, which the seed picks.
+func (t *Task) DrawAudit(seed uint64, perShard int) *wire.AuditChange {
+	draw, change, byClass := rand.New(rand.NewPCG(seed, 0)), new(wire.AuditChange), make([][]byte, t.Classes)
+	for shard := range t.Shards {
+		truth := t.Truth(shard)
+		for _, item := range slices.Sorted(slices.Values(draw.Perm(t.Items)[:perShard])) {
+			change.Items = append(change.Items, uint64(shard*t.Items+item))
+			for class := range byClass {
+				byClass[class] = append(byClass[class], truth[class*t.Items+item])
+			}
+		}
+	}
+	change.Labels = slices.Concat(byClass...)
+	return change
+}
+
 // Truth gives the class-major labels of a shard.
 func (t *Task) Truth(shard int) []byte {
 	random := t.random(streamLabels, shard)

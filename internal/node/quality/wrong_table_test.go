@@ -2,14 +2,12 @@ package quality
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func auditedTask(seed uint64) *qualitytest.Task {
@@ -44,11 +42,11 @@ func TestAuditLabelsOfOtherItemsMuteNobodyAndProtectNothing(t *testing.T) {
 		for _, labelsFirst := range []bool{false, true} {
 			n := newNetwork(t, auditedTask(uint64(seed)))
 			if labelsFirst {
-				n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(80))})
+				n.load(n.Audit(80), aRowOff)
 			}
 			n.publishHonest(sites[0], sites[1])
 			if !labelsFirst {
-				n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(80))})
+				n.load(n.Audit(80), aRowOff)
 				n.wantProtected(false, false, false)
 			}
 			for range 2 {
@@ -67,9 +65,9 @@ func TestAuditLabelsOfOtherItemsMuteNobodyAndProtectNothing(t *testing.T) {
 func TestAuditLabelsOfOtherItemsMuteNobodyAtLevel1Either(t *testing.T) {
 	n := newNetworkAt(t, auditedTask(0), wire.Level1)
 	n.publishHonest(2, 0)
-	n.administer(exchange.AdminOp{Audit: aRowOff(n.Audit(80))})
+	n.load(n.Audit(80), aRowOff)
 	n.wantMuted()
-	n.wantProtected(true, true, true) // as the nodes of release 0.2 have it
+	n.wantProtected(false, false, false)
 	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level2}})
 	n.wantMuted()
 	n.wantProtected(false, false, false)
@@ -78,7 +76,7 @@ func TestAuditLabelsOfOtherItemsMuteNobodyAtLevel1Either(t *testing.T) {
 func TestTwoSitesThatFailShowThatAuditColumnsAreSwapped(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	n.publishHonest(2, 0)
-	n.administer(exchange.AdminOp{Audit: firstColumnsSwapped(n.Audit(80))})
+	n.load(n.Audit(80), firstColumnsSwapped)
 	n.wantMuted()
 	n.wantProtected(false, false, true)
 }
@@ -150,18 +148,19 @@ func TestASiteThatKnowsOnlyThePrevalenceBearsNoLabelsOut(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	n.publishHonest(2, 0)
 	n.inherit("constant", qualitytest.Mapped(n.Honest(9, 0.5), func(float64) float64 { return -2.2 }))
-	labels := aRowOff(n.Audit(80))
-	for i := 0; i < len(labels.Labels); i += 2 {
-		labels.Labels[i] = 0 // half as many cases as the validation set has
-	}
-	n.administer(exchange.AdminOp{Audit: labels})
+	n.load(n.Audit(80), aRowOff, func(table *wire.AuditChange) *wire.AuditChange {
+		for i := 0; i < len(table.Labels); i += 2 {
+			table.Labels[i] = 0 // half as many cases as the validation set has
+		}
+		return table
+	})
 	n.wantMuted()
 	n.wantProtected(false, false, false)
 }
 
 func TestSitesThatFailOneAfterAnotherShowThatAuditColumnsAreSwapped(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
-	n.administer(exchange.AdminOp{Audit: firstColumnsSwapped(n.Audit(80))})
+	n.load(n.Audit(80), firstColumnsSwapped)
 	for i := range uint64(4) {
 		name, model := fmt.Sprint("h", i), n.Honest(i, 0.5)
 		n.score(name, model)
@@ -174,7 +173,7 @@ func TestSitesThatFailOneAfterAnotherShowThatAuditColumnsAreSwapped(t *testing.T
 	n.wantProtected(false, false, true)
 }
 
-func TestALiarThatUploadsFirstIsMutedOnceASoundSitePasses(t *testing.T) {
+func TestALiarThatUploadsFirstIsMutedAndASoundSiteAfterItIsNot(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	labels := n.Audit(80)
 	for i := 40; i < len(labels.Items); i++ {
@@ -191,7 +190,7 @@ func TestALiarThatUploadsFirstIsMutedOnceASoundSitePasses(t *testing.T) {
 func TestSwappedAuditColumnsDoNotMuteALoneSite(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	n.publishHonest(1, 0)
-	n.administer(exchange.AdminOp{Audit: firstColumnsSwapped(n.Audit(80))})
+	n.load(n.Audit(80), firstColumnsSwapped)
 	n.wantMuted()
 	n.wantProtected(false, false, true)
 }
@@ -208,65 +207,26 @@ func TestSwappedValidationColumnsFlattenNobody(t *testing.T) {
 	}
 }
 
-func TestAChangeOfTheVerdictFreesNoCrudeLiar(t *testing.T) {
-	begin := func(t *testing.T) *network {
-		n := newNetwork(t, auditedTask(0))
-		n.administer(exchange.AdminOp{Audit: firstColumnARowOff(n.Audit(80))})
-		return n
-	}
-	t.Run("by its own mute", func(t *testing.T) {
-		n := begin(t)
-		n.publishHonest(1, 0)
-		n.wantMuted()
-		n.publish("h-liar", n.crude(n.Honest(9, 0.5)))
-		n.wantMuted("h-liar/class0")
-	})
-	t.Run("against its class", func(t *testing.T) {
-		n := begin(t)
-		n.publish("h-liar", n.crude(n.Honest(9, 0.5)))
-		n.wantMuted("h-liar/class0")
-		n.publishHonest(2, 0)
-		n.wantMuted("h-liar/class0")
-		n.wantProtected(false, true, true)
-	})
-	t.Run("under a new leader", func(t *testing.T) {
-		n := begin(t)
-		n.publishHonest(1, 0)
-		n.publish("h-liar", n.crude(n.Honest(9, 0.5)))
-		n.wantMuted("h-liar/class0")
-		n.inspector = NewInspector(n)
-		before := n.exchange().AuditVerdict()
-		n.publish("h1", n.Honest(1, 0.5))
-		n.wantMuted("h-liar/class0")
-		if n.exchange().AuditVerdict().Equal(before) {
-			t.Error("the set-up is wrong: the verdict has not changed")
-		}
-	})
+func TestNeitherAWrongTableNorANewLeaderFreesALiar(t *testing.T) {
+	n := newNetwork(t, auditedTask(0))
+	n.load(n.Audit(80))
+	n.publish("h-liar", n.crude(n.Honest(9, 0.5)))
+	n.wantMuted("h-liar/class0")
+	n.load(n.Audit(80), firstColumnARowOff)
+	n.publishHonest(2, 0)
+	n.wantMuted("h-liar/class0")
+	n.inspector = NewInspector(n)
+	n.wantMuted("h-liar/class0")
+	n.wantProtected(true, true, true)
 }
 
-// About one draw in seventy is like this one.
+// On about one draw in seventy, as on this one, sound sites lose alike in a class.
 func TestAnUnluckyDrawDoesNotDiscreditRightLabels(t *testing.T) {
-	if knownbug.Expect(t, "CORE-51", "right labels are said to fit nobody") {
-		return
-	}
 	n := newNetwork(t, &qualitytest.Task{Classes: 4, Shards: 6, Items: 500, ValidationItems: 2000, Spread: 1.2})
 	n.publish("h1", n.Honest(1, 0.3))
 	n.publish("h2", n.Honest(2, 0.3))
 	n.publish("c1", n.Honest(1, 0.3))
-	draw, audit, byClass := rand.New(rand.NewPCG(69, 0)), new(wire.AuditChange), make([][]byte, n.Classes)
-	for shard := range n.Shards {
-		truth := matrix{n.Truth(shard), n.Classes}
-		for _, item := range slices.Sorted(slices.Values(draw.Perm(n.Items)[:67])) {
-			audit.Items = append(audit.Items, uint64(shard*n.Items+item))
-			for class := range byClass {
-				byClass[class] = append(byClass[class], truth.row(class)[item])
-			}
-		}
-	}
-	audit.Labels = slices.Concat(byClass...)
-	n.administer(exchange.AdminOp{Audit: audit})
+	n.load(n.DrawAudit(69, 67))
 	n.wait(promised)
-	if len(n.exchange().AuditVerdict().Misfits) > 0 {
-		t.Error("right labels are said to fit nobody")
-	}
+	n.wantProtected(true, true, true, true)
 }
