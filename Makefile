@@ -91,7 +91,7 @@ check-fence:
 check-alerts:
 	@command -v $(PROMTOOL) >/dev/null || { echo "Install promtool, which Debian's prometheus package has, or set PROMTOOL to its path."; exit 1; }
 	$(PROMTOOL) check rules deploy/alerts.yaml
-	$(PROMTOOL) test rules deploy/alerts_test.yaml
+	$(PROMTOOL) test rules deploy/alerts_test.yaml deploy/alerts_drift_test.yaml
 
 # Static binaries for the machines that nodes run on.
 dist:

@@ -201,6 +201,7 @@ Shards that "logitx manifest append" has added to the pinned manifest are append
 The cluster keeps only the manifest's digest, so back up the folder.`,
 	}
 	name, asJSON := exchangeFlag(cmd), jsonFlag(cmd)
+	array := cmd.Flags().String("validation-labels", "", "the .npy `FILE` of labels that the exchange was given, to check that the items do not give them away")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		m, err := manifest.Describe(args[0])
 		if err != nil {
@@ -218,10 +219,8 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 		if err != nil {
 			return err
 		}
-		if validation.Items > 0 && validation.Digest != x.ValidationManifest { // the labels came as an array, with no manifest
-			if err := manifest.CheckUnlabelled(args[0], validation.Set, x.Classes, nil); err != nil {
-				return err
-			}
+		if err := checkItemsOfArray(cmd, args[0], *array, validation, x); err != nil {
+			return err
 		}
 		small, err := manifest.DescribeSmall(args[0], validation)
 		if err != nil {
