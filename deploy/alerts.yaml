@@ -140,7 +140,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The consensus of {{ $labels.exchange }} has the warning {{ $labels.kind }}. See logitx exchange quality."}
       - alert: LogitxConsensusIsDrifting
-        expr: max by (exchange) (avg_over_time(logitx_validation_auroc[1d] offset 7d)) - max by (exchange) (avg_over_time(logitx_validation_auroc[1d])) > 0.02
+        # The comparisons drop the NaN that nodes before release 0.4 gave for no figure, which Prometheus may still hold.
+        expr: >-
+          max by (exchange) (avg_over_time((logitx_validation_auroc >= 0)[1d:5m] offset 7d))
+          - max by (exchange) (avg_over_time((logitx_validation_auroc >= 0)[1d:5m])) > 0.02
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The AUROC of {{ $labels.exchange }} is {{ $value }} lower than a week ago. Ignore this if its validation set has been replaced since."}

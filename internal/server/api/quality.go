@@ -41,11 +41,9 @@ func (a *API) reportQuality(r metrics.Report) {
 			r.With("kind", string(kind)).Flag("consensus_warnings", "1 if the exchange as a whole has this kind of warning.", given)
 		}
 		auroc := func(r metrics.Report, name, help string, value *float64) {
-			rounded := math.NaN() // which is how Prometheus says that there is no figure
-			if value != nil {
-				rounded = math.Round(*value*1000) / 1000
+			if value != nil { // one NaN would make NaN of every average over it, and silence the alerts
+				r.Gauge(name, help, math.Round(*value*1000)/1000)
 			}
-			r.Gauge(name, help, rounded)
 		}
 		auroc(r, "validation_auroc", "The consensus's AUROC on the validation set, as a mean over classes.", e.figures.ValidationAUROC)
 		auroc(r, "best_site_auroc", "The same for the best single site.", e.figures.BestSiteAUROC)
