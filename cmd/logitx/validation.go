@@ -27,6 +27,8 @@ type validationFlags struct {
 	file, manifest string
 	// joined is the list of items in whose order a table's labels have been read.
 	joined *wire.ValidationManifest
+	// wasInUse says that a restore has undone the set. Its sites' models wait for these labels, so it is too late to refuse them.
+	wasInUse bool
 }
 
 func newValidationFlags(cmd *cobra.Command) *validationFlags {
@@ -45,12 +47,20 @@ func (v *validationFlags) read(cmd *cobra.Command, set string, x wire.Settings) 
 	if v.manifest != "" {
 		return v.readTable(cmd, set, x)
 	}
-	file, err := os.ReadFile(v.file)
+	labels, err := readArray(v.file, x)
+	if err != nil || v.wasInUse {
+		return labels, err
+	}
+	return labels, manifest.CheckOrder(x.Classes, labels)
+}
+
+func readArray(name string, x wire.Settings) ([]byte, error) {
+	file, err := os.ReadFile(name)
 	if err != nil {
 		return nil, err
 	}
 	if !npy.Is(file) {
-		return nil, fmt.Errorf("%s is not a .npy file, and a table is joined by the names of the files\nNext: add --manifest with the folder of the items", v.file)
+		return nil, fmt.Errorf("%s is not a .npy file, and a table is joined by the names of the files\nNext: add --manifest with the folder of the items", name)
 	}
 	decode := npy.Labels
 	if x.SingleLabel && npy.IsVector(file) {
@@ -58,13 +68,14 @@ func (v *validationFlags) read(cmd *cobra.Command, set string, x wire.Settings) 
 	}
 	labels, err := decode(file, len(x.Classes))
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", v.file, err)
+		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return labels, nil
 }
 
 // readFor also takes the labels of a set that a restore has undone, which may be from before classes were appended.
 func (v *validationFlags) readFor(cmd *cobra.Command, set string, x wire.Exchange) ([]byte, error) {
+	v.wasInUse = set == x.AwaitedValidationSet
 	labels, err := v.read(cmd, set, x.Settings)
 	if err == nil || x.AwaitedValidationSet == "" {
 		return labels, err
@@ -93,7 +104,7 @@ func (v *validationFlags) readTable(cmd *cobra.Command, set string, x wire.Setti
 	if err != nil {
 		return nil, err
 	}
-	if err := manifest.CheckUnlabelled(v.manifest, set, x.Classes, all); err != nil {
+	if err := manifest.CheckUnlabelled(v.manifest, set, x.Classes, all); err != nil && !v.wasInUse {
 		return nil, err
 	}
 	warnOfIgnoredColumns(cmd, ignored, x.Name)
@@ -102,6 +113,32 @@ func (v *validationFlags) readTable(cmd *cobra.Command, set string, x wire.Setti
 	}
 	v.joined = &wire.ValidationManifest{Set: set, Digest: digest}
 	return all, nil
+}
+
+// checkItemsOfArray gives the items of a set whose labels came as an array the checks that a table's get.
+// The cluster gives no labels back, so without that array it can look only for the names of the classes.
+func checkItemsOfArray(cmd *cobra.Command, root, array string, v manifest.Validation, x wire.Exchange) error {
+	switch {
+	case array == "" && (v.Items == 0 || v.Digest == x.ValidationManifest):
+		return nil
+	case array == "":
+		if err := manifest.CheckUnlabelled(root, v.Set, x.Classes, nil); err != nil {
+			return err
+		}
+		cmd.PrintErrln("logitx: to check that no path, tag or note of the validation items gives their labels away, repeat this with --validation-labels and the array")
+		return nil
+	}
+	if err := manifest.CheckOutside(array); err != nil {
+		return err
+	}
+	labels, err := readArray(array, x.Settings)
+	if err != nil {
+		return err
+	}
+	if items := len(labels) / len(x.Classes); items != v.Items {
+		return fmt.Errorf("%s has labels for %d items, and the manifest lists %d in the exchange's validation set", array, items, v.Items)
+	}
+	return manifest.CheckUnlabelled(root, v.Set, x.Classes, labels)
 }
 
 // pin ties the labels that an exchange has just taken to their items, so that no later list can take their place.

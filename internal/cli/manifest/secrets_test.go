@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func put(t *testing.T, root, name, content string) {
@@ -163,9 +161,6 @@ func TestDICOMTagsMayNotCarryValidationLabels(t *testing.T) {
 }
 
 func TestTheOrderOfItemsMayNotCarryValidationLabels(t *testing.T) {
-	if knownbug.Expect(t, "FILE-43", "sorted by its labels is accepted") {
-		return
-	}
 	if checkDICOMs(t, "CHEST") == nil {
 		t.Error("a set that is sorted by its labels is accepted")
 	}

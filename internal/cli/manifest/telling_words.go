@@ -31,7 +31,7 @@ const (
 
 var wordOrNumber = regexp.MustCompile(`\pL+|\pN+`)
 
-// CheckUnlabelled refuses a validation set whose labels can be read from its items' paths, comments, tags or notes.
+// CheckUnlabelled refuses a validation set whose labels can be read from its items' paths, comments, tags, notes or order.
 // secret has the labels, class by class. If it is nil, only the names of the classes are looked for.
 func CheckUnlabelled(root, set string, classes []string, secret []byte) error {
 	file, err := hash(root, validationName(set))
@@ -57,7 +57,7 @@ func CheckUnlabelled(root, set string, classes []string, secret []byte) error {
 			}
 		}
 	}
-	return nil
+	return CheckOrder(classes, secret)
 }
 
 // wordsOf gives the numbers of the items that have each word in a path, in DICOM tags, in a line that begins with "#", or in a further file of text.

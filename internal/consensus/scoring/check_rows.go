@@ -179,12 +179,13 @@ func chanceOfHits(rows, marks, cases, hits int) (chance float64) {
 		return 1
 	}
 	for k := hits; k <= min(cases, marks); k++ {
-		chance += math.Exp(logChoose(marks, k) + logChoose(rows-marks, cases-k) - logChoose(rows, cases))
+		chance += math.Exp(LogChoose(marks, k) + LogChoose(rows-marks, cases-k) - LogChoose(rows, cases))
 	}
 	return chance
 }
 
-func logChoose(n, k int) float64 {
+// LogChoose is the logarithm of the number of ways to pick k things among n.
+func LogChoose(n, k int) float64 {
 	logFactorial := func(n int) float64 {
 		value, _ := math.Lgamma(float64(n + 1))
 		return value
