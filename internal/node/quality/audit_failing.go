@@ -22,6 +22,9 @@ const (
 	mostExcused       = nat
 	// Values that go against the labels by so many standard errors have a loss that excuses nobody's.
 	reversedErrors = 2
+	// In a class with too few validation cases for a fit, no score tames an overconfident model, and it loses on right labels.
+	// So a site is spared there if its values go with the labels by so many standard errors.
+	skilledErrors = 2
 	// Applying a mute visits every shard, and receipts wait meanwhile. One report may make so many visits, or have one mute.
 	mutedShardsPerReport = 1 << 15
 )
@@ -55,7 +58,8 @@ func (a *audit) failingIn(e *exchange.Exchange, class int) (failing []exchange.S
 		if a.sites[r.site].counted < live {
 			limit *= partialFailsAt
 		}
-		if live > 0 && r.balance <= limit-excused*r.items {
+		isSpared := !a.scales[class].Fitted && r.errors() >= skilledErrors
+		if live > 0 && r.balance <= limit-excused*r.items && !isSpared {
 			failing = append(failing, exchange.SiteClass{Site: uint32(r.site), Class: uint16(class)})
 		}
 	}

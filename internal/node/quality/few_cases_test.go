@@ -187,3 +187,21 @@ func TestAWrongColumnWithFewValidationCasesDoesNotMuteUnscoredHospitalsInTurn(t 
 		})
 	}
 }
+
+// overconfident is a model whose logits in the first class are three times as far from their mean.
+func (n *network) overconfident(m qualitytest.Model) qualitytest.Model {
+	return n.InFirstClass(qualitytest.Mapped(m, func(logit float64) float64 { return 3*(logit+6.3) - 6.3 }), m)
+}
+
+// The timid hospital loses nothing, so no shared loss excuses the others.
+func TestOverconfidentHospitalsAreNotMutedInAClassWithFewValidationCases(t *testing.T) {
+	for seed := range uint64(4) {
+		n, audit := fewCasesNetwork(t, seed)
+		n.load(audit)
+		n.publish("h-timid", n.goingBy(9, 0, 2))
+		for i := range uint64(3) {
+			n.publish(fmt.Sprint("h", i), n.overconfident(n.goingBy(i, 0, 2)))
+		}
+		n.wantMuted()
+	}
+}
