@@ -23,8 +23,10 @@ const (
 	// Values that go against the labels by so many standard errors have a loss that excuses nobody's.
 	reversedErrors = 2
 	// In a class with too few validation cases for a fit, no score tames an overconfident model, and it loses on right labels.
-	// So a site is spared there if its values go with the labels by so many standard errors.
-	skilledErrors = 2
+	// So a site is spared there if its values go with the labels by so many standard errors, and by this share of
+	// what the best site's do. Without the share, a liar could hide behind a little skill.
+	skilledErrors      = 2
+	skilledShareOfBest = 0.5
 	// Applying a mute visits every shard, and receipts wait meanwhile. One report may make so many visits, or have one mute.
 	mutedShardsPerReport = 1 << 15
 )
@@ -52,13 +54,13 @@ type record struct {
 // failingIn is the whole judgement of one class.
 func (a *audit) failingIn(e *exchange.Exchange, class int) (failing []exchange.SiteClass) {
 	records := a.recordsIn(class)
-	excused := excusedLoss(e, records)
+	excused, skilled := excusedLoss(e, records), skilledFrom(records)
 	for _, r := range records {
 		live, limit := e.Sites[r.site].Live, int64(scoring.FailingBalance)
 		if a.sites[r.site].counted < live {
 			limit *= partialFailsAt
 		}
-		isSpared := !a.scales[class].Fitted && r.errors() >= skilledErrors
+		isSpared := !a.scales[class].Fitted && r.errors() >= skilled
 		if live > 0 && r.balance <= limit-excused*r.items && !isSpared {
 			failing = append(failing, exchange.SiteClass{Site: uint32(r.site), Class: uint16(class)})
 		}
@@ -82,6 +84,15 @@ func (a *audit) recordsIn(class int) (records []record) {
 		records = append(records, r)
 	}
 	return records
+}
+
+// skilledFrom is by how many standard errors a site's values must go with the labels to spare it.
+func skilledFrom(records []record) float64 {
+	errors := float64(skilledErrors)
+	for _, r := range records {
+		errors = max(errors, skilledShareOfBest*r.errors())
+	}
+	return errors
 }
 
 // excusedLoss is what each site may lose for each item. It goes by the best hospital or the median clinic, since the best of many clinics is lucky.

@@ -205,3 +205,11 @@ func TestOverconfidentHospitalsAreNotMutedInAClassWithFewValidationCases(t *test
 		n.wantMuted()
 	}
 }
+
+func TestALittleSkillSparesNoLoudSiteBesideAFarBetterOne(t *testing.T) {
+	n, audit := fewCasesNetwork(t, 0)
+	n.load(audit)
+	n.publish("h-expert", n.goingBy(0, 0, 4))
+	n.publish("h-loud", n.overconfident(n.goingBy(1, 1, 1.2)))
+	n.wantMuted("h-loud/class0")
+}
