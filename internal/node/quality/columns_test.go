@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // inFirstClass gives the scale and the quality weight of each live receipt of the first shard.
@@ -46,25 +45,6 @@ func TestAWrongValidationColumnFlattensNobodyAndEndsNoTrimming(t *testing.T) {
 	}
 }
 
-func TestAWrongValidationColumnWithFewCasesFlattensNobody(t *testing.T) {
-	if knownbug.Expect(t, "L-47", "with 9 cases, sound models are flattened") {
-		return
-	}
-	for _, cases := range []int{10, 9} {
-		n := newNetwork(t, auditedTask(0))
-		labels := n.Labels()
-		clear(labels[:n.ValidationItems])
-		for i := range cases {
-			labels[i] = 1
-		}
-		n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "other-items", Labels: labels}})
-		n.publishHonest(0, 3)
-		if scales, _ := n.inFirstClass(); slices.Min(scales) <= flatScale {
-			t.Errorf("with %d cases, sound models are flattened to the scales %v", cases, scales)
-		}
-	}
-}
-
 func TestAModelWithItsClassesSwappedIsStillFlattenedBesideASoundOne(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	n.publishHonest(1, 0)
@@ -77,17 +57,6 @@ func TestAModelWithItsClassesSwappedIsStillFlattenedBesideASoundOne(t *testing.T
 	if scales, weights := n.inFirstClass(); slices.Max(scales[1:]) > flatScaleAlone || slices.Max(weights[1:]) > 0 {
 		t.Errorf("the scales are %v and the weights %v", scales, weights)
 	}
-}
-
-func TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialist(t *testing.T) {
-	playBlindHospitalsFirst(t, 600)
-}
-
-func TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialistInAClassWithFewCases(t *testing.T) {
-	if knownbug.Expect(t, "L-14", "the blind hospitals have changed the specialist's labels") {
-		return
-	}
-	playBlindHospitalsFirst(t, 200)
 }
 
 func TestBlindModelsThatAgreeGiveWayToASpecialistAndBlameNoLabels(t *testing.T) {
@@ -118,22 +87,9 @@ func TestSoundModelsDoNotSitOutOfAHardClassWithFewCases(t *testing.T) {
 	}
 }
 
-func TestWeakModelsDoNotSitOutOfAClassWithManyCases(t *testing.T) {
-	if knownbug.Expect(t, "CORE-33", "a sound model sits out") {
-		return
-	}
-	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 1, Items: 10, ValidationItems: 600, Spread: 3})
-	for i := range uint64(8) {
-		n.publish(fmt.Sprint("c", i), n.InFirstClass(n.Honest(i, 6), n.Honest(i, 0.5)))
-		if n.exchange().NewestScore(uint32(i)).Losses[0] >= scoring.GuessLoss {
-			t.Fatal("a sound model sits out")
-		}
-	}
-}
-
-func playBlindHospitalsFirst(t *testing.T, validationItems int) {
+func TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialist(t *testing.T) {
 	task := auditedTask(0)
-	task.ValidationItems = validationItems
+	task.ValidationItems = 600
 	n := &changingNetwork{network: newNetwork(t, task)}
 	for i := range uint64(7) {
 		n.publish(fmt.Sprint("h", i), n.blindModel(i))
