@@ -1,5 +1,7 @@
 # Judging the audit's labels
 
+This is the design of release 0.3. [Check rows](check-rows.md) have replaced it.
+
 Labels that are a row off left the consensus worse than no audit would ([L-13](bugs/L-13-audit-labels-of-other-items.md)). The rules never see an upload's values, so only the leader can tell.
 
 ## The evidence

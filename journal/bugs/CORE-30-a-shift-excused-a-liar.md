@@ -1,6 +1,6 @@
 # CORE-30. A shift excused a liar's noise in a rare class
 
-State: fixed.
+State: closed as intended.
 
 **Found by** an independent check of the fixes, before any release had them.
 
@@ -16,3 +16,7 @@ A liar that counts in full does more harm than a weak model's absence until its 
 
 **Test.** `TestAShiftExcusesNoUploadThatAFrozenScoreWeighs` and `TestAShiftExcusesNoNoiseInARareClassWhereNobodyIsScored`.
 `TestAWeakModelIsNotMutedForItsShiftWhereNobodyIsScored` shows the cost, and is expected to fail.
+
+## In release 0.4
+
+Where nobody is scored, a shift counts in full, and muting the weak, shifted model [raises the AUROC](../check-rows.md). A score ends it: `TestAShiftedModelIsMutedWhereNobodyIsScoredUntilItIsScoredItself`.

@@ -1,6 +1,6 @@
 # CORE-33. Weak but sound models sat out of a hard class
 
-State: fixed.
+State: what remains is a limit.
 
 **Found by** an independent check of the fixes, before any release had them.
 
@@ -15,3 +15,7 @@ We tried letting a model keep its weight if it agrees with another. Such weak on
 
 **Test.** `TestSoundModelsDoNotSitOutOfAHardClassWithFewCases`.
 `TestWeakModelsDoNotSitOutOfAClassWithManyCases` shows the cost, and is expected to fail.
+
+## In release 0.4
+
+The remainder is [a stated limit](../../docs/reference/consensus.md#limits). `TestWeakModelsThatSitOutOfAClassLeaveItNearTheirMean` holds it to its bound.

@@ -1,6 +1,6 @@
 # CORE-51. Right audit labels can be declared wrong by bad luck
 
-State: open.
+State: fixed.
 
 **Found by** a chance failure of `TestAnAuditMutesALiarAndAllOfItOutlastsARestartAndARestore`. It came with the fix of [L-13](L-13-audit-labels-of-other-items.md); release 0.2 passes no verdict.
 
@@ -11,3 +11,7 @@ State: open.
 **Fix.** None was tried, since it was found too late.
 
 **Test.** `TestAnUnluckyDrawDoesNotDiscreditRightLabels` is expected to fail.
+
+## In release 0.4
+
+The leader passes no verdict, since [check rows](../check-rows.md) test the table when it is loaded. `TestAnUnluckyDrawDoesNotDiscreditRightLabels` passes, and so does `TestAnUnluckyDrawLeavesEveryClassProtectedOnARealCluster`.

@@ -1,6 +1,6 @@
 # L-13. Audit labels of other items muted sound sites and ended the trimming
 
-State: open.
+State: fixed, with a limit.
 
 **Found by** an independent check of the known issues.
 
@@ -33,3 +33,7 @@ These have none:
 - A wrong column against which only one of several sites speaks does not bring back the trimming.
 - With under 20 audit cases, a wrong column can still mute the first of two sound sites to fail, though [a fifth as often](CORE-32-a-reversing-liar-blamed-the-labels.md) as it did.
 - The judgement is statistical. Beside very weak clinics a sound site was muted in 6 runs of 80, against 4 with right labels. Right labels can also be [declared wrong](CORE-51-an-unlucky-draw.md).
+
+## In release 0.4
+
+A table is tested on its [check rows](../check-rows.md) before it is taken, and the three expected failures are ordinary tests. A slip that spares the check rows, or half of the rows, is [a stated limit](../../docs/reference/consensus.md#limits).

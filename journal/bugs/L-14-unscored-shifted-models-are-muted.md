@@ -1,6 +1,6 @@
 # L-14. Honest shifted models with no score yet are muted
 
-State: partly fixed.
+State: what remains is a limit.
 
 **Found by** a reading of the known issues.
 
@@ -21,3 +21,7 @@ Of 400 blind models, 392 then sat out in place of 50. But so did 167 of 400 weak
 What is left is to lower the weights of live receipts in a new version, which needs a new level.
 
 **Test.** `TestAnHonestShiftedModelIsNotMutedBeforeItsFirstScore`, `TestTheLackOfAScoreExcusesNoLie` and `TestBlindHospitalsThatUploadFirstDoNotFlattenASpecialist`.
+
+## In release 0.4
+
+The remainder is [a stated limit](../../docs/reference/consensus.md#limits). `TestBlindHospitalsThatUploadFirstCostASpecialistLittleInAClassWithFewCases` holds it to its bound.

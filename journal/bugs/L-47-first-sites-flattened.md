@@ -1,6 +1,6 @@
 # L-47. Validation labels of other items flattened the first two sites
 
-State: open.
+State: what remains is a limit.
 
 **Found by** a reading of the journal.
 
@@ -26,3 +26,7 @@ The identity was tried first. But weak models can all fail a right column by bad
   With the models made overconfident it was 110 in place of 193, but all four lost their weight in 49 runs, and right labels were blamed in 22. Neither had happened before, so it was not kept.
 - Below level 2 the very first site is flattened by a set that is wrong as a whole, until it uploads beside three judges. It looks just like a broken model, and those rules cannot put the decision off.
 - In an exchange with hospitals, clinics are not trimmed in a class whose column is wrong.
+
+## In release 0.4
+
+The remainder is [a stated limit](../../docs/reference/consensus.md#limits). `TestAWrongValidationColumnWithUnderTenCasesFlattensItsClassButKeepsTheRanking` holds it to its bound.

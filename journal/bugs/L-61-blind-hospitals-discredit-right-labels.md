@@ -1,6 +1,6 @@
 # L-61. Blind hospitals have right audit labels declared wrong, and one liar then ruins the class
 
-State: partly fixed.
+State: fixed.
 
 **Found by** [the audit's table](../blind-audit.md#every-lie), played again with every lie. No release has had it.
 
@@ -43,3 +43,7 @@ With one validation case and hospitals whose errors are unrelated, it was called
 Overconfident ones could be told by their values, which go with the labels. But they would then be muted in turn, as in 32 runs of 60 above.
 
 **Test.** Those of `few_cases_test.go`, `TestAVerdictAgainstTheLabelsSheltersNoCrudeLiar`, and the expected failure `TestBlindHospitalsThatAgreeDoNotDiscreditRightLabelsOfAClassWithFewValidationCases`.
+
+## In release 0.4
+
+The leader passes no verdict, since [check rows](../check-rows.md) test the table when it is loaded. `TestBlindHospitalsThatAgreeShelterNoLiarOnARealCluster` shows it. What blind hospitals cost a class with so few validation cases is [a stated limit](../../docs/reference/consensus.md#limits).
