@@ -415,10 +415,12 @@ def test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers(clu
     network.once()
     assert network.aurocs()[2] < 0.9
     cluster.run("exchange", "audit", "draw", network.exchange, "--out", tmp_path / "audit.csv")
+    truth = {str(n): labels for n, labels in enumerate(network.truth)}
+    truth |= {f"validation initial {n}": labels for n, labels in enumerate(np.load(tmp_path / "labels.npy"))}
     with (tmp_path / "audit.csv").open(encoding="utf-8-sig") as file:
         rows = list(csv.DictReader(file))
     for row in rows:
-        row.update({f"c{c}": int(label) for c, label in enumerate(network.truth[int(row["item"])])})
+        row.update({f"c{c}": int(label) for c, label in enumerate(truth[row["item"]])})
     with (tmp_path / "audit.csv").open("w") as file:
         table = csv.DictWriter(file, list(rows[0]))
         table.writeheader()
@@ -431,9 +433,14 @@ def test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers(clu
 
 
 def without_cases(
-    network: Network, credentials: str, rest: str = 'model.backbone = "backbone.onnx"\n[learn]\n'
+    network: Network,
+    credentials: str,
+    rest: str = 'model.backbone = "backbone.onnx"\n[learn]\n',
+    *,
+    upload: bool = True,
 ) -> None:
-    top = f'credentials = "{credentials}"\nreference = "reference"\nlink = "fast"\nupload = true\n'
+    """With no `upload` there is no contest, and the guard decides alone."""
+    top = f'credentials = "{credentials}"\nreference = "reference"\nlink = "fast"\nupload = {json.dumps(upload)}\n'
     (network.folder / "site.toml").write_text(top + rest)
 
 
@@ -488,7 +495,7 @@ def test_a_model_with_no_cases_warns_of_flatter_labels_and_of_a_hold_that_ends(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     network = Network(cluster, tmp_path, validated=True)
-    without_cases(network, "own.json")
+    without_cases(network, "own.json", upload=False)
     network.teach(HOSPITALS[:2])
     network.once()
     network.teach(HOSPITALS[:2] * 2, confusion=1.2)

@@ -9,7 +9,7 @@ from dataclasses import asdict
 from functools import partial
 from typing import Any
 
-from .._errors import RefusedError, UnavailableShardsError, UnreachableError
+from .._errors import ProxyError, RefusedError, SetupError, TrustError, UnavailableShardsError, UnreachableError
 from .._exchange import Exchange
 from .._growth import grown
 from .._reader import OFFLINE_S, Reader
@@ -17,6 +17,7 @@ from .._reference import Item
 from .._support import Counts
 from .._values import COARSE, FINE
 from . import devices, models, stated
+from .contest import Referee
 from .outputs import Outputs, Table
 from .probe import Probe
 from .problems import TooManyUnreadableError, count, duration
@@ -61,8 +62,14 @@ class Context:
         """How many the settings and the coordinator allow. Items that have gone missing do not lower it."""
         self.unfetched: set[int] = set()
         """The shards whose labels, or the counts of whose teachers, could not be had when they were last wanted."""
+        self.referee: Callable[[], Referee | None] = lambda: None
+        """Prepares a contest of heads, if this turn can have one. That may take long."""
+        self.contested = ""
+        """A digest of the validation predictions that the last contest has left the operator to see."""
         self.some_items: Sequence[Item] = ()
         """Reference items to try a function on, once there are any."""
+        self.barrier: SetupError | None = None
+        """Why the site is offline, if a person has to mend that."""
         self._network: models.Network | None = None
         self._probe: Probe | None = None
         """It is None unless the network is a function that has been tried since it was loaded."""
@@ -113,8 +120,13 @@ class Context:
 
     def contact(self) -> None:
         """Learns the exchange's generation and settings. Offline, the last ones known stand."""
+        error: Exception | None
         try:
             self.described, error = self.client._describe(OFFLINE_S)
+            self.barrier = None
+        except (TrustError, ProxyError) as barrier:  # as from a captive portal, or a clock that says 1970
+            error = self.barrier = barrier
+            self.complain(str(barrier))
         finally:
             self._asked_at = time.monotonic()
         self.record.offline = str(error or "")
@@ -122,6 +134,7 @@ class Context:
             self.record.contact_at = time.time()
             is_restored = bool(self.described["history"])
             self.record.follow(self.generation, may_return=is_restored and "generation_proof" in self.described)
+        self.record.lacks_validation_set = self.described.get("validation_items") == 0
         self._choose_step()
 
     def contact_again(self, after_s: float = _RECENT_S) -> bool:
