@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/lab/cluster"
@@ -45,12 +46,18 @@ func TestVirtualStallBehindPayloadsThatWereQueuedForANarrowLink(t *testing.T) {
 	playCertainStall(t, "STALL-10", s, gapUpTo(7*time.Second))
 }
 
-// The sites of the third node move to the fourth, which freezes as they arrive.
+// The sites of one node move to the next, which is the leader, and which freezes as they arrive.
 func TestVirtualStallOfSatelliteSitesWhoseNextNodeFreezesToo(t *testing.T) {
-	s := briefly(14*time.Second,
-		cluster.Fault{At: 4 * time.Second, For: 10 * time.Second, Do: cluster.Pause, Target: "3"},
-		cluster.Fault{At: 7200 * time.Millisecond, For: 7 * time.Second, Do: cluster.Pause, Target: "4"},
-	)
+	s := briefly(14 * time.Second)
+	s.script = func(s *stage) {
+		pace.Sleep(s.ctx, 4*time.Second)
+		leader, err := s.cluster.Leader(s.ctx)
+		s.fail(err)
+		defer s.begin(cluster.Fault{Do: cluster.Pause}, (leader+s.nodes-2)%s.nodes+1)()
+		pace.Sleep(s.ctx, 3200*time.Millisecond)
+		defer s.begin(cluster.Fault{Do: cluster.Pause}, leader)()
+		pace.Sleep(s.ctx, 7*time.Second)
+	}
 	w := s.Workload
 	w.Cluster.Nodes = 5
 	w.Exchange.ItemsPerShard = 500

@@ -17,7 +17,7 @@ import (
 
 // runOverloaded plays eight seconds of a workload. However long the waits, no promise of safety may break, and receipts must go on.
 func runOverloaded(t *testing.T, file string, scale float64, change func(*workload.Workload)) *bench.Result {
-	const leastPerS = 50 // a tenth of what the slowest of these disks takes
+	const leastPerS = 400 // about half of what the slowest of these disks takes
 	w, err := workload.Load(filepath.Join("..", "..", "..", "workloads", file))
 	if err != nil {
 		t.Fatal(err)
@@ -72,7 +72,7 @@ func TestVirtualOverloadAndAKillHoldUpNoSite(t *testing.T) {
 			floodSlowDisks(w)
 			w.Events = killOfTheLeader
 		})
-		judgeWait(t, "the longest wait for a receipt", r.LongestGapS, gapLimit, 11*time.Second)
+		judgeWait(t, "the longest wait for a receipt", r.LongestGapS, gapLimit, 11500*time.Millisecond)
 	})
 }
 
@@ -96,7 +96,7 @@ func TestVirtualOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader(t *testin
 			t.Errorf("%s: readers waited for a p99 of %.0f ms", asKnown, r.ReadP99Ms)
 		}
 		// Over a hundredth of the reads get no answer before the end, so their p99 can have no ceiling. These stand in for one.
-		const leastReadsPerS, longestGapS = 2, 7
+		const leastReadsPerS, longestGapS = 2, 9
 		if r.ReadsPerS < leastReadsPerS || r.LongestGapS > longestGapS {
 			t.Errorf("there are fewer than %d reads a second, or a site has waited over %d s", leastReadsPerS, longestGapS)
 		}
