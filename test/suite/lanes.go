@@ -24,52 +24,58 @@ type lane struct {
 	split int
 }
 
-// lanes start as far as cores are free, in this order, which packs 32 cores best.
+// lanes start as far as cores are free, in this order. The longest come first, so that the short ones fill the gaps.
 var lanes = []*lane{
 	// This times receipts beside a starved node, with the others at their real speed.
 	// Slow syncs use up its slack, so it comes first, while no other lane has writes on their way to the disk.
 	{name: "quiet-disk", cores: 7, alone: true, noRace: true, tests: regexp.MustCompile(` TestANodeReturnsInTimeBesideAStarvedOne`)},
 
-	// These show the open breaches of time limits, which the race detector would cause by itself.
-	{name: "open-stalls", cores: 11, parallel: 3, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStall|TestReceiptsResumeWithoutTheLeadersProcess)`)},
+	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
+
+	{name: "lint", cores: 2, target: "lint"},
 
 	// A flood and its nodes keep at most eight cores busy, so more would not make it stronger.
 	// The nodes are built without the race detector in any case, so it would only slow the floods down.
 	{name: "floods", cores: 11, noRace: true, tests: regexp.MustCompile(
 		`^cmd/logitx (TestNoCallerCanStopTheOthers|TestANodeWithAnEmptyDiskRefusesEverySite|TestALargeImportOnModestLinks)`)},
 
-	// Nothing else on the machine can disturb a test in virtual time, so these keep all their cores busy.
-	{name: "virtual", cores: 4, processes: 2, parallel: 2, tests: regexp.MustCompile(
-		`^(cmd/\S+|internal/\S+|test/lab/host) TestVirtual|^test/lab/virtual `)},
+	// Most of these run several nodes each, and wait for them in real time.
+	{name: "commands", cores: 9, processes: 2, split: 2, parallel: 4, tests: regexp.MustCompile(`^cmd/`)},
 
-	// The same, at the full load of a schedule. The race detector would make each take many minutes.
+	{name: "python", cores: 8, target: "test-python"},
+
+	{name: "packages", cores: 6, processes: 5, parallel: 4},
+
+	// These show the open breaches of time limits, which the race detector would cause by itself.
+	{name: "open-stalls", cores: 11, parallel: 3, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStall|TestReceiptsResumeWithoutTheLeadersProcess)`)},
+
+	// The race detector makes the rules and the simulated replicas six to nine times slower. They start goroutines only for
+	// a large step, and the two tests that share every step are in the lane computing. The check of unsafe pointers is kept.
+	{name: "pure", cores: 4, processes: 4, split: 6, noRace: true, flags: []string{"-gcflags=" + module + "...=-d=checkptr"}, tests: regexp.MustCompile(
+		`^(internal/exchange|test/simulation) `)},
+
+	{name: "python-kills", cores: 3, target: "test-python-kills"},
+
+	{name: "clusters", cores: 8, processes: 3, parallel: 5, tests: regexp.MustCompile(
+		`^(internal/payload/replicate|test/compat|test/crosscheck|test/lab/bench) `)},
+
+	{name: "examples", cores: 3, target: "test-examples"},
+
+	// Nothing else on the machine can disturb a test in virtual time, so these keep all their cores busy.
+	// They have the full load of a schedule, at which the race detector would make each take many minutes.
 	{name: "virtual-torture", cores: 8, parallel: 8, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestVirtual`)},
 
-	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
+	// Under the race detector its nodes and 1,300 sites need ten cores, and with fewer its reads only queue.
+	{name: "long-lists", cores: 16, tests: regexp.MustCompile(`^test/lab/bench TestCrowdedShardsKeepTheirMeaning`)},
 
 	// These only compute, but do so on several goroutines.
 	{name: "computing", cores: 8, processes: 8, split: 8, tests: regexp.MustCompile(
 		`^(internal/consensus/blend|internal/node/quality|internal/fsm|test/lab/check) | TestLabelsThatHaveNotChanged|` +
 			` TestAnExpiryOnManyProcessors| TestReplicasAgreeHoweverTheyShareSteps`)},
 
-	{name: "lint", cores: 2, target: "lint"},
-
-	// These confine themselves to two cores, which a flood shares with its node.
-	{name: "two-core-floods", cores: 2, noRace: true, tests: regexp.MustCompile(
-		`^cmd/logitx (Test\w*CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestRevokingASiteEndsItsOpen)`)},
-
-	// Most of these run several nodes each, and wait for them in real time.
-	{name: "commands", cores: 9, processes: 2, split: 2, parallel: 4, tests: regexp.MustCompile(`^cmd/`)},
-
-	// Its 9,000 sites share the cores with their nodes, and its ceiling is strict only with so many.
-	{name: "crowd", cores: 16, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfCrowdedShards`)},
-
-	{name: "python", cores: 8, target: "test-python"},
-
-	{name: "clusters", cores: 8, processes: 3, parallel: 5, tests: regexp.MustCompile(
-		`^(internal/payload/replicate|test/compat|test/crosscheck|test/lab/bench) `)},
-
-	{name: "packages", cores: 6, processes: 5, parallel: 4},
+	// These are in virtual time too, and are light enough for the race detector.
+	{name: "virtual", cores: 4, processes: 2, parallel: 2, tests: regexp.MustCompile(
+		`^(cmd/\S+|internal/\S+|test/lab/host) TestVirtual|^test/lab/virtual `)},
 
 	// This overloads its nodes, and is timed like the other open stalls.
 	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfAFailureUnderOverload`)},
@@ -79,17 +85,12 @@ var lanes = []*lane{
 		` (TestNothingOfALongListOutlivesAStateThatIsReplaced|TestOneReaderOfEarlierVersions|` +
 			`TestStatusDoesNotCountOnANodeThatCannotCreateFiles)`)},
 
-	// Under the race detector its nodes and 1,300 sites need ten cores, and with fewer its reads only queue.
-	{name: "long-lists", cores: 16, tests: regexp.MustCompile(`^test/lab/bench TestCrowdedShardsKeepTheirMeaning`)},
+	// These confine themselves to two cores, which a flood shares with its node.
+	{name: "two-core-floods", cores: 2, noRace: true, tests: regexp.MustCompile(
+		`^cmd/logitx (Test\w*CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestRevokingASiteEndsItsOpen)`)},
 
-	{name: "examples", cores: 3, target: "test-examples"},
-
-	// The race detector makes the rules and the simulated replicas six to nine times slower. They start goroutines only for
-	// a large step, and the two tests that share every step are in the lane computing. The check of unsafe pointers is kept.
-	{name: "pure", cores: 4, processes: 4, split: 6, noRace: true, flags: []string{"-gcflags=" + module + "...=-d=checkptr"}, tests: regexp.MustCompile(
-		`^(internal/exchange|test/simulation) `)},
-
-	{name: "python-kills", cores: 3, target: "test-python-kills"},
+	// Its 9,000 sites share the cores with their nodes, and its ceiling is strict only with so many.
+	{name: "crowd", cores: 16, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfCrowdedShards`)},
 }
 
 // laneOf gives a test to the lane that matches the most of its name, so one test can be taken out of a package's lane.
