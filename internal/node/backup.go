@@ -59,7 +59,7 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	var request tether
 	// The save waits for room on a full disk, and the collection that could make room waits for this backup.
 	unsaved := time.NewTimer(requestTimeout)
-	saved, err := runAside(&n.reads.hung, unsaved.C, patientPolls, func() (savedState, error) {
+	saved, err := runAside(&n.hung, unsaved.C, patientPolls, func() (savedState, error) {
 		return n.stateForBackup(ctx, allowMissing, func() { unsaved.Stop() }, func(uploads int) error {
 			return request.use(func() error { return notePrepared(w, uploads, 2*slots) }) // the pins take as long again
 		})
@@ -94,7 +94,7 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 		err = out.Guard(n.whileRecognised(c, resets))
 	}
 	if err == nil {
-		_, err = io.Copy(out.Writer(wire.PartState), &promptReader{from: saved.rows, hung: &n.reads.hung})
+		_, err = io.Copy(out.Writer(wire.PartState), &promptReader{from: saved.rows, hung: &n.hung})
 	}
 	for _, shard := range slices.Sorted(maps.Keys(live)) {
 		if err == nil {

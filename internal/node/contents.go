@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/lanternway/logitx/internal/consensus/blend"
-	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/node/readpath"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -14,7 +14,7 @@ func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.
 	defer cancel()
 	var request tether
 	defer request.cut()
-	_, err := unlessReadStaysHung(&n.reads.hung, func() (none struct{}, _ error) {
+	_, err := unlessReadStaysHung(&n.hung, func() (none struct{}, _ error) {
 		return none, n.contentsWithin(ctx, shard, digests, func(i int, c wire.Content) {
 			_ = request.use(func() error { // if it has been cut, nobody waits
 				use(i, c)
@@ -29,7 +29,7 @@ func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.
 // It compares each payload with its digest once it has been used. Its checksum was tested before it was unpacked.
 func (n *Node) contentsWithin(ctx context.Context, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
 	changed := false
-	err := n.Copies.View(ctx, itemsOf(shard, digests), func(i int, data []byte) {
+	err := n.Copies.View(ctx, readpath.ItemsOf(shard, digests), func(i int, data []byte) {
 		use(i, data)
 		changed = changed || wire.Content(data).Digest() != digests[i]
 	})
@@ -37,12 +37,4 @@ func (n *Node) contentsWithin(ctx context.Context, shard uint32, digests []wire.
 		return blend.ErrChanged
 	}
 	return err
-}
-
-func itemsOf(shard uint32, digests []wire.Digest) []payload.Item {
-	items := make([]payload.Item, len(digests))
-	for i, d := range digests {
-		items[i] = payload.Item{Digest: d, Group: shard}
-	}
-	return items
 }

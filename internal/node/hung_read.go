@@ -132,37 +132,8 @@ func (r *promptReader) Read(b []byte) (int, error) {
 
 // auditEntries also has a time limit, since the machine first saves its state, and that waits for as long as the disk is full.
 func (n *Node) auditEntries() ([]wire.AuditEntry, error) {
-	return unlessLateOrReadHangs(&n.reads.hung, time.After(requestTimeout), n.Machine.AuditEntries)
+	return unlessLateOrReadHangs(&n.hung, time.After(requestTimeout), n.Machine.AuditEntries)
 }
 
-// A promptArchive fails where the machine's would wait for a disk that hangs.
-type promptArchive struct {
-	exchange.Archive
-	// by lends each search its permit, since a permit is charged only for the work of its own goroutine.
-	by *reader
-}
-
-// archive is Machine.Archive for a request that holds no permit.
-func (n *Node) archive() exchange.Archive { return (&reader{readPath: n.reads}).archive() }
-
-func (n *reader) archive() exchange.Archive { return promptArchive{n.machine.Archive(), n} }
-
-func (a promptArchive) Search(ex, shard uint32, searches []exchange.Search) error {
-	if !slices.ContainsFunc(searches, func(s exchange.Search) bool { return !s.IsProved() }) {
-		return a.Archive.Search(ex, shard, searches) // it reads no file
-	}
-	aside, own := &reader{permit: a.by.permit, admitted: a.by.admitted}, slices.Clone(searches)
-	a.by.releasePermit()
-	found, err := unlessReadHangs(&a.by.hung, func() ([]exchange.Search, error) {
-		if err := aside.takePermit(); err != nil {
-			return nil, err
-		}
-		defer aside.releasePermit()
-		return own, a.Archive.Search(ex, shard, own)
-	})
-	if err != nil {
-		return err
-	}
-	copy(searches, found)
-	return a.by.takePermit()
-}
+// archive is Machine.Archive for a request. It fails where that would wait for a disk that hangs.
+func (n *Node) archive() exchange.Archive { return n.reads.Archive() }

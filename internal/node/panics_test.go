@@ -26,7 +26,7 @@ func TestANodeOutlivesAPanicInEachJobThatOnlyReadsAndSaysSo(t *testing.T) {
 	catcher := panics.NewCatcher(slog.New(slog.DiscardHandler))
 	n := startNodesWith(t, 1, node.Parts{Panics: catcher, Lists: node.ListThresholds{Followed: 4, AheadEvery: 10 * time.Millisecond}})[0]
 	n.onRead.Store(new(func() {
-		if bytes.Contains(debug.Stack(), []byte("logitx/internal/node.")) { // and not the store's own work
+		if stack := debug.Stack(); bytes.Contains(stack, []byte("logitx/internal/node.")) || bytes.Contains(stack, []byte("logitx/internal/node/readpath.")) { // and not the store's own work
 			panic("a bug")
 		}
 	}))

@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"cmp"
@@ -8,9 +8,9 @@ import (
 	"github.com/lanternway/logitx/internal/base/memory"
 )
 
-// ListThresholds say from which length a shard's list is read by the paths for long lists. They change no answer's
+// Thresholds say from which length a shard's list is read by the paths for long lists. They change no answer's
 // meaning. The zero value has the defaults; the lab lowers them, so that a few dozen sites reach those paths.
-type ListThresholds struct {
+type Thresholds struct {
 	// SentAsChanges is the length from which a reader that holds an earlier list is sent only what has changed.
 	SentAsChanges int
 	// Followed is the length from which a shard's sums and list are kept between reads, however much changes.
@@ -23,8 +23,8 @@ type ListThresholds struct {
 	PageCacheBytes int64
 }
 
-func (t ListThresholds) withDefaults() ListThresholds {
-	return ListThresholds{
+func (t Thresholds) withDefaults() Thresholds {
+	return Thresholds{
 		SentAsChanges:  cmp.Or(t.SentAsChanges, fewestSentAsChanges),
 		Followed:       cmp.Or(t.Followed, fewestFollowed),
 		FollowedBytes:  cmp.Or(t.FollowedBytes, followedBytes),

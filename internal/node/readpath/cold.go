@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"fmt"
@@ -108,15 +108,15 @@ func (c *coldness) takeDemand() (last shardKey, many bool) {
 func (c *coldness) sweepIsAwaited() bool { return c.sweeping.Load() && len(c.blends) == cap(c.blends) }
 
 // divides says whether only one node is to keep the sums of a list of this length.
-func (n *readPath) divides(receipts int) bool { return n.cold.on.Load() && n.mayDivide(receipts) }
+func (n *Path) divides(receipts int) bool { return n.cold.on.Load() && n.mayDivide(receipts) }
 
 // mayDivide is false for a list that is too long to be sent to a peer for each read.
-func (n *readPath) mayDivide(receipts int) bool {
+func (n *Path) mayDivide(receipts int) bool {
 	return receipts >= fewestSwept && receipts < n.lists.Followed
 }
 
 // isLate says whether it would take more reads to move a shard's sums back to a list, and on again, than to blend it from nothing.
-func (n *readPath) isLate(job *delegate.Job) bool {
+func (n *Path) isLate(job *delegate.Job) bool {
 	const readsPerChange = 4
 	key := shardKey{job.Exchange, job.Shard}.forGivenLists()
 	if !n.divides(len(job.Uploads)) || !n.cache.hasSums(key) {
@@ -127,10 +127,10 @@ func (n *readPath) isLate(job *delegate.Job) bool {
 }
 
 // isOutgrown estimates whether this node's live payloads of the lists that may be divided are more than the page cache holds.
-func (n *readPath) isOutgrown() bool {
+func (n *Path) isOutgrown() bool {
 	const samples = 16
 	var bytes int64
-	n.machine.View(func(state *exchange.State) {
+	n.state.View(func(state *exchange.State) {
 		for _, e := range state.Existing() {
 			step := (e.Shards + samples - 1) / samples
 			for shard := uint32(0); shard < e.Shards && len(e.Sites) >= fewestSwept; shard += step {
@@ -145,7 +145,7 @@ func (n *readPath) isOutgrown() bool {
 }
 
 // reviewColdness also gives the cache the memory that goes with it.
-func (n *readPath) reviewColdness() {
+func (n *Path) reviewColdness() {
 	was := n.cold.on.Load()
 	n.cold.review(n.isOutgrown())
 	switch is := n.cold.on.Load(); {
@@ -182,7 +182,7 @@ func (n *reader) awaitSumsOrDisk(job *delegate.Job) (sums *blend.Twins, leave fu
 		n.cold.noteMiss(key, len(job.Uploads))
 	}
 	n.releasePermit()
-	defer n.payloads.ExpectPreloads(len(job.Uploads) * job.Shape().ContentBytes())()
+	defer n.store.ExpectPreloads(len(job.Uploads) * job.Shape().ContentBytes())()
 	ctx, cancel := n.waitContext()
 	defer cancel()
 	select {

@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"cmp"
@@ -11,7 +11,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// newestKey is called under the terms of Machine.View.
+// newestKey is called under the terms of State.View.
 func newestKey(e *exchange.Exchange, shard uint32, p purpose) cacheKey {
 	return cacheKey{state: weak.Make(e), exchange: e.ID, shard: shard, purpose: p}
 }
@@ -52,7 +52,7 @@ func (s *cachedShard) endTurn() { <-s.turn }
 // A later one is as good an answer: it was the newest at a later moment, before the read was over.
 //
 // If the result has no list and the reader wants one, the borrowed reading has it.
-func (n *reader) newest(view view, q Query, s *cachedShard, number uint64, memory *loan) (*sharedVersion, error) {
+func (n *reader) newest(view View, q Query, s *cachedShard, number uint64, memory *loan) (*sharedVersion, error) {
 	if v := s.answering(q, number); v != nil {
 		return v, nil
 	}
@@ -71,7 +71,7 @@ func (n *reader) newest(view view, q Query, s *cachedShard, number uint64, memor
 
 // move brings a shard, whose turn is held, to its newest version. It takes from the state only what has changed if
 // it can, and otherwise the whole list. All the rest is done outside the state's lock.
-func (n *reader) move(view view, q Query, s *cachedShard, r *reading) (*sharedVersion, error) {
+func (n *reader) move(view View, q Query, s *cachedShard, r *reading) (*sharedVersion, error) {
 	last, lastSums := n.takeIntact(s, q.usesListSince())
 	withLabels := s.key.purpose == forLabels
 	if n.copies.Owner(q.Shard) != nil || last != nil && n.divides(last.receipts) {
@@ -123,7 +123,7 @@ func (n *reader) move(view view, q Query, s *cachedShard, r *reading) (*sharedVe
 		}
 	}
 	if followed && errors.Is(err, blend.ErrChanged) {
-		n.reportBadMemory(q.Shard)
+		n.ReportBadMemory(q.Shard)
 		return n.move(view, q, s, r) // the sums have been taken, so this begins from nothing
 	}
 	if err != nil {
@@ -137,7 +137,7 @@ func (n *reader) move(view view, q Query, s *cachedShard, r *reading) (*sharedVe
 		next.list = last.list.Apply(v.Number, r.changes())
 		next.receipts = next.list.Len()
 		if !next.list.IntactSince(last.number) || last.storedListChecksum != last.list.Checksum() {
-			n.reportBadMemory(q.Shard)
+			n.ReportBadMemory(q.Shard)
 			n.cache.store(s, new(sharedVersion).withChecksums(), nil)
 			return n.move(view, q, s, r)
 		}
@@ -149,12 +149,12 @@ func (n *reader) move(view view, q Query, s *cachedShard, r *reading) (*sharedVe
 }
 
 // worthAList says whether a list should be kept beside a shard's labels. Without sums it saves only its own copying.
-func (n *readPath) worthAList(receipts int, sums *blend.Twins) bool {
+func (n *Path) worthAList(receipts int, sums *blend.Twins) bool {
 	return receipts >= n.lists.SentAsChanges && (sums != nil || receipts >= n.lists.Followed)
 }
 
-// copyNewest copies a shard's whole list into r, if the reader may have the memory. It is called under the terms of Machine.View.
-func (n *readPath) copyNewest(e *exchange.Exchange, q Query, r *reading) error {
+// copyNewest copies a shard's whole list into r, if the reader may have the memory. It is called under the terms of State.View.
+func (n *Path) copyNewest(e *exchange.Exchange, q Query, r *reading) error {
 	if err := q.Reserve(e.Shape(), e.MostReceipts(q.Shard, false)); err != nil {
 		return err
 	}

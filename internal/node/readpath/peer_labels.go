@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"context"
@@ -26,7 +26,7 @@ func (n *reader) askPeer(job *delegate.Job) (labels *blend.Labels, _ error) {
 		return n.askBlenders(job)
 	}
 	if owner := n.copies.Owner(job.Shard); owner != nil {
-		ctx, cancel := context.WithTimeout(n.whileInContact(), ownerTimeout)
+		ctx, cancel := context.WithTimeout(n.host.Contact(), ownerTimeout)
 		defer cancel()
 		labels, _ = n.ask(ctx, owner, job) // the payloads can be fetched instead
 	}
@@ -39,11 +39,11 @@ func (n *reader) askBlenders(job *delegate.Job) (*blend.Labels, error) {
 		return nil, nil
 	}
 	// If all disks are behind, reading the whole list here would only put them further behind.
-	mustWait, timeout := !n.noDeadline && n.payloads.ReadersQueue(), blenderTimeout
+	mustWait, timeout := !n.noDeadline && n.store.ReadersQueue(), blenderTimeout
 	if mustWait {
-		timeout = requestTimeout
+		timeout = n.timeout
 	}
-	ctx, cancel := context.WithTimeout(n.whileInContact(), timeout)
+	ctx, cancel := context.WithTimeout(n.host.Contact(), timeout)
 	defer cancel()
 	for _, peer := range n.copies.Blenders(job.Shard) {
 		if peer == nil && n.declines(job) {
@@ -67,16 +67,16 @@ func (n *reader) askBlenders(job *delegate.Job) (*blend.Labels, error) {
 
 // sparesLink says whether to blend a divided shard here, which reads only its changes, rather than send its whole list.
 // A node begins that when its link has no room and its disk has. It goes on while the shard is read often, or the link would fill again.
-func (n *readPath) sparesLink(job *delegate.Job) bool {
+func (n *Path) sparesLink(job *delegate.Job) bool {
 	key := shardKey{job.Exchange, job.Shard}.forGivenLists()
 	kept := n.cache.peek(key)
 	readOften := kept != nil && kept.age() < readOftenWithin && n.cache.hasSums(key)
-	begins := n.linkIsLimited() && !n.payloads.ReadersQueue() && n.cache.mayFollow(key)
+	begins := n.host.LinkIsLimited() && !n.store.ReadersQueue() && n.cache.mayFollow(key)
 	return (begins || readOften) && !n.isLate(job) && n.copies.Owner(job.Shard) == nil
 }
 
 // declines says whether another node should be tried first. The one that stood in while this node was away may have sums.
-func (n *readPath) declines(job *delegate.Job) bool {
+func (n *Path) declines(job *delegate.Job) bool {
 	return n.divides(len(job.Uploads)) && !n.cache.hasSums(shardKey{job.Exchange, job.Shard}.forGivenLists()) &&
 		(n.cold.sweeping.Load() || n.copies.Owner(job.Shard) != nil)
 }
@@ -91,11 +91,11 @@ func (n *reader) ask(ctx context.Context, peer *ledger.Member, job *delegate.Job
 }
 
 // blendForPeer is for a node that lacks the shard's payloads or sums. That node has admitted the read.
-func (n *readPath) blendForPeer(job *delegate.Job) (*blend.Labels, error) {
+func (n *Path) blendForPeer(job *delegate.Job) (*blend.Labels, error) {
 	if n.declines(job) {
 		return nil, delegate.ErrDeclined
 	}
-	r := &reader{readPath: n}
+	r := &reader{Path: n}
 	if n.divides(len(job.Uploads)) { // most of this node's blends are then for peers, and must leave the receipts their share
 		r = n.patientReader(sched.Caller{Exchange: job.Exchange, Role: "peers"})
 	}

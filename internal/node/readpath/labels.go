@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"errors"
@@ -47,13 +47,13 @@ var versionLayout = checksum.LayoutOf[exchange.Version]()
 // Both blends share their list and their payloads, so neither shows a bit that flips in those. They are tested afterwards.
 
 // checkCopy fails if a version, or the uploads that the reading has made of it, have changed since it had a checksum.
-func (n *readPath) checkCopy(r *reading, v *exchange.Version, copied checksum.Sum) error {
+func (n *Path) checkCopy(r *reading, v *exchange.Version, copied checksum.Sum) error {
 	intact := copied == versionLayout.Of(0, v)
 	for i := 0; intact && i < len(r.uploads); i++ {
 		intact = len(r.uploads) == len(v.List) && r.uploads[i].IsCopyOf(uploadOf(v, i))
 	}
 	if !intact {
-		n.reportBadMemory(v.Shard)
+		n.ReportBadMemory(v.Shard)
 		return blend.ErrChanged
 	}
 	return nil
@@ -99,7 +99,7 @@ func (n *reader) blendGiven(job *delegate.Job) (*blend.Labels, error) {
 		return nil, err
 	}
 	if given != job.Checksum() { // the labels would be kept as those of the right list
-		n.reportBadMemory(job.Shard)
+		n.ReportBadMemory(job.Shard)
 		return nil, blend.ErrChanged
 	}
 	made := &sharedVersion{number: job.Number, receipts: len(job.Uploads), labels: labels, inputs: inputs}
@@ -143,7 +143,7 @@ func (n *reader) blendFrom(job *delegate.Job, last *sharedVersion, sums *blend.T
 	}
 	labels, err := sums.Become(job.Uploads, n.fetcher(job.Shard, job.Shape()))
 	if errors.Is(err, blend.ErrChanged) {
-		n.reportBadMemory(job.Shard)
+		n.ReportBadMemory(job.Shard)
 		if wereKept {
 			return n.blendFrom(job, last, nil)
 		}
@@ -159,7 +159,7 @@ func (n *reader) blendFrom(job *delegate.Job, last *sharedVersion, sums *blend.T
 func (n *reader) blendAnew(job *delegate.Job) (*blend.Labels, error) {
 	labels, err := blend.Twice(job.Shape(), job.HalfLife, job.Rule(), job.Uploads, n.fetcher(job.Shard, job.Shape()))
 	if errors.Is(err, blend.ErrChanged) {
-		n.reportBadMemory(job.Shard)
+		n.ReportBadMemory(job.Shard)
 	}
 	return labels, err
 }

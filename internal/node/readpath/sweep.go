@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"cmp"
@@ -53,7 +53,7 @@ func (n *reader) sweep(ctx context.Context, shards []shardKey, bytes int64) erro
 	}
 	n.cold.sweeping.Store(true)
 	defer n.cold.sweeping.Store(false)
-	err := n.payloads.Sweep(ctx, payload.Sweep{
+	err := n.store.Sweep(ctx, payload.Sweep{
 		Lists: lists, Work: n.withPermit,
 		Use: func(list int, indices []int, contents []wire.Content) { blends[list].work.Use(indices, contents) },
 	})

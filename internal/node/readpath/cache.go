@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"cmp"
@@ -311,7 +311,7 @@ func (c *shardCache) storeLocked(s *cachedShard, v *sharedVersion, sums *blend.T
 }
 
 // dropSuperseded forgets the labels of versions that are no longer the newest, and the sums that are too far behind
-// to be of use. On a busy cluster that is nearly all of them. It is called under the terms of Machine.View.
+// to be of use. On a busy cluster that is nearly all of them. It is called under the terms of State.View.
 func (c *shardCache) dropSuperseded(state *exchange.State) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -337,11 +337,11 @@ func (c *shardCache) dropSuperseded(state *exchange.State) {
 }
 
 // tidyCache gives back the memory that is of no more use, until ctx ends.
-func (n *readPath) tidyCache(ctx context.Context) {
+func (n *Path) tidyCache(ctx context.Context) {
 	const roundsOfPastRows = 10
 	for round := 1; pace.Sleep(ctx, time.Second); round++ {
 		_ = n.panics.Run("the tidying of the cache", func() { // the cache keeps to its budget without this
-			n.machine.View(n.cache.dropSuperseded)
+			n.state.View(n.cache.dropSuperseded)
 			if round%roundsOfPastRows == 0 {
 				n.pastRows.forget()
 			}
@@ -350,10 +350,10 @@ func (n *readPath) tidyCache(ctx context.Context) {
 }
 
 // takeIntact is the cache's take, without a version that has changed since it was made.
-func (n *readPath) takeIntact(s *cachedShard, since uint64) (*sharedVersion, *blend.Twins) {
+func (n *Path) takeIntact(s *cachedShard, since uint64) (*sharedVersion, *blend.Twins) {
 	v, sums := n.cache.take(s)
 	if v != nil && !v.intact(min(since, v.number)) {
-		n.reportBadMemory(s.key.shard)
+		n.ReportBadMemory(s.key.shard)
 		return nil, nil
 	}
 	return v, sums

@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"context"
@@ -16,7 +16,7 @@ type Permit func(again bool) (release func(), err error)
 
 // A reader makes the versions for one request. It belongs to one goroutine.
 type reader struct {
-	*readPath
+	*Path
 	// permit is nil for a read that has no limit.
 	permit   Permit
 	admitted bool
@@ -33,9 +33,9 @@ type reader struct {
 // waitContext bounds a wait for other work of this node.
 func (n *reader) waitContext() (context.Context, context.CancelFunc) {
 	if n.noDeadline {
-		return context.WithCancel(n.whileInContact())
+		return context.WithCancel(n.host.Contact())
 	}
-	return context.WithTimeout(n.whileInContact(), requestTimeout)
+	return context.WithTimeout(n.host.Contact(), n.timeout)
 }
 
 // takePermit does nothing if one is held.
@@ -73,21 +73,24 @@ func (n *reader) withPermit(work func()) error {
 // searchesPerPermit take about as long as one blend.
 const searchesPerPermit = 64
 
-// A searcher shares the processors with reads, for a request that may search the archive thousands of times.
-type searcher struct {
-	reader
+// A Searcher shares the processors with reads, for a request that may search the archive thousands of times.
+type Searcher struct {
+	reader   reader
 	searches int
 }
 
-func (n *Node) newSearcher(c Caller) *searcher {
-	return &searcher{reader: reader{permit: n.patientPermit(c.Account())}}
+// Search gives work a Searcher, which lasts until work returns.
+func Search[T any](permit Permit, work func(*Searcher) (T, error)) (T, error) {
+	s := &Searcher{reader: reader{permit: permit}}
+	defer s.reader.releasePermit()
+	return work(s)
 }
 
-// next waits until the next search may begin.
-func (s *searcher) next() error {
+// Next waits until the next search may begin.
+func (s *Searcher) Next() error {
 	s.searches++
 	if s.searches%searchesPerPermit == 0 {
-		s.releasePermit()
+		s.reader.releasePermit()
 	}
-	return s.takePermit()
+	return s.reader.takePermit()
 }

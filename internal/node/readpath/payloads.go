@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"context"
@@ -26,7 +26,7 @@ func (n *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 		for first := 0; first < len(digests); first += each {
 			if first > 0 {
 				n.releasePermit()
-				if err := n.ready(); err != nil { // the permits can take longer than a node that is cut off may
+				if err := n.host.Ready(); err != nil { // the permits can take longer than a node that is cut off may
 					return err
 				}
 			}
@@ -48,14 +48,14 @@ func (n *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.C
 	if err := n.takePermit(); err != nil {
 		return err
 	}
-	batch, lacking := n.payloads.ReadBatch(digests, preloaded)
+	batch, lacking := n.store.ReadBatch(digests, preloaded)
 	defer batch.Release()
 	n.cold.noteReads(len(digests), preloaded.Seeks+batch.Seeks)
 	if len(lacking) > 0 {
 		n.releasePermit()
-		ctx, cancel := context.WithTimeout(n.whileInContact(), requestTimeout)
+		ctx, cancel := context.WithTimeout(n.host.Contact(), n.timeout)
 		defer cancel()
-		if err := n.copies.ViewFromPeers(ctx, itemsOf(shard, digests), lacking, batch.Set); err != nil {
+		if err := n.copies.ViewFromPeers(ctx, ItemsOf(shard, digests), lacking, batch.Set); err != nil {
 			return err
 		}
 		if err := n.takePermit(); err != nil {
@@ -75,6 +75,15 @@ func (n *reader) preload(digests []wire.Digest) (preloaded payload.Preloaded, er
 	}
 	ctx, cancel := n.waitContext()
 	defer cancel()
-	preloaded = n.payloads.Preload(ctx, digests, n.releasePermit)
+	preloaded = n.store.Preload(ctx, digests, n.releasePermit)
 	return preloaded, ctx.Err()
+}
+
+// ItemsOf names payloads of one shard as the store and the copies want them.
+func ItemsOf(shard uint32, digests []wire.Digest) []payload.Item {
+	items := make([]payload.Item, len(digests))
+	for i, d := range digests {
+		items[i] = payload.Item{Digest: d, Group: shard}
+	}
+	return items
 }

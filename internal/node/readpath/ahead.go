@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"context"
@@ -28,15 +28,15 @@ const (
 )
 
 // blendAhead does the blending that no reader has asked for yet, until ctx ends.
-func (n *readPath) blendAhead(ctx context.Context) {
+func (n *Path) blendAhead(ctx context.Context) {
 	for pace.Sleep(ctx, n.lists.AheadEvery) {
 		_ = n.panics.Run("the blending ahead of readers", func() { n.blendAheadOnce(ctx) }) // readers blend for themselves
 	}
 }
 
-func (n *readPath) blendAheadOnce(ctx context.Context) {
+func (n *Path) blendAheadOnce(ctx context.Context) {
 	n.reviewColdness() // also before the first readers are let in
-	if n.ready() != nil {
+	if n.host.Ready() != nil {
 		return
 	}
 	r := n.backgroundReader()
@@ -48,7 +48,7 @@ func (n *readPath) blendAheadOnce(ctx context.Context) {
 }
 
 // backgroundReader blends ahead of the readers. It counts as one of them, because they may be waiting for its shard.
-func (n *readPath) backgroundReader() *reader { return n.patientReader(sched.Caller{Role: "ahead"}) }
+func (n *Path) backgroundReader() *reader { return n.patientReader(sched.Caller{Role: "ahead"}) }
 
 // sweepIfDue adds up this node's usual shards that have no sums. Those of a node that is away, and those for which
 // others must be evicted, wait until readers ask for them.
@@ -79,7 +79,7 @@ func (n *reader) sweepIfDue(ctx context.Context) {
 
 // shardsWithoutSums lists those of an exchange that this node would have to blend from nothing. Students go through
 // the shards in turn, so it begins after the one that was read last.
-func (n *readPath) shardsWithoutSums(last shardKey) (shards []shardKey) {
+func (n *Path) shardsWithoutSums(last shardKey) (shards []shardKey) {
 	var crowded []bool
 	_ = n.viewOf(last.exchange)(func(e *exchange.Exchange) error { // if it fails, so does the sweep
 		crowded = make([]bool, e.Shards)
@@ -122,8 +122,8 @@ type shardBehind struct {
 
 // shardsBehind lists the shards with long lists whose next read would have much to blend.
 // A shard that has lost its sums is left alone until it has changed much.
-func (n *readPath) shardsBehind() (behind []shardBehind) {
-	n.machine.View(func(state *exchange.State) {
+func (n *Path) shardsBehind() (behind []shardBehind) {
+	n.state.View(func(state *exchange.State) {
 		for _, e := range state.Existing() {
 			if len(e.Sites) < n.lists.Followed && !n.divides(len(e.Sites)) {
 				continue

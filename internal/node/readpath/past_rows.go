@@ -1,4 +1,4 @@
-package node
+package readpath
 
 import (
 	"slices"
@@ -40,7 +40,7 @@ type copiedSlots struct {
 	at                    time.Time
 }
 
-// pastOf is Exchange.Past for a reader of one version. It is called under the terms of Machine.View.
+// pastOf is Exchange.Past for a reader of one version. It is called under the terms of State.View.
 func (c *pastRows) pastOf(e *exchange.Exchange, key cacheKey, number uint64) (*exchange.Past, *wire.Refusal) {
 	c.mu.Lock()
 	known := c.slots[key]

@@ -1,0 +1,41 @@
+package readpath
+
+import (
+	"github.com/lanternway/logitx/internal/base/sched"
+	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/exchange"
+)
+
+// A Cut gives an export the labels of versions whose lists it has taken itself.
+type Cut struct {
+	path   *Path
+	config *exchange.Config
+	key    cacheKey // of its first shard
+}
+
+// CutOf is called under the terms of State.View.
+func (n *Path) CutOf(e *exchange.Exchange) Cut {
+	return Cut{path: n, config: &e.Config, key: newestKey(e, 0, forLabels)}
+}
+
+// Labels passes use the labels of a version whose calibrations have been found. They are the very ones that readers were given,
+// if any were. It waits for as long as the node is in touch with a majority. After an error, what use was given is not to be trusted.
+func (c Cut) Labels(account sched.Caller, v *exchange.Version, use func(*blend.Labels)) error {
+	r := readings.Get().(*reading)
+	defer readings.Put(r)
+	key := c.key
+	key.shard = v.Shard
+	copied := versionLayout.Of(0, v)
+	blender := c.path.patientReader(account)
+	blender.noDeadline = true
+	defer blender.releasePermit()
+	labels, err := blender.labelsOf(key, r.jobOf(c.config, v))
+	if err != nil {
+		return err
+	}
+	use(labels)
+	if !labels.Intact() {
+		return blend.ErrChanged
+	}
+	return c.path.checkCopy(r, v, copied)
+}

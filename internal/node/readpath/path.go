@@ -1,0 +1,157 @@
+package readpath
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/panics"
+	"github.com/lanternway/logitx/internal/base/sched"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/fsm"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/network/peer"
+	"github.com/lanternway/logitx/internal/node/delegate"
+	"github.com/lanternway/logitx/internal/payload"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// State is the ledger's state as this node has applied it.
+type State interface {
+	// View runs f under the state's lock, so f must not wait.
+	View(f func(*exchange.State))
+	Archive() exchange.Archive
+}
+
+// Store is this node's payloads. Package payload describes the methods.
+type Store interface {
+	ReadBatch(digests []wire.Digest, preloaded payload.Preloaded) (b *payload.Batch, lacking []int)
+
+	// The rest is used only while the store is cold.
+
+	Preload(ctx context.Context, digests []wire.Digest, beforeWaiting func()) payload.Preloaded
+	ExpectPreloads(bytes int) (done func())
+	ReadersQueue() bool
+	Sweep(ctx context.Context, sweep payload.Sweep) error
+}
+
+// Copies is the payloads of the other nodes. Package replicate describes the methods.
+type Copies interface {
+	ViewFromPeers(ctx context.Context, items []payload.Item, wanted []int, use func(i int, data []byte)) error
+	Owner(shard uint32) *ledger.Member
+
+	// The rest says how the nodes divide the shards' sums while their stores are cold.
+
+	OwnShare() float64
+	Blenders(shard uint32) []*ledger.Member
+	IsBlender(shard uint32) bool
+	IsUsualBlender(shard uint32) bool
+	WhileMayBlend(ctx context.Context, member *ledger.Member) (context.Context, context.CancelFunc)
+}
+
+// Host is what a Path needs of the node around it.
+type Host interface {
+	// Ready fails while the node is out of touch with a majority, and the context of Contact ends when that begins.
+	Ready() error
+	Contact() context.Context
+	// PatientPermit is never refused for overload.
+	PatientPermit(sched.Caller) Permit
+	// LinkIsLimited says whether reads are being held back to leave room for receipts on this node's link.
+	LinkIsLimited() bool
+	// Aside runs a search on another goroutine, and returns without it if a read of the disk hangs.
+	Aside(search func() ([]exchange.Search, error)) ([]exchange.Search, error)
+}
+
+// Config is what a Path is made of.
+type Config struct {
+	// Self is the node's name.
+	Self   string
+	State  State
+	Store  Store
+	Copies Copies
+	Host   Host
+	// Network carries the lists that nodes blend for each other.
+	Network    *peer.Network
+	Thresholds Thresholds
+	// Timeout bounds each of a read's waits.
+	Timeout time.Duration
+	Log     *slog.Logger
+	Panics  *panics.Catcher
+}
+
+// A Path makes the versions of shards for one node. It is safe for concurrent use.
+type Path struct {
+	self      string
+	state     State
+	store     Store
+	copies    Copies
+	host      Host
+	delegates *delegate.Delegates
+	lists     Thresholds
+	timeout   time.Duration
+	log       *slog.Logger
+	panics    *panics.Catcher
+
+	cache    shardCache
+	pastRows pastRows
+	cold     coldness
+}
+
+// New makes a Path, which at once begins to blend for the peers that ask.
+func New(c Config) *Path {
+	p := &Path{
+		self: c.Self, state: c.State, store: c.Store, copies: c.Copies, host: c.Host,
+		lists: c.Thresholds.withDefaults(), timeout: c.Timeout, log: c.Log, panics: c.Panics,
+	}
+	p.cache.maxFollowedBytes = p.lists.FollowedBytes
+	p.cache.byKey = map[cacheKey]*cachedShard{}
+	p.cold.blends = make(chan struct{}, coldBlendsAtOnce)
+	p.delegates = delegate.New(c.Network, c.Panics, p.blendForPeer)
+	return p
+}
+
+// Run does the background work until ctx ends.
+func (n *Path) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	wg.Go(func() { n.tidyCache(ctx) })
+	wg.Go(func() { n.blendAhead(ctx) })
+	wg.Wait()
+}
+
+// patientReader is never refused for overload.
+func (n *Path) patientReader(account sched.Caller) *reader {
+	return &reader{Path: n, permit: n.host.PatientPermit(account)}
+}
+
+// A View runs f on one exchange, under the terms of State.View.
+type View func(f func(*exchange.Exchange) error) error
+
+// viewOf is for work that answers nobody, and so needs no barrier.
+func (n *Path) viewOf(id uint32) View {
+	return func(f func(*exchange.Exchange) error) error {
+		err := fsm.ErrReset
+		n.state.View(func(s *exchange.State) {
+			if int(id) < len(s.Exchanges) && !s.Exchanges[id].Deleted {
+				err = f(s.Exchanges[id])
+			}
+			if refusal := s.CheckIntact(); refusal != nil {
+				err = refusal
+			}
+		})
+		return err
+	}
+}
+
+// ReportBadMemory logs that a check has found a flipped bit.
+func (n *Path) ReportBadMemory(shard uint32) {
+	n.log.Error("what this node had kept of a shard has changed in its memory, and is made again; test its memory", "shard", shard)
+}
+
+// asError keeps a nil refusal from becoming a non-nil error.
+func asError(r *wire.Refusal) error {
+	if r == nil {
+		return nil
+	}
+	return r
+}

@@ -1,0 +1,82 @@
+package readpath
+
+import (
+	"context"
+
+	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A Probe lets the tests of whole nodes see and disturb what a Path keeps. The product makes none.
+type Probe struct{ Path *Path }
+
+// EachKept passes visit a pointer to all that is kept for the readers of each shard's newest labels.
+func (p Probe) EachKept(visit func(kept any)) {
+	c := &p.Path.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for key, s := range c.byKey {
+		if key.purpose == forLabels {
+			visit(&struct {
+				version *sharedVersion
+				sums    *blend.Twins
+			}{s.version.Load(), s.sums})
+		}
+	}
+}
+
+// BreakCache has every pass over the cache panic.
+func (p Probe) BreakCache() {
+	c := &p.Path.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byKey[cacheKey{exchange: exchange.MaxShards}] = nil
+}
+
+// BlendEarlier reads a version of shard 0 by its number, and lets meanwhile change its list once the blend has begun.
+func (p Probe) BlendEarlier(config *exchange.Config, past *exchange.Past, number uint64, meanwhile func([]blend.Upload)) error {
+	r := new(reading)
+	q := Query{Number: number, Labels: wire.ExactLabels}
+	blender := &reader{Path: p.Path, permit: func(again bool) (func(), error) {
+		if !again {
+			meanwhile(r.uploads)
+		}
+		return func() {}, nil
+	}}
+	_, err := blender.byNumber(p.Path.viewOf(config.ID), q, config, past, p.Path.state.Archive(), cacheKey{}, r)
+	return err
+}
+
+// Fetcher is how a blend reads the payloads of a shard.
+func (p Probe) Fetcher(shard uint32, shape wire.Shape) blend.Fetch {
+	return (&reader{Path: p.Path}).fetcher(shard, shape)
+}
+
+// Sweep adds up this node's shards of an exchange.
+func (p Probe) Sweep(ctx context.Context, exchangeID uint32) error {
+	return p.Path.backgroundReader().sweep(ctx, p.Path.shardsWithoutSums(shardKey{exchange: exchangeID}), 1<<30)
+}
+
+// BlendAhead blends the long lists that nobody has asked for.
+func (p Probe) BlendAhead(ctx context.Context) { p.Path.blendAheadOnce(ctx) }
+
+// HasSums says whether the next read of a shard will find sums. It is called under the terms of State.View.
+func (p Probe) HasSums(e *exchange.Exchange, shard uint32) bool {
+	return p.Path.cache.hasSums(shardKey{e.ID, shard}.forGivenLists()) || p.Path.cache.hasSums(newestKey(e, shard, forLabels))
+}
+
+// ColdBlends counts those that read a whole list from the disk.
+func (p Probe) ColdBlends() int { return len(p.Path.cold.blends) }
+
+// TakeStoreForCold does what a store that has outgrown the page cache would.
+func (p Probe) TakeStoreForCold() { p.Path.cold.review(true) }
+
+// LoseSumsAndSweep leaves the path as it is while it sweeps after a restart.
+func (p Probe) LoseSumsAndSweep() {
+	p.Path.cache.evictDownTo(0)
+	p.Path.cold.sweeping.Store(true)
+}
+
+// SetHost must not be called while the node reads.
+func (p Probe) SetHost(h Host) { p.Path.host = h }
