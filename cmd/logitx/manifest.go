@@ -43,11 +43,26 @@ func newItemFlags(cmd *cobra.Command) *itemFlags {
 	return &items
 }
 
-func (items *itemFlags) list(root string) ([]string, error) {
-	if items.table == "" {
-		return manifest.ListFolder(root, items.match)
+func (items *itemFlags) list(cmd *cobra.Command, root string) ([]string, error) {
+	if items.table != "" {
+		return manifest.ListCSV(items.table, items.column)
 	}
-	return manifest.ListCSV(items.table, items.column)
+	found, err := manifest.ListFolder(root, items.match)
+	warnOfFiles(cmd, found.Litter, "left out as trash, snapshots, thumbnails or the like", "if any of that is meant for the sites, rename it")
+	warnOfFiles(cmd, found.Links, "left out as links to folders", "to take their items, list all the items with --csv")
+	return found.Items, err
+}
+
+func warnOfFiles(cmd *cobra.Command, names []string, what, remedy string) {
+	const mostShown = 20
+	if len(names) == 0 {
+		return
+	}
+	listed := fmt.Sprintf("%q", names[:min(len(names), mostShown)])
+	if len(names) > mostShown {
+		listed += fmt.Sprintf(" and %d more", len(names)-mostShown)
+	}
+	cmd.PrintErrf("logitx: warning: %s: %s; %s\n", what, listed, remedy)
 }
 
 func manifestBuildCommand() *cobra.Command {
@@ -69,7 +84,7 @@ The items are in the order of their paths, or of the rows of --csv. No cluster i
 	asJSON := jsonFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("items-per-shard"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		items, err := chosen.list(args[0])
+		items, err := chosen.list(cmd, args[0])
 		if err != nil {
 			return err
 		}
@@ -120,7 +135,7 @@ must be that of the set's labels. Then run "logitx manifest pack", "logitx excha
 		if err != nil {
 			return err
 		}
-		items, err := chosen.list(args[0])
+		items, err := chosen.list(cmd, args[0])
 		if err != nil {
 			return err
 		}
@@ -156,6 +171,8 @@ ARCHIVES/small. "logitx manifest pin" then pins the copy too, and a site takes i
 	// Turn it on if clinics download their items over slow links. See journal/agent-costs.md.
 	side := cmd.Flags().Uint16("small", 0, "also make a copy for slow links, whose images have so many `PIXELS` on their shorter side")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		litter, _ := manifest.ListedLitter(args[0]) // Pack reports a manifest that cannot be read
+		warnOfFiles(cmd, litter, "the manifest lists trash, snapshots, thumbnails or the like", "if the sites may not have those, hand out no archive, and build a new manifest")
 		packed, err := manifest.Pack(cmd.Context(), args[0], *out)
 		if err == nil && *side > 0 {
 			packed.SmallBytes, err = manifest.PackSmall(cmd.Context(), args[0], *out, int(*side))
@@ -186,6 +203,7 @@ Shards that "logitx manifest append" has added to the pinned manifest are append
 The cluster keeps only the manifest's digest, so back up the folder.`,
 	}
 	name, asJSON := exchangeFlag(cmd), jsonFlag(cmd)
+	array := cmd.Flags().String("validation-labels", "", "the .npy `FILE` of labels that the exchange was given, to check that the items do not give them away")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		m, err := manifest.Describe(args[0])
 		if err != nil {
@@ -203,10 +221,8 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 		if err != nil {
 			return err
 		}
-		if validation.Items > 0 && validation.Digest != x.ValidationManifest { // the labels came as an array, with no manifest
-			if err := manifest.CheckUnlabelled(args[0], validation.Set, x.Classes, nil); err != nil {
-				return err
-			}
+		if err := checkItemsOfArray(cmd, args[0], *array, validation, x); err != nil {
+			return err
 		}
 		small, err := manifest.DescribeSmall(args[0], validation)
 		if err != nil {

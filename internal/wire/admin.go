@@ -82,6 +82,8 @@ type Exchange struct {
 	ValidationItems uint32 `json:"validation_items"`
 	// ValidationSet is the name of the validation set, if there is one.
 	ValidationSet string `json:"validation_set,omitempty"`
+	// ValidationMark tells that set from an undone one of its name. It is 0 for a set from below level 3.
+	ValidationMark uint64 `json:"validation_mark,omitempty"`
 	// Manifest is the digest of the reference set, if the exchange is pinned to one.
 	Manifest Digest `json:"manifest,omitzero"`
 	// ExtendedManifest also lists the shards that have been appended since. Uploads go on naming Manifest.
@@ -90,7 +92,7 @@ type Exchange struct {
 	EarlierManifests []EarlierManifest `json:"earlier_manifests,omitempty"`
 	// LengthenedIn is the incarnation in which shards were last appended without a manifest, since level 2.
 	LengthenedIn uint32 `json:"lengthened_in,omitempty"`
-	// UnconfirmedAppends are those since a restore with no list, until the operator confirms that they take the place of no others.
+	// UnconfirmedAppends are those since a restore or an override, until the operator confirms that they take the place of no others.
 	UnconfirmedAppends *Appends `json:"unconfirmed_appends,omitempty"`
 	// ReturnedTo is the last generation to which the exchange has skipped after a restore or an override, since level 2.
 	ReturnedTo uint32 `json:"returned_to,omitempty"`

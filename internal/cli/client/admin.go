@@ -85,11 +85,6 @@ func (c *Client) AmendSite(ctx context.Context, exchange, name string, a wire.Am
 	return c.Call(ctx, http.MethodPatch, ExchangePath(exchange)+"/sites/"+url.PathEscape(name), a, nil)
 }
 
-// ChangeAudit adds labels to an exchange's audit, or removes them.
-func (c *Client) ChangeAudit(ctx context.Context, exchange string, change wire.AuditChange) error {
-	return c.Call(ctx, http.MethodPatch, ExchangePath(exchange)+"/audit", change, nil)
-}
-
 // AmendReader revokes or rotates a reader's token.
 func (c *Client) AmendReader(ctx context.Context, exchange, name string, a wire.Amendment) error {
 	return c.Call(ctx, http.MethodPatch, ExchangePath(exchange)+"/readers/"+url.PathEscape(name), a, nil)
@@ -98,6 +93,11 @@ func (c *Client) AmendReader(ctx context.Context, exchange, name string, a wire.
 // RotateAdmin replaces the caller's own token. It may take effect and still end in bad_token, from a repeat.
 func (c *Client) RotateAdmin(ctx context.Context, hash wire.Digest) error {
 	return c.Call(ctx, http.MethodPut, "/v1/admin/token", map[string]wire.Digest{"token_hash": hash}, nil)
+}
+
+// Open lets sites and readers in after a restore or an override.
+func (c *Client) Open(ctx context.Context) error {
+	return c.Call(ctx, http.MethodPut, "/v1/open", nil, nil)
 }
 
 // AuditLog lists every administrative operation, oldest first.

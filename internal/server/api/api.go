@@ -96,7 +96,12 @@ func (a *API) routes() []route {
 		{"GET /v1/admin/point", admin, a.point},
 		{"GET /v1/backup", backups, a.backup},
 		{"PUT /v1/backup/saved", backups, a.noteBackup},
+		{"GET /v1/log", backups, a.readLog},
+		{"PUT /v1/log/saved", backups, a.noteLogSaved},
+		{"GET /v1/log/saved", admin, a.awaitLogSaved},
+		{"DELETE /v1/log/saved", admin, a.stopLogBackup},
 		{"GET /v1/revocations", backups, a.revocations},
+		{"PUT /v1/open", admin, a.open},
 		{"GET /v1/upgrade", viewers, a.upgrade},
 		{"PUT /v1/upgrade", admin, a.finalize},
 		{"PUT /v1/admin/token", admin, a.rotateAdmin},
@@ -116,6 +121,7 @@ func (a *API) routes() []route {
 		{"PUT " + x + "/manifest", admin, a.pin},
 		{"PUT " + x + "/validation", admin, a.replaceValidationSet},
 		{"PATCH " + x + "/audit", admin, a.changeAudit},
+		{"GET " + x + "/audit/check-rows", admin, a.drawCheckRows},
 		{"GET " + x + "/coverage", viewers, a.coverage},
 		{"GET " + x + "/quality", viewers, a.quality},
 		{"GET " + x + "/overview", viewers, a.overview},
@@ -155,6 +161,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.Metrics.Watch(a.reportSurvival)
 	a.Metrics.Watch(a.reportQuality)
 	a.Metrics.Watch(a.reportAttention)
+	a.Metrics.Watch(a.reportLogBackup)
 	for _, rt := range a.routes() {
 		a.mux.Handle(rt.pattern, a.handler(rt))
 	}
@@ -237,5 +244,5 @@ func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Ca
 	if answer.holdTurn() != nil {
 		return wire.Refuse(wire.Overloaded, "this token has its share already, with %d requests under way here", admission.TokenTurns)
 	}
-	return rt.handle(answer, r, c)
+	return rt.handle(answer, r, withLaterConfirmation(c, w, r))
 }

@@ -9,7 +9,7 @@ from dataclasses import asdict
 from functools import partial
 from typing import Any
 
-from .._errors import RefusedError, UnavailableShardsError, UnreachableError
+from .._errors import ProxyError, RefusedError, SetupError, TrustError, UnavailableShardsError, UnreachableError
 from .._exchange import Exchange
 from .._growth import grown
 from .._reader import OFFLINE_S, Reader
@@ -17,6 +17,7 @@ from .._reference import Item
 from .._support import Counts
 from .._values import COARSE, FINE
 from . import devices, models, stated
+from .contest import Referee
 from .outputs import Outputs, Table
 from .probe import Probe
 from .problems import TooManyUnreadableError, count, duration
@@ -59,10 +60,16 @@ class Context:
         """The exchange, as the coordinator last described it."""
         self.shards_wanted = settings.shards or self.exchange.shards
         """How many the settings and the coordinator allow. Items that have gone missing do not lower it."""
-        self.gives_support = True
-        """It is False if the cluster has just shown that it is of release 0.1, which never says who teaches."""
+        self.unfetched: set[int] = set()
+        """The shards whose labels, or the counts of whose teachers, could not be had when they were last wanted."""
+        self.referee: Callable[[], Referee | None] = lambda: None
+        """Prepares a contest of heads, if this turn can have one. That may take long."""
+        self.contested = ""
+        """A digest of the validation predictions that the last contest has left the operator to see."""
         self.some_items: Sequence[Item] = ()
         """Reference items to try a function on, once there are any."""
+        self.barrier: SetupError | None = None
+        """Why the site is offline, if a person has to mend that."""
         self._network: models.Network | None = None
         self._probe: Probe | None = None
         """It is None unless the network is a function that has been tried since it was loaded."""
@@ -113,8 +120,13 @@ class Context:
 
     def contact(self) -> None:
         """Learns the exchange's generation and settings. Offline, the last ones known stand."""
+        error: Exception | None
         try:
             self.described, error = self.client._describe(OFFLINE_S)
+            self.barrier = None
+        except (TrustError, ProxyError) as barrier:  # as from a captive portal, or a clock that says 1970
+            error = self.barrier = barrier
+            self.complain(str(barrier))
         finally:
             self._asked_at = time.monotonic()
         self.record.offline = str(error or "")
@@ -122,6 +134,7 @@ class Context:
             self.record.contact_at = time.time()
             is_restored = bool(self.described["history"])
             self.record.follow(self.generation, may_return=is_restored and "generation_proof" in self.described)
+        self.record.lacks_validation_set = self.described.get("validation_items") == 0
         self._choose_step()
 
     def contact_again(self, after_s: float = _RECENT_S) -> bool:
@@ -181,6 +194,7 @@ class Context:
 
     def refresh_labels(self, shards: Sequence[int]) -> int:
         """Returns the generation that a model has if it learns from the cached labels."""
+        self.unfetched = set(shards)
         if self.online:
             self.do("fetching the consensus")
         # The generation is asked before the labels, so that they are no older. One from a moment ago will do.
@@ -203,9 +217,11 @@ class Context:
         behind = dict.fromkeys(shards, 0)
         try:
             self.note_speed(self.client.refresh(shards) * self.shard_bytes(), time.monotonic() - began)
+            self.unfetched = set()
         except UnavailableShardsError as error:
             if not self.client._cached([shard for shard in shards if shard not in error.shards]):
                 raise
+            self.unfetched = set(error.shards)
             # Their last labels serve on, unless they would age the model too far or may have a withdrawn site in them.
             passed = max(0, self.generation - (record.labels_generation or 0))
             ages = {s: record.labels_behind[str(s)] + passed for s in error.shards if str(s) in record.labels_behind}
@@ -226,7 +242,8 @@ class Context:
         try:
             return self.client._support_of(shards, versions, _SUPPORT_S if self.online else None)
         except (UnreachableError, RefusedError) as error:
-            self.gives_support = not (isinstance(error, RefusedError) and error.reason == "not_found")
+            if isinstance(error, UnreachableError):
+                self.unfetched.update(shards)
             log.info("%s: it is not known who stands behind the labels: %s", self.exchange.name, error)
             return None
 

@@ -47,7 +47,6 @@ _UNSKILLED = 0.01
 """Sites with no skill count for so little that one skilled clinic is about as strong as 14 such hospitals."""
 _PROBATION_S = 2 * 86400.0
 """For this long, labels that have become sharper or have contradicted the last ones may be a bad night's."""
-_UNCOUNTED_HOLD_S = 7 * 86400.0
 _WARNED_S = 7 * 86400.0
 """How long flatter labels are reported. They stay flatter for good once a fault has been mended."""
 _VOICES_FOR_A_VOTE = 3
@@ -154,6 +153,17 @@ class Strength:
         is_replaceable = not self.hospitals or bool(now.strength and now.strength.voices)
         return bool(muted or _rise(then.mutes, now.withdrawn.mutes)) and (hospitals > 0 or is_replaceable)
 
+    def has_lost_teachers(self, now: Evidence) -> bool:
+        """Whether any site that may have taught these labels has been withdrawn or muted since."""
+        then = Withdrawn(*self.withdrawn)
+        if None in (then.mutes, now.withdrawn.mutes):
+            mutes = _rise(self.muted, now.muted)
+        elif self.clinics:
+            mutes = _rise(then.mutes, now.withdrawn.mutes)
+        else:
+            mutes = _rise(then.hospital_mutes, now.withdrawn.hospital_mutes)
+        return mutes > 0 or self.after_withdrawals(now.withdrawn) is not self
+
     def is_sharper(self, other: Strength) -> bool:
         return self.spread is not None and other.spread is not None and _ABOUT_AS_TELLING * self.spread > other.spread
 
@@ -225,12 +235,8 @@ class Evidence:
     """Whether they contradict those that taught the model."""
     is_seconded: bool = False
     """Whether they agree with the earlier labels that those had contradicted in their turn."""
-    is_as_telling: bool = False
-    """Whether they agree with those that taught the model, and tell the items apart about as well."""
     is_misfit: bool = False
     """Whether the model does not give what it was taught."""
-    uncounted_s: float | None = None
-    """For how long the cluster has been of a release that never says who teaches, if it is."""
 
 
 class Verdict(NamedTuple):
@@ -253,8 +259,6 @@ def judge(before: Strength | None, now: Evidence) -> Verdict:
     if before and before.may_be_a_liars(now):
         return Verdict(is_discredited=True)
     if now.is_misfit or (before is None and not now.awaits_hospitals):
-        return Verdict()
-    if now.uncounted_s is not None and (now.is_as_telling or now.uncounted_s > _UNCOUNTED_HOLD_S):
         return Verdict()
 
     if not now.is_measured:
@@ -341,6 +345,10 @@ class Teaching:
         """`known` has the fields of `Evidence` that are about the model."""
         return judge(_strength_of(taught, name), replace(self._of(taught, name), **known))
 
+    def has_lost_teachers(self, taught: Taught, name: str, *, is_orphaned: bool) -> bool:
+        before = _strength_of(taught, name)
+        return before.has_lost_teachers(self._of(taught, name)) if before else is_orphaned
+
     def _of(self, taught: Taught, name: str) -> Evidence:
         noted = taught.get(name, {})
         last = self._likeness(noted.get("labels"), name)
@@ -353,7 +361,6 @@ class Teaching:
             shards_wanted=self._shards_wanted,
             may_be_mended=not self._bears_out(noted, name) or _is_on_probation(noted),
             contradicts=bool(last and last.contradicts),
-            is_as_telling=bool(last and last.is_as_telling),
             is_seconded=bool(disputed and disputed.agrees),
         )
 
@@ -408,16 +415,23 @@ class Teaching:
         before = _strength_of(taught, name)
         return before.after_withdrawals(self._withdrawn[name]) if before else None
 
-    def notes(self, before: Mapping[str, Any], taken: NDArray[np.bool_], used: NDArray[np.bool_]) -> dict[str, Any]:
-        """What a file notes of its labels once it has `taken` classes from this round, which `used` them or not."""
+    def notes(
+        self,
+        before: Mapping[str, Any],
+        taken: NDArray[np.bool_],
+        used: NDArray[np.bool_],
+        proven: NDArray[np.bool_] | None = None,
+    ) -> dict[str, Any]:
+        """What a file notes of its labels once it has `taken` classes from this round, which `used` them or not.
+
+        Nothing speaks against labels that have been `proven` better than the last ones.
+        """
         taught, digest = dict(before.get("taught", {})), self.labels.digest
-        for name, is_taken, is_used in zip(self._classes, taken, used, strict=True):
+        proven = np.zeros_like(taken) if proven is None else proven
+        for name, is_taken, is_used, is_proven in zip(self._classes, taken, used, proven, strict=True):
             if is_taken and is_used:
-                taught[name] = {
-                    "labels": digest,
-                    "strength": self._strength_after(taught, name),
-                    **self._doubts(taught, name),
-                }
+                doubts = {} if is_proven else self._doubts(taught, name)
+                taught[name] = {"labels": digest, "strength": self._strength_after(taught, name), **doubts}
             elif is_taken:
                 taught.pop(name, None)
         versions = {**before.get("versions", {}), digest: {str(s): n for s, n in self.labels.versions.items()}}
