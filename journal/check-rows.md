@@ -48,6 +48,9 @@ We built two ways to spare them, and ran the Go code of all three on the same se
 They differed by at most 3 in the other scenes with few validation cases, and are the same rule elsewhere. We kept the third. 1bfafe51 replaced the plain rule, and 69fda338 the second.
 The share of a half was chosen on seeds 0 to 51, where three quarters did slightly worse.
 
+The model had one gap. The best site is always excused its own loss, so the only teacher of a class could upload noise, lose 130 nats, and leave the class called protected. A test had passed on a lucky seed.
+To excuse no lone site would let wrong labels mute the sites one by one as they arrive. So a lone site loses its excuse only if it shows no skill, and other sites abstain from the class. No scene below has an abstention, so their figures stand.
+
 ## The scenes
 
 Each scene has 52 runs for each lie, or 26 if it has over three lies; CORE-51 has 624. The seeds begin at 2080, and none was used to design a rule. Both releases are the real Go code, on the same tables and uploads.

@@ -55,6 +55,10 @@ type record struct {
 func (a *audit) failingIn(e *exchange.Exchange, class int) (failing []exchange.SiteClass) {
 	records := a.recordsIn(class)
 	excused, skilled := excusedLoss(e, records), skilledFrom(records)
+	// The only teacher of a class must not excuse its own noise. A site that is merely the first to upload may, or wrong labels would mute all in turn.
+	if len(records) == 1 && records[0].errors() < skilled && a.hasAbstainer(class) {
+		excused = 0
+	}
 	for _, r := range records {
 		live, limit := e.Sites[r.site].Live, int64(scoring.FailingBalance)
 		if a.sites[r.site].counted < live {
@@ -66,6 +70,14 @@ func (a *audit) failingIn(e *exchange.Exchange, class int) (failing []exchange.S
 		}
 	}
 	return failing
+}
+
+// hasAbstainer says whether a site that was never muted in a class answers only others.
+func (a *audit) hasAbstainer(class int) bool {
+	answers := func(s classSums) bool { return s.items > 0 }
+	return slices.ContainsFunc(a.sites, func(s auditedSite) bool {
+		return s.mutesBegun[class] == 0 && !answers(s.sums[class]) && slices.ContainsFunc(s.sums, answers)
+	})
 }
 
 // recordsIn forgives the shift of uploads with no score only beside a scored site, where they count for almost nothing.

@@ -246,3 +246,23 @@ func TestBlindHospitalsThatAgreeDoNotDiscreditRightLabelsOfAClassWithFewValidati
 		t.Error("the blind hospitals shelter a liar")
 	}
 }
+
+func TestTheOnlyTeacherOfAClassIsExcusedItsOwnLossOnlyIfItShowsSkill(t *testing.T) {
+	for seed := range uint64(6) {
+		for _, lies := range []bool{false, true} {
+			n := newNetwork(t, auditedTask(seed))
+			n.abstention = true
+			n.publishHonest(2, 0)
+			n.abstention = false
+			n.load(n.Audit(80))
+			sound := n.Honest(9, 0.5)
+			if lies {
+				n.publish("h-only", qualitytest.OnShards(sound, n.InFirstClass(n.Shuffled(sound), sound)))
+				n.wantMuted("h-only/class0")
+			} else {
+				n.inherit("h-only", qualitytest.Shifted(sound, 3))
+				n.wantMuted()
+			}
+		}
+	}
+}

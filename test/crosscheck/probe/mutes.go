@@ -80,6 +80,7 @@ func muteByHand(t *trial) {
 }
 
 // exactBalance has an unscored site upload the mildest values that fail in the first class, and the next milder ones in the second.
+// Another site is right first, so that no loss is excused.
 func exactBalance(t *trial) {
 	truth := []byte{0, 1, 0, 0, 1}
 	validation := slices.Repeat(truth, 8)
@@ -93,9 +94,15 @@ func exactBalance(t *trial) {
 	for rule.Entry(validation, rule.NoLoss, []int{wrong, 0, 0, 0, 0}, truth) > rule.FailingBalance {
 		wrong++
 	}
+	right := frame(0, 1, 1)
+	right.Values = slices.Repeat([]byte{240, 16, 240, 240, 16}, classes)
+	t.send(t.b, right)
 	f := frame(0, 1, 1)
 	f.Values = []byte{byte(wrong), 0, 0, 0, 0, byte(wrong - 1), 0, 0, 0, 0, 0, 0, 0, 0, 0}
 	t.send(t.a, f)
-	t.await("the mute", func() bool { return t.newest(0).Number > 1 })
-	t.want("the positives", t.newest(0).List[0].Positives, []byte{0, 4, 4})
+	t.await("the mute", func() bool { return t.newest(0).Number > 2 })
+	for _, line := range t.newest(0).List {
+		want := map[string][]byte{"a": {0, 4, 4}, "b": {1, 4, 4}}[line.Site]
+		t.want("the positives of "+line.Site, line.Positives, want)
+	}
 }
