@@ -76,6 +76,7 @@ def test_a_table_gives_the_same_cases_however_it_was_saved(tmp_path: Path, text:
         ('file,patient,label\na,1,\nb,"2,\nc,3,\n', "Row 3 .* quote"),
         ('file,patient,label\na,"1,\nb,2",\nc,3,\n', "Row 2 .* quote"),
         ('file,label,remarks\na,,"2 inches\nb,nodule,3"\n', "Row 2 .* quote"),
+        ('file,note,nodule,screen,effusion\na,"annex,1,17",0\nb,x,1,y,0\n', "row 2 .* quotes"),
         ("file,nodule,efusion\na,1,\n", "did you mean 'effusion'"),
         ("file,nodule,fluid\na,1,0\n", "names 'fluid'"),
         ("file,patient,label\na,#REF!,\n", "formula"),

@@ -49,13 +49,13 @@ func TestATableMayListASnapshotOnPurpose(t *testing.T) {
 }
 
 func TestThumbnailsAreToldFromThumbsAndLinksAreNamed(t *testing.T) {
-	root := folder(t, "a.png", "a_thumb.png", "Thumbnails/a.png.jpg", "Thumbnails/gone.jpg", "thumbs/b.png", "left_thumb.png", "Trash/c.png")
+	root := folder(t, "a.png", "a_thumb.png", "Previews/a.png.jpg", "Previews/gone.jpg", "Thumbnails/3fa8.jpg", "thumbs/b.png", "left_thumb.png", "Trash/c.png")
 	if err := os.Symlink(folder(t, "d.png"), filepath.Join(root, "more")); err != nil {
 		t.Fatal(err)
 	}
 	found, err := ListFolder(root, "*g")
 	if err != nil || !slices.Equal(found.Items, []string{"a.png", "left_thumb.png", "thumbs/b.png"}) ||
-		!slices.Equal(found.Litter, []string{"Trash", "Thumbnails", "a_thumb.png"}) || !slices.Equal(found.Links, []string{"more"}) {
+		!slices.Equal(found.Litter, []string{"Trash", "Previews", "Thumbnails", "a_thumb.png"}) || !slices.Equal(found.Links, []string{"more"}) {
 		t.Errorf("%q, %v", found, err)
 	}
 }

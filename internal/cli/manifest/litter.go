@@ -11,12 +11,12 @@ import (
 // python/src/logitx/_agent/litter.py has the same list, and both are tested on testdata/litter.txt.
 var litter = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
 	// Deleted files
-	`[$#@.]recycle(\.bin)?|recycle[rd]|(network )?recycle[ ._]?bin|network trash folder|trashbox|\.trash(es|ed)?(-.*)?|@sharebin`,
+	`[$#@.]recycle(\.bin)?|recycle[rd]|(network )?recycle[ ._]?bin|network trash folder|trashbox|[$#@.]trash(es|ed)?(-.*)?|@sharebin`,
 	// Snapshots, and the earlier versions that programs keep
-	`[#~.@]snapshots?|@recently-snapshot|@gmt-[\d.-]+|\.zfs|\.snap|system volume information|dfsrprivate|backups\.backupdb`,
+	`[#~.@_]snapshots?|@recently-snapshot|@gmt-[\d.-]+|\.zfs|\.snap|system volume information|dfsrprivate|backups\.backupdb`,
 	`\.stversions|\.sync|\.dropbox\.cache|_gsdata_|\.ipynb_checkpoints|\.picasaoriginals|.*\.sync-conflict-.*|.*conflicted copy.*`,
 	// Thumbnails, and notes on other files
-	`@eadir|\.?@__thumb|@transcode|\.(sh_)?thumb(nail)?s|\.wdmc|.*\.lrdata|(eh)?thumbs(_vista)?\.db|zbthumbnail\.info|albumart.*\.jpg`,
+	`@eadir|\.?@__thumb|@transcode|(\.sh_|[.@_]+)thumb(nail)?s|\.wdmc|.*\.lrdata|(eh)?thumbs(_vista)?\.db|zbthumbnail\.info|albumart.*\.jpg`,
 	`__macosx|\._.*|\.appledouble|\.ds_store|icon\r|desktop\.ini|autorun\.inf|picasa\.ini|.*zone\.identifier|.*@syno(resource|eastream)|.*\.lnk`,
 	// What a repair of the disk has found, and files that are not finished
 	`lost\+found|lost\.dir|found\.\d{3}|temporary items|@tmp|~\$.*|.*~|.*\.(tmp|bak|part|partial|filepart|crdownload)`,
@@ -30,6 +30,7 @@ var (
 )
 
 // withoutThumbnails leaves out those that are named after another item, with all else in a folder of such thumbnails.
+// The whole word "thumbnail" needs no such proof, unless the set has nothing else.
 func withoutThumbnails(items []string) (kept, leftOut []string) {
 	originals := map[string]bool{}
 	for _, item := range items {
@@ -40,7 +41,9 @@ func withoutThumbnails(items []string) (kept, leftOut []string) {
 	isLeftOut := map[string]bool{}
 	for _, item := range items {
 		name := thumbnailMark.ReplaceAllString(stem(item), "")
-		if place := placeOfThumbnail(item); place != "" && (originals[name] || originals[stem(name)]) && !isLeftOut[place] {
+		place := placeOfThumbnail(item)
+		isPlainly := len(originals) > 0 && strings.Contains(strings.ToLower(path.Base(place)), "thumbnail")
+		if place != "" && (isPlainly || originals[name] || originals[stem(name)]) && !isLeftOut[place] {
 			isLeftOut[place] = true
 			leftOut = append(leftOut, place)
 		}

@@ -61,3 +61,21 @@ func (r Row) linesAsWideAs(columns int, separator string) (lines int) {
 	}
 	return lines
 }
+
+// checkQuotesInOneRow finds two stray quotes that join cells, and so move the later ones to other columns.
+// Such a row is too short by just the separators inside its cells. That proves nothing if other rows are short too.
+func (t *Table) checkQuotesInOneRow(width int, separator string) {
+	var joined []int
+	for _, row := range t.Rows {
+		if row.width >= width {
+			continue
+		}
+		if row.width+strings.Count(strings.Join(row.cells, ""), separator) != width {
+			return
+		}
+		joined = append(joined, row.Line)
+	}
+	for _, line := range joined {
+		t.Fault(line, `two quotes (") seem to join several cells; remove them, or give the row as many cells as the others have`)
+	}
+}

@@ -42,6 +42,8 @@ type Row struct {
 	cells []string
 	// untrimmed is nil unless the row has several lines.
 	untrimmed []string
+	// width counts the empty cells at the end too.
+	width int
 }
 
 // Cell gives a cell without the spaces around it. It is empty if the column is -1, or the row ends before it.
@@ -126,11 +128,12 @@ func nextRow(r *csv.Reader) (Row, error) {
 	for i, cell := range cells {
 		cells[i] = trimmed(cell)
 	}
+	width := len(cells)
 	for len(cells) > 0 && cells[len(cells)-1] == "" {
 		cells = cells[:len(cells)-1]
 	}
 	line, _ := r.FieldPos(0)
-	return Row{line, cells, untrimmed}, nil
+	return Row{line, cells, untrimmed, width}, nil
 }
 
 func trimmed(cell string) string {
@@ -154,6 +157,7 @@ func (t *Table) readRows(r *csv.Reader, headings Row) {
 		switch {
 		case err != nil:
 			t.checkQuotes(long, string(r.Comma))
+			t.checkQuotesInOneRow(headings.width, string(r.Comma))
 			return
 		case len(row.cells) == 0 || slices.Equal(row.cells, t.Headings): // tables that were joined repeat their headings
 		case len(row.cells) > len(t.Headings):

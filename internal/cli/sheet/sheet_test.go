@@ -129,3 +129,14 @@ func TestARemarkMayHaveSeveralLinesAndCommas(t *testing.T) {
 		}
 	}
 }
+
+func TestStrayQuotesThatJoinTheCellsOfARowAreAFault(t *testing.T) {
+	for text, isFault := range map[string]bool{
+		"name,note,x,screen,y\na,\"annex,1,17\",0\nb,,1,,0\n": true,
+		"name,note,x\na,\"one, two\"\nb\n":                    false,
+	} {
+		if table, err := open(t, text); err != nil || (table.Err() != nil) != isFault {
+			t.Errorf("%q: %v, %+v", text, err, table)
+		}
+	}
+}

@@ -13,13 +13,13 @@ from pathlib import Path
 _LITTER = re.compile(
     # Deleted files
     r"[$#@.]recycle(\.bin)?|recycle[rd]|(network )?recycle[ ._]?bin|network trash folder|trashbox"
-    r"|\.trash(es|ed)?(-.*)?|@sharebin"
+    r"|[$#@.]trash(es|ed)?(-.*)?|@sharebin"
     # Snapshots, and the earlier versions that programs keep
-    r"|[#~.@]snapshots?|@recently-snapshot|@gmt-[\d.-]+|\.zfs|\.snap|system volume information|dfsrprivate"
+    r"|[#~.@_]snapshots?|@recently-snapshot|@gmt-[\d.-]+|\.zfs|\.snap|system volume information|dfsrprivate"
     r"|backups\.backupdb|\.stversions|\.sync|\.dropbox\.cache|_gsdata_|\.ipynb_checkpoints|\.picasaoriginals"
     r"|.*\.sync-conflict-.*|.*conflicted copy.*"
     # Thumbnails, and notes on other files
-    r"|@eadir|\.?@__thumb|@transcode|\.(sh_)?thumb(nail)?s|\.wdmc|.*\.lrdata|(eh)?thumbs(_vista)?\.db"
+    r"|@eadir|\.?@__thumb|@transcode|(\.sh_|[.@_]+)thumb(nail)?s|\.wdmc|.*\.lrdata|(eh)?thumbs(_vista)?\.db"
     r"|zbthumbnail\.info|albumart.*\.jpg|__macosx|\._.*|\.appledouble|\.ds_store|icon\r|desktop\.ini|autorun\.inf"
     r"|picasa\.ini|.*zone\.identifier|.*@syno(resource|eastream)|.*\.lnk"
     # What a repair of the disk has found, and files that are not finished

@@ -90,11 +90,11 @@ def parse(file: Path, content: bytes, keys: Sequence[str]) -> Sheet:
             f'{file} has no column "{keys[0]}"; it begins with {text[:60]!r}. Put headings above the columns, and '
             'save it as "CSV UTF-8".'
         )
-    rows, long = {}, {}
+    rows, long, widths = {}, {}, {}
     for line, untrimmed in _rows(file, lines, separator, heading_line):
         if any("\n" in cell for cell in untrimmed):
             long[line] = untrimmed
-        cells = _trimmed(untrimmed)
+        cells, widths[line] = _trimmed(untrimmed), len(untrimmed)
         if len(cells) > len(headings):
             raise ProblemError(
                 f"Row {line} of {file} has {cells[-1]!r:.40} with no heading above it. Several findings go into one "
@@ -106,6 +106,13 @@ def parse(file: Path, content: bytes, keys: Sequence[str]) -> Sheet:
     for line, untrimmed in long.items():
         if _has_rows(untrimmed, separator, len(headings), values):
             raise _open_quote(file, line)
+    # Two stray quotes in one row leave it short by the separators between them. That tells only if no other is short.
+    lacking = {line: widths[heading_line] - widths[line] for line in rows if widths[line] < widths[heading_line]}
+    if lacking and all("".join(rows[line]).count(separator) == cells for line, cells in lacking.items()):
+        raise ProblemError(
+            f'In row {min(lacking)} of {file}, two quotes (") seem to join several cells. Remove them, or give the '
+            "row as many cells as the others have."
+        )
     return Sheet(file, headings, rows)
 
 
