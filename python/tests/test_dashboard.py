@@ -474,6 +474,18 @@ def test_a_refused_site_stays_listed_though_the_ledgers_clock_has_lost_time(page
         expect(page.locator("#attention-answer")).to_contain_text("Being refused")
 
 
+def test_a_restored_cluster_is_shown_as_closed_until_it_is_opened(page: Page, tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        cluster.exchange()
+        cluster.run("backup", tmp_path / "backup")
+        cluster.restore(tmp_path / "backup", closed=True)
+        log_in(page, cluster)
+        expect(page.locator("#verdict")).to_have_text("Closed to sites and readers")
+        expect(page.locator("#summary")).to_contain_text("may have undone what was done after")
+        cluster.run("open")
+        expect(page.locator("#verdict")).to_have_text("Healthy")
+
+
 def test_a_validation_set_that_is_awaited_is_the_first_answer(page: Page, tmp_path: Path) -> None:
     with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
         exchange = cluster.exchange()

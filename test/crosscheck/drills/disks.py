@@ -230,7 +230,6 @@ def override(rig):
     time.sleep(5)  # a node that has only just started refuses an override
     rig.command("node", "override", "node1", "--confirm")
     time.sleep(DECLARED_S)
-    rig.command("open")
     rig.expect(state_of_rejected() == ["diverged"], "the node that differs stops", state_of_rejected())
     rig.expect(rig.get(2, f"{X}/shards/0")[0] == 0, "it closes its port for clients")
 
@@ -242,6 +241,7 @@ def override(rig):
     rig.start([2])
     rig.expect_within(30, "the chosen node answers once it has those copies", lambda: fates(shared) == ["live"] * 4)
     rig.expect_within(DECLARED_S, "what no disk has is declared lost", lambda: fates(doomed) == ["lost"] * 2)
+    rig.command("open")
     rig.start([1])
     rig.await_health()
     for node in NODES:

@@ -79,12 +79,13 @@ def newest(rig, node):
     return node
 
 
-def override(rig, node, *flags):
+def override(rig, node, *flags, opens=True):
     """Gives an instant before the new incarnation. A node refuses if it believes in a majority, or has just started."""
     step(rig, "node", "override", name(node), limit_s=30)
     began = time.time()
     step(rig, "node", "override", name(node), "--confirm", *flags, limit_s=10)
-    step(rig, "open", limit_s=60)
+    if opens:
+        step(rig, "open", limit_s=60)
     return began
 
 
@@ -462,9 +463,10 @@ def undecided(rig):
     rig.expect_within(20, "G1 the status says that no majority agrees", lambda: "no majority" in rig.summary())
     answers = [rig.get(node, f"{T}/shards/0")[0] for node in rig.processes]
     rig.expect(200 not in answers, "G1 no node answers", answers)
-    override(rig, chosen)
+    override(rig, chosen, opens=False)  # it may need the payloads of those that differ
     rig.expect_within(20, "the nodes that differ stop", lambda: needing_the_operator(rig) == wrong)
     asides = {node: set_aside(rig, node) for node in wrong}
+    step(rig, "open", limit_s=60)
     await_true(lambda: rig.ask(f"{T}/shards/0"), 30)
     lists = [salvage(rig, node, "--data-dir", aside) for node, aside in asides.items()]
     if rig.zones:

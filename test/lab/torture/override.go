@@ -131,7 +131,9 @@ func (s *stage) playDisaster(seed uint64, disaster Disaster) (lost, mistold erro
 	plan := r.override()
 	overridden := time.Now()
 	stopUploading()
+	awaitOpening := r.openWhenItServes()
 	r.bringBack()
+	r.step("the cluster is opened", awaitOpening)
 	r.step("onlookers get a receipt after the override", watchers.awaitReceipt)
 	stopWatching()
 	mistold = judgeSightings(watchers.sightings, overridden)
@@ -252,8 +254,22 @@ func (r *recovery) override() (plan wire.OverridePlan) {
 		}
 		return errors.Join(err, ctx.Err())
 	})
-	r.step("the cluster is opened", r.admin.Open)
 	return plan
+}
+
+// openWhenItServes lets the sites in as early as it can, so that they meet a cluster that is still recovering.
+// The survivor may first need the payloads of a node that bringBack starts.
+func (r *recovery) openWhenItServes() (await func(context.Context) error) {
+	opened := make(chan error, 1)
+	go func() { opened <- r.admin.Open(r.ctx) }()
+	return func(ctx context.Context) error {
+		select {
+		case err := <-opened:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // bringBack follows the guide from the override to a healthy cluster. The operator is sometimes slow, and
