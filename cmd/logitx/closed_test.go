@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -63,7 +64,13 @@ func TestARestoredClusterIsClosedUntilTheOperatorOpensIt(t *testing.T) {
 	d.fails("open --credentials "+old.file("site.json"), "may not")
 
 	d.run("site revoke leaked --exchange xray")
-	d.run("site add late --exchange xray --out " + old.file("late.json"))
+	began := time.Now()
+	d.run("site add late --exchange xray --timeout 2m --out " + old.file("late.json"))
+	d.run("reader rotate student --exchange xray --timeout 2m --out " + old.file("student.json"))
+	if took := time.Since(began); took > 2*time.Minute {
+		t.Errorf("the commands that try their new tokens have waited %s for the opening", took)
+	}
+	d.fails("site add leaked --exchange xray --out "+old.file("leaked.json"), "revoked")
 	d.run("open", "is open")
 	d.run("open", "is open")
 	old.wantRefusals("once it is open", map[string]wire.Reason{

@@ -30,7 +30,7 @@ func credentialsFile(cmd *cobra.Command) string {
 	return cmp.Or(cmd.Flag("credentials").Value.String(), os.Getenv("LOGITX_CREDENTIALS"))
 }
 
-// tryToken is nil if the cluster accepts the credentials in a file.
+// tryToken is nil if the cluster accepts the credentials in a file, or will once it is open.
 func tryToken(ctx context.Context, path string, revoked *client.Revoked) error {
 	credentials, err := config.LoadCredentials(path)
 	if err != nil {
@@ -43,10 +43,9 @@ func tryToken(ctx context.Context, path string, revoked *client.Revoked) error {
 	defer c.Close()
 	if credentials.Exchange == nil {
 		_, err = c.Exchanges(ctx)
-	} else {
-		_, err = c.Exchange(ctx, credentials.Exchange.Name)
+		return err
 	}
-	return err
+	return c.TryMembership(ctx, credentials.Exchange.Name)
 }
 
 // withClient makes cmd run against a cluster, within a time limit.

@@ -44,6 +44,9 @@ type Closure struct {
 	Time time.Time `json:"after,omitzero"`
 }
 
+// TokenInForce is among the numbers of a closed cluster's refusal if the caller's token will work once it is open.
+const TokenInForce = "token_in_force"
+
 // AuditPoint is a length of the audit log in an incarnation.
 type AuditPoint struct {
 	Incarnation  uint32 `json:"history" hash:"History"`

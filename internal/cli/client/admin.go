@@ -100,6 +100,18 @@ func (c *Client) RotateAdmin(ctx context.Context, hash wire.Digest) error {
 	return c.Call(ctx, http.MethodPut, "/v1/admin/token", map[string]wire.Digest{"token_hash": hash}, nil)
 }
 
+// TryMembership is nil if the credentials are in force for an exchange. It does not wait for a closed cluster to be opened.
+func (c *Client) TryMembership(ctx context.Context, exchange string) error {
+	_, err := AtAnyNode(ctx, c, func(ctx context.Context, node int) ([]byte, error) {
+		answer, err := c.callAt(ctx, node, http.MethodGet, ExchangePath(exchange), nil)
+		if refusal := wire.AsRefusal(err); refusal != nil && refusal.Numbers[wire.TokenInForce] == 1 {
+			return nil, nil
+		}
+		return answer, err
+	})
+	return err
+}
+
 // Open lets sites and readers in after a restore or an override.
 func (c *Client) Open(ctx context.Context) error {
 	return c.Call(ctx, http.MethodPut, "/v1/open", nil, nil)
