@@ -240,6 +240,9 @@ func TestWhileTheFollowerIsDownEveryActIsInForceAndNoneIsConfirmed(t *testing.T)
 	if !wire.IsRefusal(err, wire.Unavailable) || !strings.Contains(err.Error(), "in force, but not yet in the log backup") || works("c.json") {
 		t.Errorf("a plain request got %v", err)
 	}
+	if err := admin.Call(t.Context(), http.MethodGet, "/v1/log/saved?history=0&acts=999", nil, nil); !refused(err, wire.Conflict) {
+		t.Errorf("the wait for an act that the cluster does not have got %v", err)
+	}
 	await(t, "status to say so", func() bool { return strings.Contains(d.run("status"), "behind, and lacks 8 of the acts") })
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -15,7 +15,7 @@ import (
 
 const (
 	// logBatchBytes bounds a batch of the log, unless one entry is larger.
-	logBatchBytes = 4 << 20
+	logBatchBytes = 1 << 20
 	// logBatchWait is how long entries gather for a batch that has no act. It and shortConfirmWait are well below the second
 	// after which a client asks another node too.
 	logBatchWait     = 500 * time.Millisecond
@@ -97,9 +97,18 @@ func (n *Node) confirm(c Caller, point wire.AuditPoint) error {
 
 // AwaitSaved succeeds once the acts up to a point are confirmed. The zero point stands for all that were made before the call.
 func (n *Node) AwaitSaved(c Caller, point wire.AuditPoint) error {
-	err := n.ReadCluster(c, func(s *exchange.State) { point = cmp.Or(point, s.AuditPoint()) })
+	var kept bool
+	err := n.ReadCluster(c, func(s *exchange.State) {
+		point = cmp.Or(point, s.AuditPoint())
+		kept = s.Has(point)
+	})
 	if err != nil {
 		return err
+	}
+	if !kept {
+		refusal := wire.Refuse(wire.Conflict, "the cluster does not have act %d of history %d, as after an override that has undone it", point.AuditEntries, point.Incarnation)
+		refusal.Next = "repeat the act"
+		return refusal
 	}
 	return n.awaitSaved(point, confirmWait)
 }

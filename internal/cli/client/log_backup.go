@@ -95,6 +95,8 @@ func (u *Unsaved) Await(ctx context.Context, timeout time.Duration) error {
 	for _, query := range queries {
 		switch err := asker.Call(ctx, http.MethodGet, savedLogPath+"?"+query, nil, nil); {
 		case err == nil, wire.IsRefusal(err, wire.NotFound): // a release without the route has no log backup
+		case wire.IsRefusal(err, wire.Conflict):
+			return err
 		case wire.IsFinal(err):
 			return fmt.Errorf("%w; this token cannot ask again (%v)\nNext: have another administrator see in \"logitx status\" that the log backup is up to date", ErrUnsaved, err)
 		default:

@@ -18,7 +18,7 @@ var errGap = errors.New("its log does not have the entries that follow the chain
 // fetch gives the batch that follows the trail, from whichever node has it. It gives a gap only once every node has had time
 // to answer, since that costs a full backup.
 func (f *follower) fetch(ctx context.Context) (wire.LogBatch, error) {
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, min(f.Timeout, longestRequest))
 	defer cancel()
 	batch, err := client.AtAnyNode(ctx, f.client, f.fetchAt)
 	if err != nil || !batch.Gap || f.trail == nil || batch.Incarnation != f.trail.incarnation {
@@ -44,7 +44,11 @@ func (f *follower) fetchAt(ctx context.Context, node int) (wire.LogBatch, error)
 	if f.trail != nil {
 		after = &f.trail.end
 	}
-	batch, err := f.client.ReadLogAt(ctx, node, after, f.saved.AuditEntries)
+	knownActs := f.saved.AuditEntries
+	if f.isBehind {
+		knownActs = 0 // so that the node does not wait for more
+	}
+	batch, err := f.client.ReadLogAt(ctx, node, after, knownActs)
 	switch {
 	case err != nil:
 	case batch.Gap && batch.State == nil, !batch.Gap && (after == nil || batch.After != *after):

@@ -26,6 +26,8 @@ const (
 	MostLogBytes = 8 << 30
 	// reportEvery is how often the cluster hears of a follower that has saved no new act.
 	reportEvery = 5 * time.Second
+	// longestRequest ends the wait on connections that have all gone silent, however patient a full backup must be.
+	longestRequest = 30 * time.Second
 	// retryPause follows a failure, and complainEvery bounds the lines about those.
 	retryPause    = 500 * time.Millisecond
 	complainEvery = time.Minute
@@ -42,7 +44,7 @@ type Options struct {
 	// A new chain begins once the present one spans FullEvery on the ledger's clock, or has FullAfterBytes of log.
 	FullEvery      time.Duration
 	FullAfterBytes int64
-	// Timeout is how long the cluster may be silent before a request begins again.
+	// Timeout is how long the cluster may be silent before a full backup begins again.
 	Timeout time.Duration
 	Log     *slog.Logger
 }
@@ -58,6 +60,8 @@ type follower struct {
 	// saved is the latest state that the trail is known to lead to, and reported the latest that the cluster has been told of.
 	saved, reported wire.SavedLog
 	reportedAt      time.Time
+	// isBehind says that the last batch had no room for all that its node had.
+	isBehind bool
 }
 
 // errRefused marks the failures that no waiting will cure.
@@ -146,13 +150,14 @@ func (f *follower) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.isBehind = batch.State == nil
 	if batch.Gap {
 		err = f.beginAfterGap(&batch)
 	} else {
 		f.tendFullBackup(ctx, batch.Incarnation)
 		err = f.save(&batch)
 	}
-	if err != nil || batch.State == nil {
+	if err != nil || f.isBehind {
 		return err
 	}
 	f.saved = batch.State.SavedLog
@@ -201,7 +206,7 @@ func (f *follower) report(ctx context.Context) error {
 	if !isDue || !f.trail.confirms || !f.checkTrail() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, min(f.Timeout, longestRequest))
 	defer cancel()
 	err := f.client.NoteLogSaved(ctx, f.saved)
 	if wire.IsRefusal(err, wire.Conflict) { // another incarnation has begun, as the next batch will say

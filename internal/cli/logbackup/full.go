@@ -83,7 +83,7 @@ func (f *follower) acceptFull(ctx context.Context, next string, result fullResul
 	}
 	f.full.pause = 0
 	f.Log.Info("saved a full backup", "file", path, "live_uploads", result.Uploads)
-	if err := backup.Report(ctx, f.client, result.Summary, f.Timeout); err != nil {
+	if err := backup.Report(ctx, f.client, result.Summary, min(f.Timeout, longestRequest)); err != nil {
 		f.Log.Warn("the cluster could not be told of this backup, and may say that one is overdue", "error", err)
 	}
 	if err := prune(f.Dir, f.Keep); err != nil {

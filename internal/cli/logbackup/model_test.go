@@ -293,6 +293,9 @@ func refuse(w http.ResponseWriter, refusal *wire.Refusal) {
 	_ = json.NewEncoder(w).Encode(refusal)
 }
 
+// entriesInABatch is so few that a follower is often behind.
+const entriesInABatch = 4
+
 func (m *model) answer(w http.ResponseWriter, r *http.Request) {
 	m.Lock()
 	defer m.Unlock()
@@ -305,6 +308,13 @@ func (m *model) answer(w http.ResponseWriter, r *http.Request) {
 		}
 		m.tick(1)
 		b := m.batchAfter(wire.LogPosition{Index: index, Hash: hash})
+		if b.End.Index > b.After.Index+entriesInABatch {
+			first := m.entries[index-m.base.Index:][:entriesInABatch]
+			b.State, b.End, b.Entries = nil, b.After, ledger.AppendEntries(nil, first...)
+			for _, e := range first {
+				b.End = wire.LogPosition{Index: e.GetIndex(), Hash: replica.LogHashAfter(b.End.Hash, e)}
+			}
+		}
 		_, _ = w.Write(b.Encode())
 	case "/v1/log/saved":
 		var saved wire.SavedLog

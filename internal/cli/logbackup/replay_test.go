@@ -1,13 +1,19 @@
 package logbackup
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/ledger/replica"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -118,5 +124,21 @@ func TestRecordsThatWereWrittenAgainAfterAFailedSyncCountOnce(t *testing.T) {
 	}
 	if !slices.Equal(r.Warnings, nil) {
 		t.Error(r.Warnings)
+	}
+}
+
+// Folders are stored data, so every later release must read this.
+func TestTheFormatOfARecordIsFixed(t *testing.T) {
+	entry := &pb.Entry{Term: new(uint64(2)), Index: new(uint64(8)), Data: []byte("data")}
+	batch := wire.LogBatch{Incarnation: 3, After: wire.LogPosition{Index: 7, Hash: 1}, Entries: ledger.AppendEntries(nil, entry)}
+	batch.End = wire.LogPosition{Index: 8, Hash: replica.LogHashAfter(1, entry)}
+	batch.State = &wire.LogState{SavedLog: wire.SavedLog{AuditPoint: wire.AuditPoint{Incarnation: 3, AuditEntries: 4}, ClockMs: 5}, Time: noon, Checks: 6, Check: 7, Rows: 8}
+	stored := must(os.ReadFile("testdata/record"))
+	records, torn := parseSegment(stored)
+	if len(records) != 1 || torn != 0 || !records[0].Confirms || !reflect.DeepEqual(must(records[0].batch(nil)), batch) || runOf(&batch).Check() != nil {
+		t.Errorf("it reads as %+v", records)
+	}
+	if written := must(encodeRecord(&batch, true, nil)); !bytes.Equal(written, stored) {
+		t.Errorf("it is written as %q", written)
 	}
 }
