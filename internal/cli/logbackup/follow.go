@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// MostLogBytes is the default of Options.FullAfterBytes. A replay of that much takes about a quarter of an hour.
+	// MostLogBytes is the default of Options.FullAfterBytes. A replay of that much takes about 20 minutes.
 	MostLogBytes = 8 << 30
 	// reportEvery is how often the cluster hears of a follower that has saved no new act.
 	reportEvery = 5 * time.Second
