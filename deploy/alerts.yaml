@@ -97,12 +97,19 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "If the archive of receipts grows as it has, {{ $labels.instance }} will lack room for a snapshot within two days."}
-      # A node that is cut off has an old view of these three, so only the nodes that are ready count.
+      # A node that is cut off has an old view of these four, so only the nodes that are ready count.
       - alert: LogitxExchangeIsSilent
         expr: max by (exchange) (logitx_exchange_silent and on (instance) logitx_ready == 1) == 1
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "No site of {{ $labels.exchange }} has uploaded for four periods of a generation, although the cluster is serving."}
+      - alert: LogitxGenerationIsOverdue
+        expr: >-
+          max by (exchange) (logitx_generation_overdue_seconds and on (instance) logitx_ready == 1) > 0
+          unless max by (exchange) (logitx_exchange_silent and on (instance) logitx_ready == 1) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The generation of {{ $labels.exchange }} is {{ $value | humanizeDuration }} overdue, so no model grows stale. logitx status says what to do."}
       - alert: LogitxRegionIsSilent
         expr: max by (exchange) (logitx_regions_silent and on (instance) logitx_ready == 1) > 0
         for: 15m
@@ -129,8 +136,9 @@ groups:
         for: 6h
         labels: {severity: info}
         annotations: {summary: "The models of {{ $value }} sites of {{ $labels.exchange }} are no better than a guess. logitx exchange quality names them."}
+      # LogitxGenerationIsOverdue reports the kind that this leaves out.
       - alert: LogitxConsensusNeedsAttention
-        expr: max by (exchange, kind) (logitx_consensus_warnings) > 0
+        expr: max by (exchange, kind) (logitx_consensus_warnings{kind!="generation_held"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The consensus of {{ $labels.exchange }} has the warning {{ $labels.kind }}. See logitx exchange quality."}

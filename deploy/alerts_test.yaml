@@ -211,3 +211,24 @@ tests:
       - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxExchangeIsSilent"})', eval_time: 37m, exp_samples: *once}
       - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxRegionIsSilent"})', eval_time: 47m, exp_samples: *once}
       - {expr: 'count(ALERTS{alertstate="firing", alertname="LogitxBackupIsOld"})', eval_time: 47m, exp_samples: *once}
+
+  - name: an overdue generation is reported once, unless the exchange is silent or only a cut-off node says so
+    interval: 1m
+    input_series:
+      - {series: 'logitx_ready{job="logitx", instance="a"}', values: 1x60}
+      - {series: 'logitx_generation_overdue_seconds{instance="a", exchange="xray"}', values: 0x9 3600+60x29 0x20}
+      - {series: 'logitx_consensus_warnings{instance="a", exchange="xray", kind="generation_held"}', values: 0x9 1x29 0x20}
+      - {series: 'logitx_exchange_silent{instance="a", exchange="xray"}', values: 0x60}
+      - {series: 'logitx_generation_overdue_seconds{instance="a", exchange="idle"}', values: 3600+60x60}
+      - {series: 'logitx_exchange_silent{instance="a", exchange="idle"}', values: 1x60}
+      - {series: 'logitx_ready{job="logitx", instance="b"}', values: 0x60}
+      - {series: 'logitx_generation_overdue_seconds{instance="b", exchange="ecg"}', values: 3600+60x60}
+    alert_rule_test:
+      - {alertname: LogitxGenerationIsOverdue, eval_time: 24m, exp_alerts: []}
+      - alertname: LogitxGenerationIsOverdue
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, exchange: xray}
+            exp_annotations: {summary: "The generation of xray is 1h 20m 0s overdue, so no model grows stale. logitx status says what to do."}
+      - {alertname: LogitxConsensusNeedsAttention, eval_time: 30m, exp_alerts: []}
+      - {alertname: LogitxGenerationIsOverdue, eval_time: 42m, exp_alerts: []}

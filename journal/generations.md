@@ -25,7 +25,7 @@ collecting payloads all read this one clock.
 It costs four small commits a second for ever, and the clock loses one commit's latency at each step, so generations run a few
 percent slow under load. Slow is the safe side for all four uses.
 
-Full disks could once stop both the clock and the generation: see [recovering-from-full-disks.md](recovering-from-full-disks.md).
+Which sites a generation waits for is in [who-holds-a-generation.md](who-holds-a-generation.md). Full disks could once stop both the clock and the generation: see [recovering-from-full-disks.md](recovering-from-full-disks.md).
 
 ## Details that took thought
 - A new exchange starts its first generation at the *next* step. The clock trails real time by up to a step, so starting it at

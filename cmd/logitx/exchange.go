@@ -52,7 +52,7 @@ func exchangeCreateCommand() *cobra.Command {
 	duration(&x.GenerationPeriod, "generation", "the least length of a generation (default 30m)")
 	bound := optionalNumber(cmd, "staleness-bound", "how many generations behind a model may be (default 16)")
 	halfLife := optionalNumber(cmd, "half-life", "the generations in which an upload's weight halves; 0 for no decay (default 4, or an eighth of the bound if more)")
-	participation := optionalNumber(cmd, "participation", "the percentage of sites that must upload before a generation can end (default 5)")
+	participation := participationFlag(cmd, " (default 5)")
 	f.Uint32Var(&x.PositivesCap, "positives-cap", 0, "a limit on the cap of every site, which starts at 64 positive cases for a hospital and 8 for a clinic: a power of two up to 1024 (default 1024)")
 	duration(&x.ReceiptRetention, "horizon", "how long ended receipts and earlier versions' lists are kept (default 168h, or the window if longer)")
 	duration(&x.PayloadRetention, "window", "how long earlier versions' labels can still be had; at most the horizon (default one generation)")
@@ -177,7 +177,7 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 		{"single label", x.SingleLabel},
 		{"shards", fmt.Sprintf("%d of %d items", x.Shards, x.ItemsPerShard)},
 		{"generation", fmt.Sprintf("%d; the oldest accepted is %d", x.Generation.Generation, x.OldestAccepted)},
-		{"a generation ends", fmt.Sprintf("after %v, once %d%% of the sites or half of the hospitals have uploaded, unless one or two sites would age out the rest", time.Duration(x.GenerationPeriod), *x.ParticipationPercent)},
+		{"a generation ends", fmt.Sprintf("after %v, once %d%% of the sites that take part or half of the hospitals have uploaded, unless one or two sites would age out the rest", time.Duration(x.GenerationPeriod), *x.ParticipationPercent)},
 		{"staleness bound", *x.StalenessBound},
 		{"half-life", *x.HalfLife},
 		{"positives cap", x.PositivesCap},

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,6 +24,10 @@ Repeating the same command is harmless.
 A lower staleness bound applies at once. A higher one leaves stale what is stale, and raises the half-life
 to an eighth of the bound if it is less. Models that were made before a class was appended abstain from it.
 
+A generation ends once its period has passed and enough of the sites that take part have uploaded in it. Those are
+the sites that have had a receipt within the staleness bound. With a participation of 0 only the period counts,
+so an outage then ages everybody.
+
 ` + quotaHelp + `
 
 A fixed model, such as a vendor's, does not learn from the consensus. Its site dates it when it predicts, so it never
@@ -29,6 +35,7 @@ becomes stale. "logitx site list" shows which sites have declared one. If they a
 refused, and those that were accepted count until they are stale.`,
 		Example: `  logitx exchange set xray --staleness-bound 56
   logitx exchange set xray --add-class fracture --shards 60
+  logitx exchange set xray --participation 2
   logitx exchange set xray --site-quota 5GB
   logitx exchange set xray --archives https://files.example.org/xray
   logitx exchange set xray --forbid-fixed-models`,
@@ -39,6 +46,7 @@ refused, and those that were accepted count until they are stale.`,
 	bound := optionalNumber(cmd, "staleness-bound", "how many generations behind a model may be")
 	halfLife := optionalNumber(cmd, "half-life", "the generations in which an upload's weight halves, from the next generation on; 0 for no decay")
 	f.DurationVar((*time.Duration)(&change.GenerationPeriod), "generation", 0, "the least length of a generation")
+	participation := participationFlag(cmd, "")
 	f.DurationVar((*time.Duration)(&change.ReceiptRetention), "horizon", 0, "how long ended receipts and earlier versions' lists are kept")
 	f.DurationVar((*time.Duration)(&change.PayloadRetention), "window", 0, "how long earlier versions' labels can still be had; at most the horizon")
 	f.StringSliceVar(&change.AddClasses, "add-class", nil, "append the classes with these `NAMES`, for good")
@@ -51,7 +59,7 @@ refused, and those that were accepted count until they are stale.`,
 	forbid := f.Bool("forbid-fixed-models", false, "refuse the uploads of fixed models; --forbid-fixed-models=false allows them again")
 	f.BoolVar(&change.ConfirmRepeated, "confirm-repeated", false, "after a restore with no list: all lost classes, shards and validation sets are back as they were")
 	f.BoolVar(&change.SettleGeneration, "settle-generation", false, "after a restore with no list: stop waiting for sites that may have seen a later generation")
-	cmd.MarkFlagsOneRequired("staleness-bound", "half-life", "generation", "horizon", "window", "add-class", "shards", "site-quota", "archives", "forbid-fixed-models",
+	cmd.MarkFlagsOneRequired("staleness-bound", "half-life", "generation", "participation", "horizon", "window", "add-class", "shards", "site-quota", "archives", "forbid-fixed-models",
 		"confirm-repeated", "settle-generation")
 	asJSON := jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
@@ -61,7 +69,7 @@ refused, and those that were accepted count until they are stale.`,
 		if zero != "" {
 			return fmt.Errorf("--%s cannot be 0", zero)
 		}
-		change.StalenessBound, change.HalfLife = bound(), halfLife()
+		change.StalenessBound, change.HalfLife, change.ParticipationPercent = bound(), halfLife(), participation()
 		for i, class := range change.AddClasses {
 			change.AddClasses[i] = strings.TrimSpace(class)
 		}
@@ -85,6 +93,21 @@ refused, and those that were accepted count until they are stale.`,
 		warnOfUnconfirmed(cmd, changed)
 		return printExchange(cmd.OutOrStdout(), changed, *asJSON)
 	})
+}
+
+// participationFlag gives nil unless the flag is set.
+func participationFlag(cmd *cobra.Command, usageSuffix string) func() *uint32 {
+	var percent *uint32
+	usage := "the `PERCENT` of the sites taking part that must upload before a generation can end" + usageSuffix
+	cmd.Flags().Func("participation", usage, func(text string) error {
+		n, err := strconv.ParseUint(strings.TrimSuffix(text, "%"), 10, 32)
+		if err != nil || n > 100 {
+			return errors.New("give a whole percentage from 0 to 100, such as 5 for one site in twenty")
+		}
+		percent = new(uint32(n))
+		return nil
+	})
+	return func() *uint32 { return percent }
 }
 
 func warnOfUnconfirmed(cmd *cobra.Command, x wire.Exchange) {

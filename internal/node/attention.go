@@ -24,6 +24,9 @@ func attentionNotes(s *exchange.State, now time.Time) (notes []string) {
 			notes = append(notes, fmt.Sprintf("In exchange %s, these regions have been silent for over %s: %s. See `logitx site list`.",
 				e.Name, silence.RegionLimit, firstNames(silence.Regions)))
 		}
+		if overdue := e.Overdue(); overdue.NeedsAttention() {
+			notes = append(notes, fmt.Sprintf("In exchange %s: %s", e.Name, overdue.Why))
+		}
 	}
 	if age := s.BackupAge(now); age > oldestBackup {
 		notes = append(notes, fmt.Sprintf("The cluster knows of no backup from the last %d hours. Run `logitx backup`, and check its timer.", age/time.Hour))
