@@ -9,6 +9,8 @@ import (
 // CheckLevel refuses an operation that a later level has brought. The node asks before it proposes the operation, and the rules ask again.
 func (s *State) CheckLevel(a *AdminOp) *wire.Refusal {
 	switch {
+	case a.Change != nil && a.Change.ParticipationPercent != nil:
+		return s.Require(wire.Level3, "changing an exchange's participation")
 	case a.Amend != nil && a.Amend.moves():
 		return s.Require(wire.Level1, "changing a site's kind or region")
 	case a.Amend != nil && a.Amend.Mute != nil:

@@ -262,7 +262,7 @@ func (e *Exchange) returnTo(generation uint32) {
 	if e.state.Level >= wire.Level2 {
 		// An upload that is still fresh can have inherited a score that was a whole bound older.
 		undone := min(generation-e.Generation, 2**e.StalenessBound+1)
-		e.GivenBack = GivenBack{Scores: e.GivenBack.Scores + uint64(undone)*ScoresPerGeneration, Below: generation}
+		e.GivenBack = GivenBack{Scores: e.GivenBack.Scores + uint64(undone)*ScoresPerGeneration, Below: generation, ExpectedSince: e.expectedSince()}
 	}
 	e.beginGeneration(generation)
 	e.saveProgress()
@@ -290,5 +290,5 @@ func (e *Exchange) highestBacked(limit uint32) uint32 {
 // That takes those that could end a generation, and besides three sites or most of them, whatever the settings say.
 func (e *Exchange) isBacked(generation uint32) bool {
 	t := e.turnoutOf(func(s *Site) bool { return s.ClaimedGeneration >= generation })
-	return e.suffices(t) && (t.uploaded >= fewestToAgeOthers || 2*t.uploaded > t.sites)
+	return e.suffices(t) && (t.uploaded >= fewestToAgeOthers || 2*t.uploaded > t.enrolled)
 }

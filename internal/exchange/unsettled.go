@@ -119,12 +119,12 @@ func (e *Exchange) hasHeardEnough() bool {
 	isHeard := func(s *Site) bool { return s.Heard.Incarnation == e.state.Incarnation }
 	later := e.turnoutOf(func(s *Site) bool { return isHeard(s) && s.Heard.Generation > e.Unsettled.From })
 	switch {
-	case e.turnoutOf(isHeard).uploaded == later.sites:
+	case e.turnoutOf(isHeard).uploaded == later.enrolled:
 		return true
-	case later.hospitals > 0:
-		return 2*later.hospitalsUploaded >= later.hospitals
+	case later.enrolledHospitals > 0:
+		return 2*later.hospitalsUploaded >= later.enrolledHospitals
 	}
-	return 2*later.uploaded >= later.sites
+	return 2*later.uploaded >= later.enrolled
 }
 
 // settle gives what has waited a whole period. The caller must save the progress.

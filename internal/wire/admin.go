@@ -13,7 +13,7 @@ type Settings struct {
 	StalenessBound   *uint32  `json:"staleness_bound,omitempty"`
 	// HalfLife is in generations; 0 means no decay.
 	HalfLife *uint32 `json:"half_life,omitempty"`
-	// ParticipationPercent of the sites (or half of the hospitals) must upload in a generation before it can end.
+	// ParticipationPercent of the sites that take part (or half of those that are hospitals) must upload in a generation before it can end.
 	// Unless it is 0, they must also be three, or half of the sites that have live uploads.
 	ParticipationPercent *uint32 `json:"participation_percent,omitempty"`
 	PositivesCap         uint32  `json:"positives_cap,omitempty"`
@@ -49,6 +49,9 @@ type ExchangeChange struct {
 	// These need level 2, and end the waits that follow a restore with no list.
 	SettleGeneration bool `json:"settle_generation,omitempty"`
 	ConfirmRepeated  bool `json:"confirm_repeated,omitempty"`
+
+	// ParticipationPercent needs level 3.
+	ParticipationPercent *uint32 `json:"participation_percent,omitempty"`
 }
 
 // SmallCopy pins a copy of the reference set whose images are smaller. It needs level 1.

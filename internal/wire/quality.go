@@ -141,7 +141,7 @@ const (
 	WarnAuditFitsNobody WarningKind = "audit_fits_nobody"
 	// WarnGroupsDisagree is for shards on which the clinics agree with each other, and so do the hospitals, but the two groups do not.
 	WarnGroupsDisagree WarningKind = "groups_disagree"
-	// WarnGenerationHeld is for a generation that does not end, because one or two sites would age out the rest.
+	// WarnGenerationHeld is for a generation that does not end, because too few sites have uploaded in it.
 	WarnGenerationHeld WarningKind = "generation_held"
 )
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/disk/diskspace"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/cluster"
@@ -52,13 +53,28 @@ func quickGenerations() wire.Settings {
 	return wire.Settings{GenerationPeriod: wire.Duration(200 * time.Millisecond), StalenessBound: new(uint32(8))}
 }
 
+// enrolAbsent adds a site that uploads in generation 1 and then stays away. At a participation of 100%, only a lack of room can end generation 2.
+func (l *lab) enrolAbsent(name string) *client.Client {
+	usual, absent := l.site, l.enrol(name)
+	l.site = absent
+	l.uploadSome(1, 1)
+	l.site = usual
+	l.eventually("generation 2", func() error {
+		if g := l.generation(); g != 2 {
+			return fmt.Errorf("the generation is %d", g)
+		}
+		return nil
+	})
+	return absent
+}
+
 // The disks fill with uploads of one generation, so every shard goes stale as a whole, and no new upload is
 // accepted that could end a generation or replace anything. Then only one site is online, where a generation needs two.
 func TestDisksFullOfLiveUploadsMakeRoomByThemselves(t *testing.T) {
 	settings := quickGenerations()
 	settings.ParticipationPercent = new(uint32(100))
 	l := startLabFor(t, cluster.Options{Nodes: 3, AllFaults: true, SegmentBytes: 256 << 10}, settings)
-	latecomer := l.enrol("latecomer")
+	latecomer := l.enrolAbsent("latecomer")
 	l.fillDisks(l.DiskBudget().UploadFloor + 5<<20)
 	l.eventually("the disks to fill", func() error {
 		frames := make([]wire.Frame, 50)

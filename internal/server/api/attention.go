@@ -10,14 +10,16 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// reportAttention gives the metrics of silent sites and of backups. They follow from the ledger, so they outlast a restart.
+// reportAttention gives the metrics of silent sites, of overdue generations and of backups. They follow from the ledger, so they outlast a restart.
 func (a *API) reportAttention(r metrics.Report) {
 	silences := map[string]exchange.Silence{}
+	overdueBy := map[string]time.Duration{}
 	var backupAge time.Duration
 	var intact bool
 	a.node.Machine.View(func(s *exchange.State) {
 		for _, e := range s.Existing() {
 			silences[e.Name] = e.Silence()
+			overdueBy[e.Name] = e.Overdue().By
 		}
 		backupAge = s.BackupAge(a.node.WallClock())
 		intact = s.CheckIntact() == nil
@@ -30,6 +32,7 @@ func (a *API) reportAttention(r metrics.Report) {
 		r := r.With("exchange", name)
 		r.Gauge("exchange_idle_seconds", "The time on the ledger's clock since the last receipt, or 0 if no site is expected to upload.", s.Idle.Seconds())
 		r.Flag("exchange_silent", "1 while that is more than four periods of a generation.", s.Whole)
+		r.Gauge("generation_overdue_seconds", "How far the generation is past its period, once it has lasted three because too few sites upload. Otherwise 0.", overdueBy[name].Seconds())
 		r.Gauge("regions_silent", "Regions that have had no receipt for as many periods as the staleness bound, while others upload.", float64(len(s.Regions)))
 	}
 }

@@ -118,10 +118,10 @@ class PlainSite:
 def full(rig):
     """Live uploads fill every disk, and all nodes lose power. First a withdrawal must make room, and then waiting."""
     bound = 8
-    # A site that never uploads keeps the generation from ending, until a site is turned away.
+    # A site that uploads only once keeps the generation from ending, until a site is turned away.
     flags = ["--generation", "3s", "--staleness-bound", bound, "--participation", 100]
     rig.exchange("x", PlainSite.CLASSES, 10_000, PlainSite.ITEMS, *flags)
-    rig.enrol("absent", "x")
+    rig.expect(PlainSite(rig, "absent").send_next() == "receipt", "the absent site has taken part")
     for name in ("withdrawn", "patient"):
         site = PlainSite(rig, name)
         site.fill()

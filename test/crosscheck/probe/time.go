@@ -10,7 +10,8 @@ import (
 func exactBound(t *trial) {
 	// A generation ends only when both sites have uploaded in it, so that site a can try it at leisure.
 	t.create(api.Object{"generation_period": "200ms", "staleness_bound": 2, "participation_percent": 100})
-	for g := 1; g < 4; g++ {
+	t.advance() // site b is waited for once it has uploaded
+	for g := 2; g < 4; g++ {
 		t.send(t.a, frame(2, g, g))
 		t.advance()
 	}

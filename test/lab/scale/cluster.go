@@ -119,7 +119,7 @@ func fill() {
 	}
 	must(r.admin.CreateExchange(ctx, x))
 	var enrol []wire.Enrolment
-	for site := range *sites + 2 { // the last never uploads, so the participation is never reached
+	for site := range *sites + 1 { // the participation is not reached without the last, which is the hospital
 		enrol = append(enrol, wire.Enrolment{Name: siteName(site), TokenHash: wire.HashToken(r.token(site)), Region: fmt.Sprint("region-", site%16)})
 	}
 	enrol[*sites].Kind = wire.Hospital
