@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/cli/client"
-	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/disk/diskspace"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/cluster"
