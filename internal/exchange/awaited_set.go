@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
@@ -29,14 +28,14 @@ func (e *Exchange) fullyWeighted(id uint32) UploadSet {
 	if !e.Validation.AddedLater || e.Sites[id].Live == 0 {
 		return e.Sites[id].FullyWeighted
 	}
-	found := map[uint32]uint64{}
+	var found uploadSetBuilder
 	for shard, seat := range e.seatsOf(id) {
 		sh := &e.shards[shard]
 		if r := sh.receipt(seat); sh.seats[seat].liveGeneration != 0 && r.Calibration == wire.Identity && areFull(e.allWeights(sh, seat)) {
-			found[shard] = r.Revision
+			found.add(shard, r.Revision)
 		}
 	}
-	return e.Sites[id].FullyWeighted.with(maps.All(found))
+	return e.Sites[id].FullyWeighted.union(found.set)
 }
 
 // areFull says whether a row's weights have the full quality in each class from which it does not abstain.

@@ -83,9 +83,12 @@ func (e *Exchange) delete() string {
 
 // noteMutedUploads has the tombstone name the uploads that abstain, which a list otherwise finds in the slots.
 func (e *Exchange) noteMutedUploads() {
-	for id := range uint32(len(e.Sites)) {
-		if mutes := e.listedRecordOf(id).Mutes; len(mutes) > 0 {
-			e.changeSite(id, func(s *Site) { s.Mutes = mutes })
+	e.testSites()
+	listed := make([][]Mute, len(e.Sites))
+	parallel.For(workersFor(e.state.Slots()), len(e.Sites), func(_, id int) { listed[id] = e.listedMutes(uint32(id)) })
+	for id, mutes := range listed {
+		if len(mutes) > 0 {
+			e.changeSite(uint32(id), func(s *Site) { s.Mutes = mutes })
 		}
 	}
 }
@@ -96,6 +99,7 @@ func (e *Exchange) dropSlots() (highest uint64) {
 	s, untilMs := e.state, e.state.ClockMs+erasedPayloadsLastMs
 	sums, uses := make([]uint64, e.Shards), make([][]Use, e.Shards)
 	parallel.For(workersFor(s.Slots()), len(e.shards), func(_, number int) {
+		uses[number] = make([]Use, 0, len(e.shards[number].seats))
 		for i, r := range e.slots(&e.shards[number]) {
 			sums[number] += e.slotHash(uint32(number), i)
 			if r.Status == Live {

@@ -35,13 +35,14 @@ func (e *Exchange) renewInheritedScore(site *Site, u *Upload) {
 // lastHeirs gives, by the revision of a score, the Score.LastHeir that it needs after a restore.
 func (e *Exchange) lastHeirs(id uint32) map[uint64]uint64 {
 	site, heirs := e.Sites[id], map[uint64]uint64{}
+	lapsed := e.lapsedWithHeirs(site)
+	if len(lapsed) > 0 && site.Live > 0 {
+		e.findLiveHeirs(id, lapsed)
+	}
 	for i := range site.Scores {
-		score, last := &site.Scores[i], site.HighestRevision
-		if i+1 < len(site.Scores) {
-			last = min(last, site.Scores[i+1].Revision-1)
-		}
-		if last > score.Revision && e.hasLapsed(score) {
-			last = e.lastLiveHeir(id, score, last)
+		score, last := &site.Scores[i], site.lastPossibleHeir(i)
+		if len(lapsed) > 0 && lapsed[0].score == score {
+			last, lapsed = lapsed[0].found, lapsed[1:]
 		}
 		if last = max(last, score.LastHeir); last > score.Revision {
 			heirs[score.Revision] = last
@@ -50,25 +51,48 @@ func (e *Exchange) lastHeirs(id uint32) map[uint64]uint64 {
 	return heirs
 }
 
-// lastLiveHeir gives the highest revision, up to a limit, of a live upload that a lapsed score has weighed.
-func (e *Exchange) lastLiveHeir(id uint32, score *Score, limit uint64) (last uint64) {
-	if e.Sites[id].Live == 0 {
-		return 0
+// lastPossibleHeir is the highest revision that can have inherited the site's score i.
+func (s *Site) lastPossibleHeir(i int) uint64 {
+	if i+1 < len(s.Scores) {
+		return min(s.HighestRevision, s.Scores[i+1].Revision-1)
 	}
+	return s.HighestRevision
+}
+
+// An heirSearch looks for the highest revision, up to a limit, of a live upload that a lapsed score has weighed.
+type heirSearch struct {
+	score        *Score
+	limit, found uint64
+}
+
+// lapsedWithHeirs has a search for each lapsed score that a later revision may have inherited, in the order of the scores.
+func (e *Exchange) lapsedWithHeirs(site *Site) (searches []heirSearch) {
+	for i := range site.Scores {
+		if score, limit := &site.Scores[i], site.lastPossibleHeir(i); limit > score.Revision && e.hasLapsed(score) {
+			searches = append(searches, heirSearch{score: score, limit: limit})
+		}
+	}
+	return searches
+}
+
+// findLiveHeirs carries out all of a site's searches in one pass over the shards.
+func (e *Exchange) findLiveHeirs(id uint32, searches []heirSearch) {
 	for shard, seat := range e.seatsOf(id) {
 		sh := &e.shards[shard]
-		r := sh.receipt(seat)
-		if sh.seats[seat].liveGeneration == 0 || r.Revision > limit || r.Calibration != score.Calibration {
+		if sh.seats[seat].liveGeneration == 0 {
 			continue
 		}
-		if r.Calibration != wire.Identity || slices.Max(e.allWeights(sh, seat)[len(e.Classes):]) > 0 {
-			last = max(last, r.Revision)
-		}
-		if last == limit {
-			break
+		r := sh.receipt(seat)
+		for i := range searches {
+			s := &searches[i]
+			if r.Revision > s.limit || r.Revision <= s.found || r.Calibration != s.score.Calibration {
+				continue
+			}
+			if r.Calibration != wire.Identity || slices.Max(e.allWeights(sh, seat)[len(e.Classes):]) > 0 {
+				s.found = r.Revision
+			}
 		}
 	}
-	return last
 }
 
 // mergeHeirs takes what lastHeirs gave in the lost cluster. The caller must save the site.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -135,28 +134,31 @@ func (e *Exchange) listedRecordOf(id uint32) siteRecord {
 		}
 		r.FrozenScores = append(r.FrozenScores, listed)
 	}
-	if len(r.Mutes) == 0 {
-		return r
+	r.Mutes = e.listedMutes(id)
+	return r
+}
+
+// listedMutes changes nothing, so it can be called for several sites at once. The site must have been tested.
+func (e *Exchange) listedMutes(id uint32) []Mute {
+	mutes := slices.Clone(e.Sites[id].Mutes)
+	if len(mutes) == 0 {
+		return mutes
 	}
-	abstaining := make([]map[uint32]uint64, len(r.Mutes))
-	for i := range abstaining {
-		abstaining[i] = map[uint32]uint64{}
-	}
+	abstaining := make([]uploadSetBuilder, len(mutes))
 	for shard, seat := range e.seatsOf(id) {
 		sh := &e.shards[shard]
 		positives := e.allWeights(sh, seat)
-		for i, m := range r.Mutes {
-			if sh.seats[seat].liveGeneration != 0 && positives[m.Class] == 0 {
-				abstaining[i][shard] = sh.receipt(seat).Revision
+		for i := range mutes {
+			if sh.seats[seat].liveGeneration != 0 && positives[mutes[i].Class] == 0 {
+				abstaining[i].add(shard, sh.receipt(seat).Revision)
 			}
 		}
 	}
-	r.Mutes = slices.Clone(r.Mutes)
-	for i := range r.Mutes {
-		r.Mutes[i].Uploads = r.Mutes[i].Uploads.with(maps.All(abstaining[i]))
-		r.Mutes[i].BelowVersion = e.mutedBelowVersion(&r.Mutes[i])
+	for i := range mutes {
+		mutes[i].Uploads = mutes[i].Uploads.union(abstaining[i].set)
+		mutes[i].BelowVersion = e.mutedBelowVersion(&mutes[i])
 	}
-	return r
+	return mutes
 }
 
 func encodeRecord(record any) []byte {

@@ -68,9 +68,7 @@ func (e *Exchange) appendStretchOfSites(sites []wire.Member, level wire.Level) [
 		if e.state.Level == wire.Level0 && e.isAsIfErased(id) {
 			m.ErasedAtS = max(m.ErasedAtS, e.Sites[id].UploadedAtS+1)
 		}
-		if len(e.Sites[id].Mutes) > 0 || e.Validation.AddedLater {
-			steps += int(e.Shards / slotsPerStep)
-		}
+		steps += e.searchesToList(e.Sites[id]) * int(e.Shards/slotsPerStep)
 		sites = append(sites, m)
 	}
 	return sites

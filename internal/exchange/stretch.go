@@ -25,3 +25,10 @@ func (e *Exchange) SitesIn(s Stretch) iter.Seq2[int, *Site] {
 		}
 	}
 }
+
+// searchesToList is how many times listedRecordOf goes through all the shards for a site.
+func (e *Exchange) searchesToList(s *Site) int {
+	forHeirs := s.Live > 0 && len(e.lapsedWithHeirs(s)) > 0
+	forWeights := s.Live > 0 && e.Validation.AddedLater
+	return int(oneIf(forHeirs) + oneIf(forWeights) + oneIf(len(s.Mutes) > 0))
+}

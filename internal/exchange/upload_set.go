@@ -13,15 +13,25 @@ import (
 // It has two varints for each shard, in rising order: the difference from the shard before, and that from its revision.
 type UploadSet []byte
 
-func newUploadSet(highest map[uint32]uint64) (set UploadSet) {
-	var lastShard uint32
-	var lastRevision uint64
+// An uploadSetBuilder takes the shards in rising order.
+type uploadSetBuilder struct {
+	set          UploadSet
+	lastShard    uint32
+	lastRevision uint64
+}
+
+func (b *uploadSetBuilder) add(shard uint32, revision uint64) {
+	b.set = binary.AppendUvarint(b.set, uint64(shard-b.lastShard))
+	b.set = binary.AppendVarint(b.set, int64(revision-b.lastRevision))
+	b.lastShard, b.lastRevision = shard, revision
+}
+
+func newUploadSet(highest map[uint32]uint64) UploadSet {
+	var b uploadSetBuilder
 	for _, shard := range slices.Sorted(maps.Keys(highest)) {
-		set = binary.AppendUvarint(set, uint64(shard-lastShard))
-		set = binary.AppendVarint(set, int64(highest[shard]-lastRevision))
-		lastShard, lastRevision = shard, highest[shard]
+		b.add(shard, highest[shard])
 	}
-	return set
+	return b.set
 }
 
 // all yields each shard with its highest revision.
@@ -64,6 +74,14 @@ func (set UploadSet) with(more iter.Seq2[uint32, uint64]) UploadSet {
 		highest[shard] = max(highest[shard], revision)
 	}
 	return newUploadSet(highest)
+}
+
+// union is with for another set.
+func (set UploadSet) union(other UploadSet) UploadSet {
+	if len(set) == 0 {
+		return other
+	}
+	return set.with(other.all())
 }
 
 // seatsOf yields each shard on which a site has a slot, with its seat.
