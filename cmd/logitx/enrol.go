@@ -160,7 +160,7 @@ func (r role) rotateCommand() *cobra.Command {
 func rotateFile(ctx context.Context, c *client.Client, path string, fresh wire.Credentials, replace func(context.Context, wire.Digest) error) error {
 	var old wire.Credentials
 	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
-		if old, err = config.LoadCredentials(path); err != nil || !sameHolder(old, fresh) {
+		if old, err = config.LoadCredentials(path); err != nil || !sameHolder(old, fresh) || !mayBeOneCluster(old.CA, fresh.CA) {
 			return errOccupied(path, fresh)
 		}
 	}

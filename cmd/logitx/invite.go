@@ -108,21 +108,24 @@ func (s siteImport) codeSeed(ctx context.Context) (string, error) {
 }
 
 func (s siteImport) saveInvitation(seed, site string, lastEnded time.Time) (*wire.Invitation, error) {
-	if old, err := os.ReadFile(s.path(site)); !errors.Is(err, fs.ErrNotExist) && !strings.HasPrefix(string(old), wire.CodePrefix) {
-		return nil, fmt.Errorf("%s exists, and is not an invitation\nNext: choose another folder, or remove that file", s.path(site))
-	}
 	secret := wire.HashToken(fmt.Sprintln(site, lastEnded.Unix(), seed)).String()
 	code, invitation, err := newInvitation(s.c, s.exchange, site, secret, s.invite)
 	if err == nil {
 		err = os.MkdirAll(filepath.Dir(s.path(site)), 0o700)
 	}
 	if err == nil {
-		err = config.WriteLine(s.path(site), code)
+		err = config.CreateLine(s.path(site), code)
 	}
-	return invitation, err
+	if !errors.Is(err, fs.ErrExist) {
+		return invitation, err
+	}
+	if old, err := holderOf(s.path(site)); err != nil || old.name != site || !s.isOwn(old) || !old.isCode {
+		return nil, fmt.Errorf("%s exists, and is not an invitation of %s to this cluster's exchange %s\nNext: choose another folder, or remove that file", s.path(site), site, s.exchange)
+	}
+	return invitation, config.WriteLine(s.path(site), code)
 }
 
-// inviteAll enrols the table's new sites by invitation, and invites again those whose codes ended before they had joined.
+// inviteAll enrols the table's new sites by invitation, and invites again those that have not joined, if their codes have ended or are to be reissued.
 func (s siteImport) inviteAll(ctx context.Context, plan sitelist.Plan) error {
 	seed, err := s.codeSeed(ctx)
 	if err != nil {
@@ -152,7 +155,7 @@ func (s siteImport) inviteAll(ctx context.Context, plan sitelist.Plan) error {
 			show("writing invitations: %d", len(list))
 		case e.Revoked:
 			revoked = append(revoked, site.Name)
-		case e.NotJoined && !time.Now().Before(e.InvitedUntil):
+		case e.NotJoined && (s.reissue || !time.Now().Before(e.InvitedUntil)):
 			again = append(again, site.Name)
 		default:
 			kept = append(kept, site.Name)
@@ -161,7 +164,8 @@ func (s siteImport) inviteAll(ctx context.Context, plan sitelist.Plan) error {
 	if err := s.send(ctx, list, written); err != nil {
 		return err
 	}
-	for _, name := range again {
+	for i, name := range again {
+		show("renewing invitations: %d of %d", i+1, len(again))
 		invitation, err := s.saveInvitation(seed, name, enrolled[name].InvitedUntil)
 		if err == nil {
 			err = s.amend(ctx, name, wire.Amendment{Invite: invitation})
@@ -175,7 +179,8 @@ func (s siteImport) inviteAll(ctx context.Context, plan sitelist.Plan) error {
 	}
 	fmt.Fprintf(s.out, "%d sites are invited to %s for %s; their codes are in %s\n", len(list)+len(again), s.exchange, &s.invite, s.dir)
 	if len(kept) > 0 {
-		fmt.Fprintf(s.out, "%d more keep the token or code that they have; \"logitx site invite\" gives one a new code: %s\n", len(kept), someOf(kept))
+		fmt.Fprintf(s.out, "%d more keep the token or code that they have: %s\n"+
+			"With --reissue all that have not joined get new codes, and \"logitx site invite\" gives one to any site.\n", len(kept), someOf(kept))
 	}
 	return refuseRevoked(revoked)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -36,7 +37,10 @@ It is safe to repeat, also after adding rows. A site that is enrolled already ke
 another kind or region, the command refuses, or with --update changes it as "logitx site set" does.
 
 With --invite it writes a code to DIR/NAME.txt instead. The site runs "logitx-site join CODE", which makes the token there.
-A code works once. A repeat gives new codes to the sites whose codes ended before they had joined.`,
+A code works once. A repeat gives new codes to the sites whose codes ended before they had joined. If the codes
+are lost or have leaked, --reissue gives new ones to all the sites that have not joined, and ends their old ones.
+
+If DIR has the files of another exchange for these sites, those stay as they are, and the new ones go to DIR/X.`,
 		Example: "  logitx site import sites.csv --exchange xray --dry-run\n  logitx site import sites.csv --exchange xray --out-dir codes --invite 14d",
 	}
 	exchange, f := exchangeFlag(cmd), cmd.Flags()
@@ -50,13 +54,17 @@ A code works once. A repeat gives new codes to the sites whose codes ended befor
 	// See journal/invitations.md.
 	var invite lifetime
 	f.Var(&invite, "invite", "write single-use codes that last this long, such as 14d, in place of credentials")
+	reissue := f.Bool("reissue", false, "with --invite: replace the codes of all the sites that have not joined")
 	dryRun := f.Bool("dry-run", false, "check the table and print the counts, and change nothing")
 	cmd.MarkFlagsOneRequired("out-dir", "dry-run")
 	return withPatientClient(cmd, func(ctx context.Context, c *client.Client, timeout time.Duration, args []string) error {
+		if *reissue && invite == 0 {
+			return errors.New("--reissue replaces codes, so it needs --invite\nNext: add --invite 14d, or give a site new credentials with \"logitx site rotate\"")
+		}
 		if f.Changed("region") {
 			options.Region = region
 		}
-		run := siteImport{c: c, timeout: timeout, exchange: *exchange, dir: *dir, invite: invite, out: cmd.OutOrStdout(), progress: cmd.ErrOrStderr()}
+		run := siteImport{c: c, timeout: timeout, exchange: *exchange, dir: *dir, invite: invite, reissue: *reissue, out: cmd.OutOrStdout(), progress: cmd.ErrOrStderr()}
 		enrolled, err := run.enrolled(ctx)
 		if err != nil {
 			return err
@@ -72,6 +80,7 @@ A code works once. A repeat gives new codes to the sites whose codes ended befor
 			cmd.Println("This was a dry run, and nothing was changed.")
 			return nil
 		}
+		run.chooseFolder(plan)
 		return run.carryOut(ctx, plan)
 	})
 }
@@ -83,6 +92,7 @@ type siteImport struct {
 	exchange, dir string
 	// invite is how long the codes last, or 0 if the sites get credentials.
 	invite        lifetime
+	reissue       bool
 	out, progress io.Writer
 }
 
