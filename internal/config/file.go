@@ -68,6 +68,9 @@ func renameToNew(from, to string) error {
 // WriteLine is WriteJSON for a line of text.
 func WriteLine(path, line string) error { return writeLines(path, []byte(line), os.Rename) }
 
+// CreateLine is CreateJSON for a line of text.
+func CreateLine(path, line string) error { return writeLines(path, []byte(line), renameToNew) }
+
 func writeJSON(path string, v any, place func(from, to string) error) error {
 	data, err := json.MarshalIndent(v, "", "  ")
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"io"
+	"strings"
 )
 
 // Invitation lets the holder of a secret give a site a new token, once. It needs level 1.
@@ -43,4 +45,19 @@ func (c Code) Text() (string, error) {
 	w := zlib.NewWriter(&packed)
 	err := errors.Join(json.NewEncoder(w).Encode(c), w.Close())
 	return CodePrefix + base64.RawURLEncoding.EncodeToString(packed.Bytes()), err
+}
+
+// ParseCode is the inverse of Text.
+func ParseCode(text string) (c Code, err error) {
+	encoded, isCode := strings.CutPrefix(strings.TrimSpace(text), CodePrefix)
+	if !isCode {
+		return c, errors.New("it is not an invitation")
+	}
+	r, err := zlib.NewReader(base64.NewDecoder(base64.RawURLEncoding, strings.NewReader(encoded)))
+	if err != nil {
+		return c, err
+	}
+	const longest = 1 << 20
+	err = json.NewDecoder(io.LimitReader(r, longest)).Decode(&c)
+	return c, err
 }
