@@ -59,6 +59,11 @@ func siteListCommand() *cobra.Command {
 			} else if s.NotJoined {
 				state += ", not joined"
 			}
+			if len(s.Mutes) == 1 {
+				state += ", muted in 1 class"
+			} else if len(s.Mutes) > 1 {
+				state += fmt.Sprintf(", muted in %d classes", len(s.Mutes))
+			}
 			if s.FixedModel {
 				state += ", fixed model"
 			}

@@ -51,10 +51,10 @@ func TestAnImportForASecondExchangeKeepsTheFirstOnesFiles(t *testing.T) {
 		d.run("site import --exchange xray --out-dir out " + rest)
 		first := d.read("out/" + file)
 		d.run("site import --exchange ecg --out-dir out "+rest, "1 sites are", "are in out/ecg")
-		if d.read("out/"+file) != first || must(holderOf(d.file("out/ecg/"+file))).exchange != "ecg" {
+		if d.read("out/"+file) != first || must(holderOf(d.file("out/ecg/%s", file))).exchange != "ecg" {
 			t.Errorf("the files %s are not one for each exchange", file)
 		}
-		ensure(os.Remove(d.file("out/" + file)))
+		ensure(os.Remove(d.file("out/%s", file)))
 		d.run("site import --exchange ecg --out-dir out "+rest, "are in out/ecg")
 	}
 }

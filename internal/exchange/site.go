@@ -157,7 +157,7 @@ func (e *Exchange) DescribeSite(id uint32) wire.Site {
 	}
 	d.HighestRevision = max(d.HighestRevision, s.WithdrawnUploads.highestRevision(), s.PerhapsErased.highestRevision()) // a restore may have undone their receipts
 	if s.Receipts > 0 {
-		d.IdleS = new(float64(e.state.secondsSince(s.UploadedAtS)))
+		d.IdleS = new(e.state.realTimeSince(s.UploadedAtS).Seconds())
 	}
 	return d
 }

@@ -671,3 +671,124 @@ def test_nodes_that_go_down_are_shown(page: Page, tmp_path: Path) -> None:
             cluster.restart(node)
         expect(page.locator("#verdict")).to_have_text("Healthy")
         expect(page.locator("#trouble")).to_be_hidden()
+
+
+def test_the_time_since_an_upload_includes_an_outage(page: Page, tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        exchange = cluster.exchange("--generation", "1s")
+        with logitx.Site(cluster.enrol(exchange, tmp_path / "clinic.json")) as site:
+            submit(site, 1, [0])
+            drain(site)
+        uploaded = time.monotonic()
+        with paused(cluster, "node1"):
+            time.sleep(12)  # longer than a site may be silent
+        cluster.healthy_leader()
+
+        def is_dated() -> bool:
+            passed = time.monotonic() - uploaded
+            sites = json.loads(cluster.run("site", "list", "--exchange", exchange, "--json"))["sites"]
+            return bool(sites[0]["idle_s"] > passed - 6)
+
+        wait_for("the outage to count", is_dated, timeout_s=30)
+        open_exchange(page, cluster, exchange)
+        expect(page.locator("#region-table tbody tr")).to_contain_text(["Dark0 of 1"])
+        expect(page.locator("#site-table tbody tr")).not_to_contain_text("just now")
+
+
+def test_the_operators_commands_bring_no_dark_region_to_life(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(0, 3)
+    with closing(Network(cluster, tmp_path, members, ["mass"], "--generation", "1s", shards=8)) as network:
+        network.train(members[:2])
+        open_exchange(page, cluster, network.name)
+        region = page.locator("#region-table tbody tr")
+        expect(region).to_contain_text(["Dark0 of 21 not started"])
+        of_exchange = "--exchange", network.name
+        with in_touch(network, members[2:]):
+            cluster.run("site", "rotate", "clinic-0", *of_exchange, "--out", tmp_path / "rotated.json")
+            cluster.run("site", "add", "new", *of_exchange, "--region", "north", "--out", tmp_path / "new.json")
+            expect(region).to_contain_text(["2 not started"])
+            assert "Dark0 of 2" in (region.text_content() or "")
+            rows = page.locator("#site-table tbody tr")
+            assert "Region is dark" in rows.filter(has_text="clinic-0").inner_text()
+            assert "just now" not in rows.filter(has_text="new").inner_text()
+
+
+def test_a_stale_clinic_in_a_dark_region_is_called_stale(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(0, 2, ["north", "south"])
+    flags = "--generation", "1s", "--staleness-bound", "1", "--participation", "0"
+    with closing(Network(cluster, tmp_path, members, ["mass"], *flags, shards=8)) as network:
+        network.train(members[:1])
+        open_exchange(page, cluster, network.name)
+        expect(page.locator("#site-table tbody tr", has_text="clinic-0")).to_contain_text("Region is darkstale")
+
+
+def test_a_mute_shows_in_the_row_and_in_the_warnings(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(8, 0)
+    with closing(Network(cluster, tmp_path, members, ["mass", "edema"], shards=8)) as network:
+        network.train(members)
+        for name in ("mass", "edema"):
+            cluster.run("site", "mute", "hospital-0", "--exchange", network.name, "--class", name)
+        open_exchange(page, cluster, network.name)
+        warnings = page.locator("#exchange-warnings")
+        expect(warnings).to_contain_text("muted in every class, and so have no vote: hospital-0")
+        expect(warnings).not_to_contain_text("every hospital is uploading")
+        cells = page.locator("#site-table tbody tr", has_text="hospital-0").locator("td")
+        expect(cells.nth(1)).to_contain_text("muted in 2 classes")
+        expect(cells.nth(8)).to_have_text("0%")
+        expect(cells.nth(10)).to_have_text("0")
+        assert "muted in 2 classes" in cluster.run("site", "list", "--exchange", network.name)
+
+        cluster.run("exchange", "set", network.name, "--add-class", "fracture")
+        page.select_option("#class", label="fracture")
+        expect(page.locator("#class-note")).to_contain_text("An appended class needs validation labels")
+
+
+def test_a_wrong_file_is_named_and_overrides_no_token(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "node1.json").write_text('{"name": "node1"}')
+    page.goto(cluster.credentials["addresses"][0])
+    page.set_input_files("#file", tmp_path / "node1.json")
+    page.get_by_role("button", name="Log in").click()
+    expect(page.locator("#login-error")).to_contain_text("node1.json is not a credentials file")
+    page.set_input_files("#file", tmp_path / "node1.json")
+    page.fill("#token", cluster.credentials["token"])
+    page.get_by_role("button", name="Log in").click()
+    expect(page.locator("main")).to_be_visible()
+
+
+def test_another_exchanges_receipt_is_said_to_be_so(page: Page, cluster: Cluster, exchange: str, file: Path) -> None:
+    with logitx.Site(file) as site:
+        submit(site, 1, [5])
+        drain(site)
+    open_exchange(page, cluster, cluster.exchange())
+    look_up(page, f"{exchange}:5:1:clinic", f"This receipt is of the exchange {exchange},")
+
+
+def test_a_keyboard_and_a_phone_reach_everything(page: Page, cluster: Cluster, tmp_path: Path) -> None:
+    members = make_members(0, 60, ["The northern highlands and all of their islands"])
+    with closing(Network(cluster, tmp_path, members, ["mass"], shards=8)) as network:
+        network.train(members[:1])
+        page.set_viewport_size({"width": 360, "height": 740})
+        open_exchange(page, cluster, network.name)
+        page.get_by_role("button", name="Show more").press("Enter")
+        expect(page.locator("#site-table tbody tr")).to_have_count(60)
+        expect(page.locator(":focus")).to_be_in_viewport()
+        for heading in ("Last heard", "Last upload"):
+            expect(page.locator("#site-table th", has_text=heading)).to_be_in_viewport(ratio=1)
+        page.fill("#shard-number", "3")
+        page.keyboard.press("Enter")
+        expect(page.locator("#found")).to_contain_text("of shard 3")
+
+
+def test_in_an_outage_old_rows_and_charts_do_not_pass_for_new(page: Page, tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 3)) as cluster:
+        exchange = cluster.exchange()
+        cluster.enrol(exchange, tmp_path / "clinic.json")
+        open_exchange(page, cluster, exchange)
+        expect(page.locator("#site-table tbody tr")).to_have_count(1)
+        with paused(cluster, "node2"), paused(cluster, "node3"):
+            expect(page.locator("#trouble")).to_contain_text("not serving")
+            expect(page.locator("#traffic .columns")).to_have_css("filter", "grayscale(1)")
+            page.fill("#filter", "hospital")
+            expect(page.locator("#site-count")).to_contain_text("cannot be listed")
+            expect(page.locator("#site-table tbody tr")).to_have_count(0)
+        expect(page.locator("#site-count")).to_contain_text("No site matches")

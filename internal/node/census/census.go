@@ -39,6 +39,8 @@ type Census struct {
 	thin []thinClass
 	// hospitals counts those that are able to vote.
 	hospitals int
+	// mutedHospitals names those of them that are muted in every class.
+	mutedHospitals []string
 }
 
 type liveRow struct {
@@ -69,9 +71,12 @@ func New(e *exchange.Exchange) *Census {
 		Sites: make([]uint32, e.Shards), Hospitals: make([]uint32, e.Shards), Voices: make([]uint32, e.Shards), Newest: make([]uint32, e.Shards),
 	}}
 	e.TestSitesBriefly()
-	for _, site := range e.Sites {
+	for id, site := range e.Sites {
 		if site.Kind == wire.Hospital && site.Active() && site.PositivesCap > 0 {
 			c.hospitals++
+			if len(site.Mutes) == len(e.Classes) && len(e.DescribeSite(uint32(id)).Mutes) == len(e.Classes) {
+				c.mutedHospitals = append(c.mutedHospitals, site.Name)
+			}
 		}
 	}
 	c.coverage.Shortage.HospitalGoal = uint32(min(c.hospitals, schedule.GoalHospitals))
@@ -166,14 +171,19 @@ func (c *Census) whoKnows(e *exchange.Exchange, shard uint32, class int) (names 
 }
 
 func (s *contribution) add(generation uint32, positives, quality []byte) {
-	s.Shards++
+	counts := slices.Max(positives) > 0
+	if counts {
+		s.Shards++
+	}
 	if generation <= s.generation {
 		return
 	}
 	var positivesSum, qualitySum uint32
 	for class := range positives {
 		positivesSum += wire.Positives(positives[class])
-		qualitySum += uint32(quality[class])
+		if counts {
+			qualitySum += uint32(quality[class])
+		}
 	}
 	s.generation = generation
 	s.Positives = float64(positivesSum) / float64(len(positives))
@@ -222,11 +232,11 @@ func (c *Census) judge(e *exchange.Exchange, shard uint32) {
 func (c *Census) Result() wire.Coverage {
 	c.coverage.Contributions = map[string]wire.Contribution{}
 	for _, site := range c.sites {
-		if site.Shards > 0 {
+		if site.generation > 0 {
 			c.coverage.Contributions[site.name] = site.Contribution
 		}
 	}
-	c.coverage.Shortage.Warnings = warnings(&c.coverage.Shortage, c.thin, c.next)
+	c.coverage.Shortage.Warnings = warnings(&c.coverage.Shortage, c.thin, c.mutedHospitals, c.next)
 	// The sentences tell the two causes apart. For the counts, a voice that does not know a class is no voice.
 	result := c.coverage
 	result.Shortage.Classes = slices.Clone(result.Shortage.Classes)

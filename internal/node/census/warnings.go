@@ -13,7 +13,7 @@ import (
 const namedClasses = 5
 
 // warnings puts a shortage into words, the most serious first. An exchange that has had no upload has nothing to protect yet.
-func warnings(s *wire.Shortage, thin []thinClass, shards uint32) []string {
+func warnings(s *wire.Shortage, thin []thinClass, mutedHospitals []string, shards uint32) []string {
 	sentences := []string{}
 	if s.Empty == shards {
 		return sentences
@@ -34,11 +34,14 @@ func warnings(s *wire.Shortage, thin []thinClass, shards uint32) []string {
 		add("On %d of %d shards there is no upload, and so there are no labels.", s.Empty, shards)
 	}
 	if s.FewHospitals > 0 {
-		add("On %d of %d shards there %s, which gives a single site more sway. "+
-			"Check that every hospital is uploading, and ask them to run more shards.", s.FewHospitals, shards, fewerThan(s.HospitalGoal))
+		advice := "Check that every hospital is uploading, and ask them to run more shards."
+		if len(mutedHospitals) > 0 {
+			advice = fmt.Sprintf("These are muted in every class, and so have no vote: %s.", firstFew(mutedHospitals))
+		}
+		add("On %d of %d shards there %s, which gives a single site more sway. %s", s.FewHospitals, shards, fewerThan(s.HospitalGoal), advice)
 	}
 	if classes := nameClasses(s, func(c wire.ClassShortage) uint32 { return c.FewHospitals }); classes != "" {
-		add("Too few hospitals vote on %s, because the others abstain or lack the skill. That gives a single site more sway.", classes)
+		add("Too few hospitals vote on %s, because the others are muted, abstain or lack the skill. That gives a single site more sway.", classes)
 	}
 	return sentences
 }

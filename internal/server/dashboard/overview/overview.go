@@ -90,9 +90,11 @@ func regionsOf(sites []*site) map[string]*wire.Region {
 			regions[s.Region] = r
 		}
 		r.Sites++
-		r.Started += oneIf(s.started())
-		r.InTouch += oneIf(!s.silent)
-		r.AgoS = least(r.AgoS, s.AgoS)
+		if s.started() {
+			r.Started++
+			r.InTouch += oneIf(!s.silent)
+			r.AgoS = least(r.AgoS, s.AgoS)
+		}
 	}
 	for _, r := range regions {
 		switch share := float64(r.InTouch) / float64(max(r.Started, 1)); {

@@ -228,3 +228,14 @@ func TestAFilterFindsTheMutesOfOneClassAndASiteWithItsRegionsName(t *testing.T) 
 		}
 	}
 }
+
+func TestSitesThatCallAndHaveNeverUploadedHideNoDarkRegion(t *testing.T) {
+	from := newSources(4)
+	for i := range 3 {
+		from.silence(i)
+	}
+	from.Sites[3] = wire.Site{Name: "clinic-3", Region: "region 0", QuotaBytes: 1}
+	if r := ask(t, from, "").Regions[0]; r.State != "dark" || r.InTouch != 0 || r.Started != 3 || *r.AgoS != 9000 {
+		t.Errorf("the region is %+v", r)
+	}
+}

@@ -82,7 +82,7 @@ func (s *site) mendedSince(r *wire.LastRefusal, mayMissReceipts bool) bool {
 	if after := r.AfterLastReceipt; after != nil && (!*after || !mayMissReceipts) {
 		return !*after
 	}
-	// This is only a guess: IdleS is by the ledger's clock, which loses time at each step and in each outage.
+	// This is only a guess: below level 3 IdleS is by the ledger's clock, which loses time at each step and in each outage.
 	return s.IdleS != nil && *s.IdleS <= r.AgoS
 }
 

@@ -123,7 +123,7 @@ function judgeFreshness({ totals: { idle_s: idleS }, silent_after_s: silentAfter
 // The few sites that still upload keep the exchange from looking stalled, while most of the labels grow old.
 function judgeGeneration(quality) {
   if (!hasWarning("generation_held")(quality)) return undefined;
-  return { tone: "warn", headline: "Most sites have stopped", detail: `Too few sites have uploaded for generation ${quality.generation} to end, so old uploads do not expire.` };
+  return { tone: "warn", headline: "Most sites have stopped", detail: `Too few sites have uploaded for generation ${quality.generation} to end, so it is overdue, and old uploads do not expire.` };
 }
 
 function judgeProgress(exchange, quality) {
@@ -190,6 +190,9 @@ function showMeasures() {
   classTable.show(rows, { rowClass: (c) => c.index === chosen && "chosen" });
   show(byId("auroc-note"), `AUROC is 1 if every case is ranked above every non-case, and 0.5 for a guess. It is measured on the sites' predictions for ${
     counted(latest.validation_items, "validation item")}, so a fault that is only in a site's uploads shows as a warning about that site, and not here.`);
+  const unlabelled = rows.filter((c) => c.validation_positives === 0 && (chosen === undefined || c.index === chosen));
+  show(byId("class-note"), unlabelled.length > 0 && prose(`The validation set has no positive case of ${some(unlabelled.map((c) => c.class))}, so there is nothing to measure. ` +
+    "An appended class needs validation labels, which `logitx exchange replace-validation` gives it."));
   showTrend(chosen);
 }
 

@@ -6,7 +6,7 @@ import { byId, capitalised, counted, element, explain, get, session, show, showA
 import { showRegions } from "./regions.js";
 import { clearSearch } from "./search.js";
 import { clearShard, showShards } from "./shards.js";
-import { clearFilter, onOtherPage, pageQuery, showSites } from "./sites.js";
+import { clearFilter, dropOtherRows, onOtherPage, pageQuery, showSites } from "./sites.js";
 
 const REFRESH_MS = 2000;
 // A node gives its status within a second or two, whatever has become of the others.
@@ -77,7 +77,8 @@ async function load(learnt, isCurrent) {
   // A node with no majority gives no points, and the charts then stay as they are.
   const activity = await get(`activity?span=${byId("span").value}`);
   if (!isCurrent()) return;
-  if (activity.points.length > 0) showTraffic(activity);
+  learnt.traffic = activity.points.length > 0;
+  if (learnt.traffic) showTraffic(activity);
   if (!exchange) return;
 
   const overview = await get(`exchanges/${exchange.name}/overview?${pageQuery()}`);
@@ -99,6 +100,7 @@ function showTrouble(status, problem) {
   main.classList.toggle("node-silent", !status);
   byId("trouble").hidden = !problem && !notServing;
   if (!status) showCluster(undefined);
+  if (problem) dropOtherRows();
   if (problem) showNoAnswers("Unknown", problem.silent ? "The node that serves this page does not answer." : "This cannot be answered until the cluster is back.");
   if (byId("trouble").hidden) return;
 
@@ -131,6 +133,7 @@ async function refresh() {
     return showLogin(true, problem.status === 403 ? "That token is a site's, a reader's or a backup job's. The dashboard needs a viewer's, an auditor's or an administrator's." : explain(problem));
   }
   showTrouble(learnt.status, problem);
+  main.classList.toggle("old-traffic", !learnt.traffic);
   timer = setTimeout(refresh, REFRESH_MS);
 }
 
@@ -140,19 +143,19 @@ function showLogin(visible, error = "") {
   byId("login-error").textContent = error;
 }
 
+const tokenIn = (file) => file?.text().then((text) => JSON.parse(text).token).catch(() => undefined);
+
 byId("login").onsubmit = async (event) => {
   event.preventDefault();
-  try {
-    const [file] = byId("file").files;
-    session.token = file ? JSON.parse(await file.text()).token : byId("token").value.trim();
-  } catch {
-    return showLogin(true, "That is not a credentials file.");
-  } finally {
-    byId("login").reset();
+  const [file] = byId("file").files;
+  const typed = byId("token").value.trim();
+  byId("login").reset();
+  const token = typed || await tokenIn(file);
+  if (typeof token === "string" && /^[!-~]+$/.test(token)) {
+    session.token = token;
+    return refresh();
   }
-  if (/^[!-~]+$/.test(session.token ?? "")) return refresh();
-  session.token = null;
-  showLogin(true, "Give the token, or the file that holds it.");
+  showLogin(true, file && !typed ? `${file.name} is not a credentials file, since it has no token. Choose one such as admin.json.` : "Give the token, or the file that holds it.");
 };
 byId("logout").onclick = () => {
   session.token = null;

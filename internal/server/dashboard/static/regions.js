@@ -1,20 +1,22 @@
 // Which regions are dark?
 
-import { URGENCY, ago, byId, counted, duration, link, number, show, showAnswer, some, state, svg } from "./page.js";
+import { URGENCY, ago, byId, counted, duration, element, link, number, show, showAnswer, some, state, svg } from "./page.js";
 import { labelOf } from "./problems.js";
 import { Table } from "./table.js";
 
 const TONES = { not_started: "neutral", dark: "bad", mostly_dark: "warn", in_touch: "good" };
 
+const notStarted = (r) => r.sites > r.started && element("small", {}, `${number(r.sites - r.started)} not started`);
+
 const table = new Table("region-table", [
   { heading: "Region", value: (r) => r.name, cell: (r) => link("filter", `region: ${r.name}`, r.name, "name") },
   { heading: "State", greatestFirst: true, value: (r) => URGENCY[r.tone], cell: (r) => state(r.tone, labelOf(r.state)) },
-  { heading: "Sites in touch", figure: true, value: (r) => r.share, cell: (r) => [`${number(r.in_touch)} of ${number(r.sites)}`, bar(r)] },
+  { heading: "Sites in touch", figure: true, value: (r) => r.share, cell: (r) => [`${number(r.in_touch)} of ${number(r.started)}`, bar(r), notStarted(r)] },
   { heading: "Last heard", figure: true, greatestFirst: true, value: (r) => r.ago_s, cell: (r) => ago(r.ago_s) },
 ], "State");
 
 export function showRegions(overview) {
-  const regions = overview.regions.map((r) => ({ ...r, tone: TONES[r.state], share: r.in_touch / r.sites }));
+  const regions = overview.regions.map((r) => ({ ...r, tone: TONES[r.state], share: r.in_touch / Math.max(r.started, 1) }));
   table.show(regions, { rowClass: (r) => r.tone });
   show(byId("regions-note"), regions.length === 0 ? "Regions appear as their sites are enrolled."
     : `A site is in touch if it was heard from in the last ${duration(overview.silent_after_s)}, and otherwise away. ` +

@@ -55,7 +55,8 @@ async function describeReceipt(id) {
   const ending = r.fate === "live" ? "It is live: the newest version lists it."
     : [r.fate === "expired" ? "It expired in " : `It was ${r.fate} in `, version(r.end_version), "."];
   const upload = `${r.site} sent shard ${r.shard} with revision ${r.revision}, a model of generation ${r.generation}.`;
-  return { words: [upload, " It was first listed in ", version(r.version), ". ", ending] };
+  const elsewhere = exchange !== byId("exchange").value && `This receipt is of the exchange ${exchange}, not of the one that is shown. `;
+  return { words: [elsewhere, upload, " It was first listed in ", version(r.version), ". ", ending] };
 }
 
 async function describeVersion(exchange, shard, n) {

@@ -14,6 +14,11 @@ let showChosen;
 
 onClick("shard", (shard) => choose(Number(shard)));
 
+byId("choose-shard").onsubmit = (event) => {
+  event.preventDefault();
+  choose(byId("shard-number").valueAsNumber);
+};
+
 function choose(shard) {
   if (mayLookUp) return search(String(shard));
   chosen = shard;
@@ -26,6 +31,7 @@ export function clearShard() {
 }
 
 export function showShards(exchange, { sites, hospitals, voices, newest, generation, shortage }, role) {
+  byId("shard-number").max = sites.length - 1;
   mayLookUp = role !== "viewer";
   show(byId("shard-offer"), mayLookUp ? "Choose it to see who is on it." : "Choose it to see how many sites are on it.");
   const age = (shard) => generation - newest[shard];

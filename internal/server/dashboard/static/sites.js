@@ -16,6 +16,8 @@ const FEW_ROWS = 10;
 const MANY_ROWS = 100;
 
 let generation;
+let oldestAccepted;
+let shownQuery;
 let offset = 0;
 let matches = 0;
 let limit = FEW_ROWS;
@@ -26,11 +28,20 @@ const siteLink = (site) => link("filter", `site: ${site.name}`, site.name, "name
 const sum = (values) => values.reduce((a, b) => a + b, 0);
 const figure = (heading, key, cell, hint) => ({ heading, key, cell, hint, figure: true, greatestFirst: true });
 
+const isStale = (s) => s.highest_revision > 0 && s.model_generation < oldestAccepted;
+
+// A site has one state, which may hide these.
+function stateCell(s) {
+  const { tone, label } = kindOf(s.state);
+  const notes = [isStale(s) && s.state !== "model_too_old" && "stale", s.mutes?.length > 0 && `muted in ${counted(s.mutes.length, "class", "classes")}`];
+  return [state(tone, label), notes.filter(Boolean).map((note) => element("small", {}, note))];
+}
+
 const table = new Table("site-table", [
   { heading: "Site", key: "name", cell: siteLink },
-  { heading: "State", key: "state", greatestFirst: true, cell: (s) => state(kindOf(s.state).tone, kindOf(s.state).label) },
-  { heading: "Kind", key: "kind", cell: (s) => s.kind },
-  { heading: "Region", key: "region", cell: (s) => s.region },
+  { heading: "State", key: "state", greatestFirst: true, cell: stateCell },
+  { heading: "Kind", key: "kind", optional: true, cell: (s) => s.kind },
+  { heading: "Region", key: "region", optional: true, cell: (s) => s.region },
   figure("Last heard", "ago_s", (s) => ago(s.ago_s)),
   figure("Last upload", "idle_s", (s) => ago(s.idle_s)),
   figure("AUROC", "validation_auroc", (s) => auroc(s.validation_auroc), "Of its newest model, on the validation set"),
@@ -48,12 +59,16 @@ function turnTo(first) {
   fetchPage();
 }
 
-byId("filter").oninput = () => turnTo(0);
-onClick("filter", (text) => {
-  byId("filter").value = text;
+function goToTable() {
   turnTo(0);
   byId("sites").scrollIntoView();
   byId("site-table").focus({ preventScroll: true });
+}
+
+byId("filter").oninput = () => turnTo(0);
+onClick("filter", (text) => {
+  byId("filter").value = text;
+  goToTable();
 });
 // Presses can come faster than pages, so the buttons' own state may be out of date.
 onClick("turn", (pages) => {
@@ -62,7 +77,7 @@ onClick("turn", (pages) => {
 });
 onClick("rows", () => {
   limit = limit === FEW_ROWS ? MANY_ROWS : FEW_ROWS;
-  turnTo(0);
+  goToTable();
 });
 
 export function onOtherPage(handle) {
@@ -76,8 +91,17 @@ export function clearFilter() {
   offset = 0;
 }
 
+// Rows that were fetched for another filter, order or page must not pass for the answer to this one.
+export function dropOtherRows() {
+  if (String(pageQuery()) === shownQuery) return;
+  table.show([]);
+  show(byId("site-count"), "These sites cannot be listed until the cluster answers again.");
+}
+
 export function showSites(overview) {
   generation = overview.coverage.generation;
+  oldestAccepted = overview.coverage.oldest_accepted;
+  shownQuery = String(pageQuery());
   const problems = overview.problems.map((p) => ({ ...p, ...kindOf(p.problem) }));
   const nothing = overview.totals.enrolled ? "No site has a warning." : prose("There is no site yet. Enrol one with `logitx site add`.");
   show(byId("attention-list"), problems.length ? problems.map(entries) : element("p", { class: "empty" }, nothing));
@@ -156,8 +180,10 @@ function details(site, silentAfterS) {
   const refusals = Object.entries(site.refusals ?? {}).map(([reason, n]) => `${number(n)} ${reason.replaceAll("_", " ")}`);
   const notes = [
     site.state === "away" && `It is away: nothing has been heard from it for over ${duration(silentAfterS)}, which is ordinary for a clinic with a poor link.`,
-    site.receipts > 0 && site.shards === 0 && "It no longer counts in the consensus, since none of its uploads is left there.",
+    site.receipts > 0 && site.shards === 0 &&
+      `It no longer counts in the consensus, since ${site.quality_weight === undefined ? "none of its uploads is left there" : "its uploads abstain from every class"}.`,
     ...site.advice ?? [],
+    `It is a ${site.kind} in ${site.region}.`,
     `It uses ${bytes(site.used_bytes)} of its quota of ${bytes(site.quota_bytes)}.`,
     refusals.length > 0 && `Its recent refusals: ${refusals.join(", ")}.`,
   ];
