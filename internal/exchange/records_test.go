@@ -18,7 +18,7 @@ var leftOut = map[string][]string{
 		"Meta.UntrimmedBelow", "Meta.Hashes", "Meta.VoidLevel",
 	},
 	"it belongs to one incarnation": {
-		"Meta.ClockMs", "Meta.IncarnationRaisedBy", "Meta.IncarnationIsProvisional", "Meta.BackedUpUnixMs", "Meta.Losses",
+		"Meta.ClockMs", "Meta.IncarnationRaisedBy", "Meta.IncarnationIsProvisional", "Meta.BackedUpUnixMs", "Meta.ClockMarks", "Meta.Losses",
 		"Meta.Closed", "Meta.PendingList", "Meta.PendingAccess", "Meta.PendingChanges",
 		"Progress.StartedMs", "Progress.CrowdedIn", "Progress.CrowdedFor", "Progress.GivenBack", "Profile.ScoresTakenBack",
 		"Progress.Unsettled", "Profile.Heard",

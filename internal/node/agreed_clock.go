@@ -67,12 +67,17 @@ func (n *Node) UnixMsBeside(siteMs int64) int64 {
 	if siteMs == 0 || now.Sub(time.UnixMilli(siteMs)).Abs() <= wire.RequestDelayMs*time.Millisecond {
 		return now.UnixMilli()
 	}
-	m := &n.measuredClockError
+	return n.latelyAgreedTime().UnixMilli()
+}
+
+// latelyAgreedTime is agreedTime by an error that may have been measured a little earlier.
+func (n *Node) latelyAgreedTime() time.Time {
+	now, m := n.WallClock(), &n.measuredClockError
 	m.Lock()
 	defer m.Unlock()
 	if time.Since(m.at) > clockErrorLasts {
 		m.ahead = n.clockError()
 		m.at = time.Now()
 	}
-	return now.Add(-m.ahead).UnixMilli()
+	return now.Add(-m.ahead)
 }

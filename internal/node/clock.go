@@ -27,12 +27,27 @@ func (n *Node) keepTime(ctx context.Context) {
 		passed := time.Since(clock.Since)
 		if due := n.nextStep(step); passed < due {
 			wait = due - passed
-		} else if n.commandFollowing(ctx, exchange.Command{Tick: &exchange.Tick{FromMs: clock.Ms, StepMs: uint64(passed.Milliseconds())}}) == nil {
+		} else if n.commandFollowing(ctx, exchange.Command{Tick: n.tick(clock.Ms, passed)}) == nil {
 			// The time that a step takes to commit is lost to the clock. A slow disk would so keep payloads for longer, and grow slower.
 			took := time.Since(clock.Since) - passed
 			wait, step = 0, min(max(clockStep, 20*took), longestStep)
 		}
 	}
+}
+
+// tick has the time of day only if the ledger's clock has drifted from it. The other nodes are asked only then.
+func (n *Node) tick(fromMs uint64, passed time.Duration) *exchange.Tick {
+	step := exchange.Tick{FromMs: fromMs, StepMs: uint64(passed.Milliseconds())}
+	hasDrifted := func(now time.Time) (drifted bool) {
+		n.Machine.View(func(s *exchange.State) { drifted = s.NeedsClockMark(step, now.Unix()) })
+		return drifted
+	}
+	if hasDrifted(n.WallClock()) {
+		if now := n.latelyAgreedTime(); hasDrifted(now) {
+			step.UnixS = now.Unix()
+		}
+	}
+	return &step
 }
 
 // nextStep is shorter than usual when a generation is about to end, so that it ends on time.

@@ -241,7 +241,7 @@ type Site struct {
 	WithdrawnBelowVersion uint64 `json:"withdrawn_below_version,omitempty"`
 	// LostReceipts counts those that have ever been declared lost. When it rises, the site asks which they are.
 	LostReceipts uint64 `json:"lost_receipts,omitempty"`
-	// IdleS is the time since its last receipt on the ledger's clock; absent if it has none.
+	// IdleS is the time since its last receipt, which below level 3 leaves out outages of the cluster; absent if it has none.
 	IdleS *float64 `json:"idle_s,omitempty"`
 	// Mutes are those in force, in the order of the classes.
 	Mutes []Mute `json:"mutes,omitempty"`

@@ -48,7 +48,8 @@ type Region struct {
 	Name    string `json:"name"`
 	Sites   int    `json:"sites"`
 	Started int    `json:"started"`
-	InTouch int    `json:"in_touch"`
+	// InTouch and AgoS count only the sites that have started.
+	InTouch int `json:"in_touch"`
 	// State is not_started, dark, mostly_dark or in_touch.
 	State string `json:"state"`
 	// AgoS is the time since any of them was heard from.

@@ -76,6 +76,7 @@ type Coverage struct {
 
 // Contribution is one site's part in the consensus.
 type Contribution struct {
+	// Shards leaves out those on which it abstains from every class, as after a mute.
 	Shards uint32 `json:"shards"`
 	// Positives and Quality are means over the classes, for one of its newest receipts.
 	Positives float64 `json:"positives"`

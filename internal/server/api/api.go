@@ -199,7 +199,8 @@ func (a *API) handler(rt route) http.HandlerFunc {
 		if err == nil {
 			err = a.handle(rt, w, r, c)
 		}
-		if c.Role == wire.RoleSite && err == nil {
+		// The operator's commands try a site's new token on the description, which says nothing of whether the site is online.
+		if c.Role == wire.RoleSite && err == nil && rt.pattern != "GET /v1/exchanges/{exchange}" {
 			a.node.Recent.Contact(a.node.ActivityKey(c.Of), c.Name, nil)
 		}
 		if c.Role == wire.RoleSite && wire.IsRefusal(err, wire.CatchingUp) {
