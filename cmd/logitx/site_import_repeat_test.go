@@ -78,7 +78,7 @@ func TestReissuingReplacesTheCodesOfSitesThatHaveNotJoined(t *testing.T) {
 }
 
 func TestNoCommandReplacesTheSecretOfAnotherCluster(t *testing.T) {
-	d, other := newDesk(t), newDesk(t)
+	d, other := newDesk(t), anotherDesk(t)
 	for _, each := range []desk{d, other} {
 		each.dev("--nodes 1")
 		each.run("exchange create x --classes a --shards 1 --items-per-shard 1")

@@ -43,7 +43,7 @@ func (n *Node) tick(fromMs uint64, passed time.Duration) *exchange.Tick {
 		return drifted
 	}
 	if hasDrifted(n.WallClock()) {
-		if now := n.latelyAgreedTime(); hasDrifted(now) {
+		if now := n.WallClock().Add(-n.recentClockError()); hasDrifted(now) {
 			step.UnixS = now.Unix()
 		}
 	}

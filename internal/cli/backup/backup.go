@@ -14,7 +14,6 @@ import (
 	"filippo.io/age"
 
 	"github.com/lanternway/logitx/internal/cli/client"
-	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -68,25 +67,35 @@ func CheckFile(path string, identities ...age.Identity) (Summary, error) {
 	return s, nil
 }
 
-// Save writes a backup to a new file that only its owner can read. That appears checked and synced, or not at all.
-// timeout is how long the cluster may be silent or refuse. With recipients, no plaintext reaches the disk.
+// Save writes a backup to a new file, as Create does. It checks the backup as it arrives.
+// timeout is how long the cluster may be silent or refuse.
 func Save(ctx context.Context, c *client.Client, path string, timeout time.Duration, allowMissing bool, recipients ...age.Recipient) (s Summary, err error) {
+	err = Create(path, recipients, func(begin func() (io.Writer, error)) (err error) {
+		s, err = fetch(ctx, c, timeout, allowMissing, begin)
+		return err
+	})
+	return s, err
+}
+
+// Create makes a new file that only its owner can read. That appears whole and synced, or not at all.
+// fill calls begin for each try. With recipients, no plaintext reaches the disk.
+func Create(path string, recipients []age.Recipient, fill func(begin func() (io.Writer, error)) error) error {
 	if _, err := os.Lstat(path); err == nil {
-		return s, fmt.Errorf("%s exists already, and a backup never replaces a file", path)
+		return fmt.Errorf("%s exists already, and a backup never replaces a file", path)
 	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
-		return s, err
+		return err
 	}
 	defer dir.Close()
 	f, err := os.CreateTemp(dir.Name(), filepath.Base(path)+".partial-")
 	if err != nil {
-		return s, err
+		return err
 	}
 	defer os.Remove(f.Name())
 	defer f.Close()
 	var out io.WriteCloser
-	s, err = fetch(ctx, c, timeout, allowMissing, func() (_ io.Writer, err error) {
+	err = fill(func() (_ io.Writer, err error) {
 		if err := f.Truncate(0); err != nil {
 			return nil, err
 		}
@@ -94,12 +103,12 @@ func Save(ctx context.Context, c *client.Client, path string, timeout time.Durat
 		return out, err
 	})
 	if err != nil {
-		return s, err
+		return err
 	}
 	if err := errors.Join(out.Close(), f.Sync()); err != nil {
-		return s, err
+		return err
 	}
-	return s, errors.Join(os.Rename(f.Name(), path), dir.Sync())
+	return errors.Join(os.Rename(f.Name(), path), dir.Sync())
 }
 
 // fetch checks a backup as it passes it on. It calls begin for each try.
@@ -136,23 +145,4 @@ func (w *steadyWriter) Write(b []byte) (int, error) {
 		w.synced, err = w.at, w.file.Sync()
 	}
 	return n, err
-}
-
-// Declare numbers a new incarnation that goes on from a backup. It takes up to a second, so that the next gets another.
-func Declare(s Summary) (config.Restore, error) {
-	now := time.Now().UTC().Truncate(time.Second).Add(time.Second)
-	restore, err := declareAt(s, now)
-	time.Sleep(time.Until(now))
-	return restore, err
-}
-
-func declareAt(s Summary, now time.Time) (config.Restore, error) {
-	// The nodes' clock and this one need not agree to the second.
-	const tolerance = time.Minute
-	incarnation, ok := wire.IncarnationAt(now, s.Incarnation)
-	if !ok || now.Add(tolerance).Before(s.Time) {
-		return config.Restore{}, fmt.Errorf("this machine's clock says %s, which does not fit a backup taken at %s in history %d\n"+
-			"Next: set the clock; it numbers the new history", now.Format(time.RFC3339), s.Time.Format(time.RFC3339), s.Incarnation)
-	}
-	return config.Restore{Backup: s.Checksum, Incarnation: incarnation, Time: now}, nil
 }
