@@ -14,10 +14,15 @@ import (
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/api"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/lab/virtual"
 )
 
-func TestARequestThatIsInAHungReadIsServedFromAPeersCopy(t *testing.T) {
+func TestVirtualRequestThatIsInAHungReadIsServedFromAPeersCopy(t *testing.T) {
 	t.Parallel()
+	virtual.Test(t, readWhileTheDiskHangs)
+}
+
+func readWhileTheDiskHangs(t *testing.T) {
 	const promised = 3 * time.Second
 	nodes := startNodes(t, 3, node.ListThresholds{})
 	c := newCrowd(nodes[0], 1, 1, oneValue)

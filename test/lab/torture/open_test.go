@@ -122,7 +122,7 @@ func TestOpenStallOfAWipeAmongStarvedNodes(t *testing.T) {
 	playOpenStall(t, "STALL-11", NewSchedule(550100018), gapUpTo(8*time.Second))
 }
 
-// Between distant nodes, a leader that stutters breaks the limit in about one run of three.
+// Between distant nodes, a leader that stutters breaks the limit now and then, and mostly comes close to it.
 func TestVirtualOpenStallOfADistantLeaderThatStutters(t *testing.T) {
 	s := briefly(7 * time.Second)
 	w := s.Workload

@@ -64,7 +64,8 @@ func Test(t *testing.T, body func(*testing.T)) {
 			t.Fatalf("building the test for virtual time: %v", err)
 		}
 		// With GOGC set, a node leaves the collector alone, which it would otherwise tune for all of them.
-		rerun.Run(t, binary, "GOMAXPROCS=1", "GOGC=100").Relay(t)
+		// The race detector would wait a second at the end, for goroutines that no longer run.
+		rerun.Run(t, binary, "GOMAXPROCS=1", "GOGC=100", "GORACE=atexit_sleep_ms=0").Relay(t)
 	}
 }
 
