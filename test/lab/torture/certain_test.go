@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/lab/cluster"
 	"github.com/lanternway/logitx/test/lab/virtual"
-	"github.com/lanternway/logitx/test/lab/workload"
 )
 
 // Each of these scenes shows an open breach of a time limit in every run. So its test fails once the bug is fixed,
@@ -44,31 +42,6 @@ func TestVirtualStallBehindPayloadsThatWereQueuedForANarrowLink(t *testing.T) {
 	)
 	s.Workload.Exchange.ItemsPerShard = 500
 	playCertainStall(t, "STALL-10", s, gapUpTo(7*time.Second))
-}
-
-// The sites of one node move to the next, which is the leader, and which freezes as they arrive.
-func TestVirtualStallOfSatelliteSitesWhoseNextNodeFreezesToo(t *testing.T) {
-	s := briefly(14 * time.Second)
-	s.script = func(s *stage) {
-		pace.Sleep(s.ctx, 4*time.Second)
-		leader, err := s.cluster.Leader(s.ctx)
-		s.fail(err)
-		defer s.begin(cluster.Fault{Do: cluster.Pause}, (leader+s.nodes-2)%s.nodes+1)()
-		pace.Sleep(s.ctx, 3200*time.Millisecond)
-		defer s.begin(cluster.Fault{Do: cluster.Pause}, leader)()
-		pace.Sleep(s.ctx, 7*time.Second)
-	}
-	w := s.Workload
-	w.Cluster.Nodes = 5
-	w.Exchange.ItemsPerShard = 500
-	w.Exchange.Prefill = 0
-	w.Readers = nil
-	w.Sites = []workload.Sites{{
-		Name: "satellite", Count: 300, Rate: 0.6, Pick: workload.Pick{Order: workload.Uniform},
-		Link:   workload.Link{Kbit: 256, RTT: 650 * time.Millisecond, Jitter: 120 * time.Millisecond, Loss: 0.01},
-		Online: workload.Online{Up: 20 * time.Second, Down: 15 * time.Second},
-	}}
-	playCertainStall(t, "KNOWN-A9", s, gapUpTo(7*time.Second))
 }
 
 // The labels are a seventh of what these links can send in the time that is allowed.
