@@ -173,7 +173,7 @@ func TestSitesThatFailOneAfterAnotherShowThatAuditColumnsAreSwapped(t *testing.T
 	n.wantProtected(false, false, true)
 }
 
-func TestALiarThatUploadsFirstIsMutedAndASoundSiteAfterItIsNot(t *testing.T) {
+func TestALiarThatUploadsFirstIsMutedOnceASoundSitePasses(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	labels := n.Audit(80)
 	for i := 40; i < len(labels.Items); i++ {
