@@ -1,5 +1,7 @@
 # Weaker labels and the clinic's model
 
+This page is about the guard. [The contest of heads](contest-of-heads.md) has since been put above it.
+
 ## The problem
 
 An independent trial on 21,045 X-rays let eight hospitals upload once, as after nightly training. Once their uploads had expired, ten agents renewed every class that

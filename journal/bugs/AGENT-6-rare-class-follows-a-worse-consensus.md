@@ -1,6 +1,6 @@
 # AGENT-6. A rare class follows a consensus that is worse than the site's cases, and the site uploads the echo
 
-State: partly fixed.
+State: fixed where there is a contest, and otherwise a limit.
 
 **Found by** an independent check of the site agent.
 
@@ -24,3 +24,7 @@ SITE-45's test forbids the last column. In the two clinics that remain, the blin
 
 **Test.** `test_a_rare_class_is_never_echoed_nor_ruined_by_a_consensus_that_is_good_at_the_others` and `test_a_tested_class_loses_what_its_withdrawn_teacher_taught`.
 What remains with four cases is shown by `test_a_blind_teacher_harms_no_clinic_with_four_cases_of_a_class`, which is expected to fail.
+
+## In release 0.4
+
+In the [contest of heads](../contest-of-heads.md), a head from the site's cases alone competes with the one that the blind teacher taught. `test_a_blind_teacher_does_not_harm_a_clinic_with_two_cases_of_a_class` shows that, and `test_with_no_contest_a_blind_teacher_harms_some_clinics_with_four_cases_of_a_class` asserts the limit.

@@ -1,6 +1,6 @@
 # AGENT-64. A bad round stays held if its culprits joined with it
 
-State: open.
+State: fixed where there is a contest, and otherwise a limit.
 
 **Found by** an independent check of the agent's fixes.
 
@@ -24,3 +24,7 @@ A third let three clinics dispute one hospital. It was taken out again: on a rea
 Only true labels tell the two apart, such as a clinic's own cases or an audit. Otherwise withdraw the culprits, or use `rollback`.
 
 **Test.** `test_a_bad_round_goes_though_its_culprits_joined_with_it` is expected to fail. `test_what_further_hospitals_mended_stays_when_they_leave` is its mirror image, and passes.
+
+## In release 0.4
+
+The [contest of heads](../contest-of-heads.md) has the true labels that tell a round from its mirror image. `test_hospitals_that_outvote_the_others_for_one_round_leave_the_better_model` plays both with real agents. `test_with_no_contest_the_guard_cannot_tell_these_rounds_from_a_mended_fault` asserts the limit.

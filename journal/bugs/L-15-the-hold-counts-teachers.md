@@ -1,6 +1,6 @@
 # L-15. The hold only counts teachers
 
-State: open.
+State: fixed where there is a contest, and otherwise a limit.
 
 **Found by** a reading of the journal and the known issues.
 
@@ -24,3 +24,8 @@ The last part had a trap. A lying hospital that is made a clinic, uploads again 
 `test_two_poor_hospitals_do_not_replace_two_good_ones` and `test_a_hold_outlasts_a_later_hospital_that_never_taught_it` are expected to fail.
 
 **What stays open.** No hold begins, either, if the first poor round has a far lower mean, as it often has in a rare class. [AGENT-62](AGENT-62-a-hold-against-poor-teachers-leaks.md) has the rule that was tried. `test_a_hold_begins_though_the_poor_teachers_mean_is_low_at_once` is expected to fail.
+
+## In release 0.4
+
+The [contest of heads](../contest-of-heads.md) keeps the good model, whatever the number of teachers, their mean or the day. `test_two_poor_hospitals_do_not_replace_two_good_ones` and `test_poor_hospitals_do_not_undo_a_rise_of_the_day_before` show that with real agents.
+With no contest, a round of poor labels and a mended fault give the same labels and counts. `test_with_no_contest_poor_hospitals_replace_as_many_good_ones` asserts that limit, and `test_a_later_hospitals_withdrawal_ends_a_hold_with_a_warning` the one about withdrawals.

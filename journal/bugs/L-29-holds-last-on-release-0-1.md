@@ -1,6 +1,6 @@
 # L-29. The agent's holds do not end once the cluster has gone back to release 0.1
 
-State: partly fixed.
+State: closed.
 
 **Found by** a reading of the known issues.
 
@@ -25,3 +25,7 @@ Two stricter rules were tried on 100 simulated sets of 2,000 labels. A cell coun
 | are weak and overconfident | 100 | 100 | 0 |
 
 The first would pass the test and leave the bug. The second holds better labels back for a week. Weak labels that are made steeper look like better ones, and release 0.1 says nothing else of them.
+
+## In release 0.4
+
+A cluster of release 0.1 is no longer served, so this code and its tests are gone.

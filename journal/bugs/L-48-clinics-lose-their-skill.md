@@ -1,6 +1,6 @@
 # L-48. A class of clinics is not held when most of them lose their skill
 
-State: open.
+State: fixed where there is a contest.
 
 **Found by** a reading of the journal and the known issues.
 
@@ -15,3 +15,7 @@ A count of skilled clinics would show it, but `TestSupportIsTheSameWhateverAFurt
 
 **Test.** `test_a_class_is_held_while_its_teachers_have_lost_their_skill`. `test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill` is expected to fail, by 0.07.
 Its first form had four equal clinics. An independent reading showed that the labels then stay the same, so that it showed no harm and could never pass.
+
+## In release 0.4
+
+The [contest of heads](../contest-of-heads.md) needs no count of skilled clinics. `test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill` passes.

@@ -1,6 +1,6 @@
 # L-49. A clinic with 40 cases can get a worse model than one with none
 
-State: partly fixed.
+State: partly fixed. The rest is a limit.
 
 **Found by** a reading of the journal and the known issues.
 
@@ -47,3 +47,7 @@ A fourth rule moved a shifted consensus until it expected as many positive cases
 | the clinic's own uploads and noise | 0.769 | 0.747 | 0.747 |
 
 It helps with a good consensus. But with the last, 12 of the 40 clinics lost over 0.03, and up to 0.10, since their own cases seem to bear out their own uploads. It was left out, because it makes models worse that are sound today.
+
+## In release 0.4
+
+A fourth head in the [contest of heads](../contest-of-heads.md), from the consensus alone, would mend the ranking. But it keeps the shift, and costs clinics whose patients really differ 0.03 to 0.04 of AUROC. `test_forty_cases_do_not_bear_out_a_shifted_consensus` asserts the limit.

@@ -1,6 +1,6 @@
 # SITE-136. Cases under new names kept a worse triage model, and `status` called it better
 
-State: partly fixed.
+State: fixed. Easier cases are a limit.
 
 **Found by** an independent check of the site agent.
 
@@ -22,3 +22,8 @@ An independent check saw that in 6 draws of 6, where it had been 3 without the f
 **Test.** `test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names` and `test_a_kept_head_is_tested_again_on_other_patients`.
 
 **What stays open.** If only some cases are renamed, they still flatter the kept head. That case of the first test is expected to fail.
+
+## In release 0.4
+
+The names of cases [play no part](../contest-of-heads.md#without-the-names-of-cases) any more. `test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names` passes for a partial renaming too, and `test_a_model_that_has_seen_the_held_out_cases_does_not_keep_out_a_better_one` shows the gain.
+A worse head can still pass on easier cases. `test_simulated_sites_lose_no_more_than_the_known_limits` has the bound.

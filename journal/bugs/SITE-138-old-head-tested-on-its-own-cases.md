@@ -1,6 +1,6 @@
 # SITE-138. After a rollback, a head was tested on its own cases
 
-State: open.
+State: fixed.
 
 **Found by** an independent check of sites.
 
@@ -14,3 +14,7 @@ But one added case changes the loss. An independent check added easier cases aft
 The cure is to keep the names with each model. That changes the format of the agent's folder, which this release no longer does. They must not go into the exported file, since they are hashes of patients' paths.
 
 **Test.** `test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones` is expected to fail where the cases have been divided afresh.
+
+## In release 0.4
+
+The names of cases [play no part](../contest-of-heads.md#without-the-names-of-cases) any more, and the file itself notes all that is needed. `test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones` passes, and so does `test_a_model_that_has_seen_the_held_out_cases_does_not_keep_out_a_better_one`.

@@ -104,6 +104,7 @@ def scenes() -> list[Scene]:
         ),
         Scene("SITE-136: some cases renamed, teachers come", [Round(), Round(good, cases="rename")], **clinic),
         Scene("SITE-136: cases replaced by easier ones", [Round(), Round(cases="easier")], **clinic),
+        Scene("SITE-136: as many easier cases are added", [Round(), Round(cases="added")], **clinic),
         Scene("SITE-138: divided afresh, record lost", [Round(), Round(good, cases="afresh")], **clinic),
         Scene("wrong validation column, hospitals improve", [Round(poor), Round(good)], is_mislabelled=True),
         Scene("wrong validation column, clinic", [Round(), Round(good)], is_mislabelled=True, **clinic),

@@ -134,12 +134,15 @@ class World:
             self.draws[self.own[: int(0.3 * count)]] = self.rng.random(int(0.3 * count))
         elif change == "afresh":
             self.draws = self.rng.random(len(truth))
-        elif change == "easier":  # by a feature that misleads on other patients
+        elif change in ("easier", "added"):  # by a feature that misleads on other patients
             others = pool[count:]
             margin, has = ((self.sound[0] + self.common) * (2.0 * truth - 1))[others, C], truth[others, C] == 1
             self.own = others[margin > np.where(has, np.median(margin[has]), np.median(margin[~has]))][:count]
+            self.own = np.r_[pool[: count * (change == "added")], self.own]
         elif change:
             self.own = pool[: {"few": 24, "all": count, "cut": count // 4}[change]]
+        while count and (self.draws[self.own] < HELD_OUT_SHARE).sum() < learner.FEWEST_CASES:  # the agent refuses those
+            self.draws[self.own] = self.rng.random(len(self.own))
         return self.local[self.own], truth[self.own].astype(float), self.draws[self.own] < HELD_OUT_SHARE
 
     def consensus(self, now: Round, cases: tuple[Array, Array, Array]) -> Array:

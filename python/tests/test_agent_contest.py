@@ -133,7 +133,7 @@ def test_one_good_hospital_ends_the_hold_of_four_poor_ones(cluster: Cluster, tmp
     assert_the_operator_sees_the_file(network)
 
 
-def test_a_blind_teacher_does_not_harm_a_clinic_with_four_cases_of_a_class(cluster: Cluster, tmp_path: Path) -> None:
+def test_a_blind_teacher_does_not_harm_a_clinic_with_two_cases_of_a_class(cluster: Cluster, tmp_path: Path) -> None:
     """AGENT-6. The cases are few, and not of the clearest, so they cannot refute the teacher."""
     network = site_of(cluster, tmp_path, "clinic")
     own, truth = network.patients(400)

@@ -141,7 +141,8 @@ def _send_until_answered(context: Context, validation: Validation, codes: bytes,
 def _send(context: Context, validation: Validation, codes: bytes, values: Values) -> Any:
     frame = frames.frame(len(codes), 0, 1, context.generation, frames.with_checksum(codes, frames.pack(values, 1)))
     heads = len(codes) // len(context.exchange.classes)
-    params = {"set": validation.name} | ({"heads": str(heads)} if heads > 1 else {})
+    params = {"set": validation.name, "mark": str(context.described.get("validation_mark", 0))}
+    params |= {"heads": str(heads)} if heads > 1 else {}
     return context.client._link.put("/triage", frame, params, made_for={}).json()
 
 
