@@ -12,7 +12,7 @@ No rule on labels can mend those. A bad round and its mirror image give the same
 
 - **No replicated rule changes.** The heads travel as one frame of a triage score, so they have one digest and cost one of the three scores of a generation. The node records the winners' AUROCs, which are those of the model that the site then exports.
 - **Failovers.** The winners follow from the request alone. So nothing new is stored, and any node gives a retry the same answer. None is given until the ledger has counted the request.
-- **The guard stays** for sites that send nothing, training commands, and any class or round in which the node names no head. Without it, four poor hospitals in the place of four good ones cost such a site 0.12 to 0.23, and with it at most 0.02. That forgoes most of the code that the contest could have replaced.
+- **The guard stays** for sites that send nothing, training commands, and any class or round in which the node names no head. Without it, four poor hospitals in the place of four good ones cost such a site 0.12 to 0.23, and with it at most 0.04. That forgoes most of the code that the contest could have replaced.
 
 ## What was tried first
 
@@ -134,7 +134,7 @@ The first two columns are from the prototype's study, with 52 runs from seed 1,0
 | 8 validation cases; AGENT-64: 3 join 2, invert a round, leave | 965 / 427 | 0 / 44 | 0 / 30 | 0 / 15 | 0 / 8 | 966 / 464 |
 
 Of the 126 figures that the prototype has, 115 are within two standard errors of the difference, and the other 11 are lower. Seven of those are the lead's gain or luck with few validation cases.
-The guard alone is nowhere two standard errors worse than 0.3.
+The guard alone is nowhere two standard errors worse than 0.3. The contest is up to 0.004 behind the guard alone for an unlike clinic that gets its cases, and with a wrong column of validation labels.
 
 | harmed runs | 0.3 | prototype | **now** |
 | --- | --- | --- | --- |
