@@ -56,4 +56,4 @@ go test ./internal/exchange -run XXX -bench UnderTheLock -benchtime 1x -v
 ## What remains
 - A deletion must take every slot out of the state's hash and end the use of its payload, in one command. That still grows with the slots, and is shared among the processors.
 - So does a generation in which most uploads expire: see [state-at-national-size.md](state-at-national-size.md).
-- The table has no audit command. A report of the audit costs one `site mute` for each site that it mutes.
+- The table has no audit command. A report of the audit already limits its mutes to 32,768 visits of shards, which here is eight times `site mute`.
