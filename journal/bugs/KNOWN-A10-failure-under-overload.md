@@ -21,3 +21,5 @@ In the run with 4.2 s, receipts came in every second, and no site went over 2.3 
 | a Go site has half as many of its recent answers in flight | 3.3 | It is still over 3 s. By arithmetic it holds a busy site to 13 uploads a second where answers take 0.4 s. |
 
 **Test.** `TestOverloadAndAKillHoldUpNoSite` shows the first case every time, as an expected failure. `TestOpenStallOfAFailureUnderOverload` stages it on faster disks, where it has never been seen to fail. The second needs many machines, and has no test.
+
+**In [virtual time](../virtual-time.md).** The first test is now `TestVirtualOverloadAndAKillHoldUpNoSite`, and has a ceiling of 11.5 s.

@@ -25,3 +25,6 @@ That is before a busy node's first pulse is due. What it costs a crowd of such s
 
 **A further attempt** gave each Go site on a long path its standby connection a second after its stream began. In five runs of each build, side by side on five shared cores, the gaps were 2.7, 2.8, 2.7, 3.8 and 3.4 s with that, and 4.4, 2.7, 4.4, 2.6 and 2.7 s without.
 Each build broke the limit twice, and the change costs such a site a handshake for every visit. So it was left out.
+
+**In [virtual time](../virtual-time.md).** The workload is now played by `TestVirtualOpenStallOfASatelliteSiteThroughTwoFreezes`, which may still pass.
+A scene in which 300 satellite sites reach their next node just as it freezes gave 2.8 to 4.5 s. It kept the limit in 2 runs of 12, so it was left out.

@@ -20,3 +20,5 @@ All of it goes to every disk, so three nodes queue 12 to 24 MiB there. At 4 MB/s
 It helps light sites only on the slowest disks, and lengthens the others' waits there. So it was left out.
 
 **Test.** `TestOverloadHoldsUpNoLightSite`, an expected failure. A busy site that starts during a flood has no test, and was not run again.
+
+**In [virtual time](../virtual-time.md).** The test is now `TestVirtualOverloadHoldsUpNoLightSite`, and has a ceiling of 9 s.

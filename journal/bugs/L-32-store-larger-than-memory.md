@@ -13,3 +13,5 @@ In a run with a gap of 5.0 s, receipts came in every second, and no site went ov
 Neither reached 3 s or helped the readers, and both were left out. Only a second copy of the sums would help those, and it would halve the rate.
 
 **Test.** `TestOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader`, an expected failure.
+
+**In [virtual time](../virtual-time.md).** The test is now `TestVirtualOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader`. Its p99 is infinite, so it limits the rate of reads and the longest gap instead.

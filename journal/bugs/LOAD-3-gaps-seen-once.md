@@ -32,3 +32,6 @@ In the second, the upload had waited 0.8 s when the leader died, the election to
 
 The first would bring back the lost receipts of [L-1](L-1-the-end-of-a-log-vanishes.md), so this wait is a cost of that fix. The second keeps each record's order of syncs, and gains half a second.
 It still broke the limit in every run, and it changes how every write of the log is acknowledged. So neither was kept.
+
+**In [virtual time](../virtual-time.md).** `TestVirtualStallOfAnElectionOnSaturatedDisks` has syncs of 150 ms, and fails in every run, with about 4.5 s. The scene with 120 ms is now `TestVirtualOpenStallOfDisksThatAreAllSaturated`.
+The node whose link has healed must now be healthy within 3 s: `TestVirtualNodeCatchesUpInTimeOnceItsNarrowLinkHasHealed`.

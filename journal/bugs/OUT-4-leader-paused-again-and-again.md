@@ -32,3 +32,6 @@ In another run a site sent to the old leader again, and lost a second there. Fou
 
 **A further attempt** had a slow leader step down at its verdict, with no try at a handover. In five runs of each build, side by side on five shared cores, the stuttering leader's gaps were 1.4 to 1.5 s with that, and 1.1 to 2.1 s without.
 It was left out. No run broke the limit either way, and every leader that is slow for another reason would get an election in place of its handover.
+
+**In [virtual time](../virtual-time.md).** Both schedules gave at most 1.6 s, and must now keep the limit: `TestVirtualReceiptsGoOnWhileTheLeaderStutters` and `TestVirtualReceiptsGoOnWhileEachLeaderIsPausedAgainAndAgain`.
+With 100 ms between the nodes, a leader that stutters costs 2.0 to 3.5 s. No length of pause broke the limit every time, nor did 24 bouts in one run, so `TestVirtualOpenStallOfADistantLeaderThatStutters` may pass.

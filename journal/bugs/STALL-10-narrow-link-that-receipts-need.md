@@ -44,3 +44,6 @@ that seed also passed its ten runs before the fixes, and had 3.5 s once before t
 
 **An attempt at the fourth cause.** While a peer's pushes were over 0.3 s late, its link dropped the payloads that no receipt waited for, and left them to its repair. In five runs of each build, side by side on five shared cores, 6100170 had gaps of 1.6 to 1.9 s with that, and 1.7 to 2.4 s without.
 No run of either build showed the long wait, so they cannot show that it has gone. The change was left out, since it would also make every slow disk fetch its copies later, which was not measured.
+
+**In [virtual time](../virtual-time.md).** A long wait needs no starved node. With one node on 8 Mbit/s, which is less than the load, the death of another makes a site wait 4 to 5.4 s in every run: `TestVirtualStallBehindPayloadsThatWereQueuedForANarrowLink`.
+That fits the fourth cause, but was not traced. Seed 940041 is now played by `TestVirtualOpenStallOfANarrowLinkThatEveryReceiptNeeds`.

@@ -64,3 +64,6 @@ With three runs at once, seed 220106007 took 16.4 s, and **21.5 s** beside other
 We guessed that the limit takes the disk's part of a late receipt for the link's, and took three writes' time off it. Four runs then had 16.3 to 20.6 s, so that change was dropped.
 The trace of the limit shows two other losses. It stays under 500 kB/s for 4 s after the restart, while the leader sends two or three snapshots. And slower uploads lower its cap of twice the payloads' rate to about 1.3 MB/s.
 So on a disk that slow, `TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs` can fail. `make test` therefore [gives it a quiet disk](TEST-40-narrow-links-beside-a-busy-disk.md).
+
+**In [virtual time](../virtual-time.md).** The labels take 13 to 14 s at 20 Mbit/s, in `TestVirtualLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs`, which no longer needs a quiet disk.
+At 14 Mbit/s they take about 27 s, so `TestVirtualStallOfLabelsWhileEveryLinkIsNarrower` fails in every run.

@@ -29,3 +29,5 @@ A follower that does need a snapshot still keeps its requests for up to 3 s befo
 **After the fix of [STALL-32](STALL-32-log-sent-again-for-each-rejection.md).** With three clusters on six cores, two runs had gaps of 2.0 s. They were not traced.
 
 **A further attempt** had a follower that is behind refuse after 1 s in place of 3 s, so that its sites would leave sooner. In five runs of each build, side by side on five shared cores, the gaps were 1.9 to 2.3 s with that, and 1.3 to 2.5 s without. That is no gain, so it was left out.
+
+**In [virtual time](../virtual-time.md).** The seed is now played by `TestVirtualOpenStallOfAPowerCutBehindNarrowLinks`. Power cuts on links of 8 to 14 Mbit/s gave at most 2.3 s, so no scene is known that fails every time.
