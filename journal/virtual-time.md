@@ -31,7 +31,7 @@ Plain `synctest` falls short in three ways.
 | Each goroutine and timer inherit a process, and wait on waking while that is stopped | A pause is SIGSTOP, and a kill is a pause without an end. |
 | `os.Exit` end only the caller's process | A node stops itself as it really does. |
 | `net.Listen` and `net.Dial` reach a network in memory | Nodes, clients and links need no seam, and none can be forgotten. |
-| Syncs do nothing, and the clocks of processor time stand still | The host's disk and load cannot reach a node's decisions. |
+| Syncs do nothing, the clocks of processor time stand still, and every disk look half empty | The host's disk and load cannot reach a node's decisions. |
 
 The product changed in one place: it no longer assumes that a listener is the kernel's. The lab's models of links and disks were already written with `time.Sleep`, and are unchanged.
 So every scene, the load and the checker run on either kind of cluster.

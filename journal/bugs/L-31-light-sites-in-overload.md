@@ -21,4 +21,4 @@ It helps light sites only on the slowest disks, and lengthens the others' waits 
 
 **Test.** `TestOverloadHoldsUpNoLightSite`, an expected failure. A busy site that starts during a flood has no test, and was not run again.
 
-**In [virtual time](../virtual-time.md).** The test is now `TestVirtualOverloadHoldsUpNoLightSite`, and has a ceiling of 9 s.
+**In [virtual time](../virtual-time.md).** The test is now `TestVirtualOverloadHoldsUpNoLightSite`, and has a ceiling of 11 s.

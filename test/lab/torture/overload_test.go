@@ -57,7 +57,7 @@ func TestVirtualOverloadHoldsUpNoLightSite(t *testing.T) {
 	}
 	virtual.Test(t, func(t *testing.T) {
 		r := runOverloaded(t, "overload.toml", 0.05, floodSlowDisks)
-		judgeWait(t, "the p99 of light sites", r.Groups["light"].P99Ms/1000, load.Target, 9*time.Second)
+		judgeWait(t, "the p99 of light sites", r.Groups["light"].P99Ms/1000, load.Target, 11*time.Second)
 	})
 }
 

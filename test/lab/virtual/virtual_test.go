@@ -158,6 +158,16 @@ func TestClosingWithBytesUnreadResetsTheConnection(t *testing.T) {
 	})
 }
 
+func TestTheHostsFreeSpaceIsHidden(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		var stat syscall.Statfs_t
+		err := syscall.Statfs(t.TempDir(), &stat)
+		if free := stat.Bavail * uint64(stat.Frsize); err != nil || free != 100<<30 {
+			t.Errorf("%d bytes are free, with the error %v", free, err)
+		}
+	})
+}
+
 // knownbug.Expect passes only if the body fails, and if each failure has a symptom.
 func TestAFailureInVirtualTimeFailsTheTest(t *testing.T) {
 	if testing.Short() {
