@@ -64,8 +64,13 @@ func (t *tokenThief) begin(credentials wire.Credentials, move func(*client.Clien
 	t.credentials, t.move = credentials, move
 }
 
+// rotateOnce names no point, so nothing overtakes it. It does not wait for a reservation to end, since the operator's try is held meanwhile.
+func rotateOnce(c *client.Client, token string) error {
+	return c.CallAt(context.Background(), 0, http.MethodPut, "/v1/admin/token", map[string]wire.Digest{"token_hash": wire.HashToken(token)}, nil)
+}
+
 func (t *tokenThief) rotate(c *client.Client) {
-	if token := wire.NewToken(); c.RotateAdmin(context.Background(), wire.HashToken(token)) == nil {
+	if token := wire.NewToken(); rotateOnce(c, token) == nil {
 		t.credentials.Token = token
 	}
 }
@@ -108,7 +113,7 @@ func TestATokenEndsAlthoughItsHolderOvertakesEveryTry(t *testing.T) {
 
 	stolen := d.client("admin.json").Credentials()
 	stolen.Token = d.client("far/admin.json").Credentials().Token
-	thief.begin(stolen, func(c *client.Client) { _ = c.RotateAdmin(t.Context(), wire.HashToken(stolen.Token)) })
+	thief.begin(stolen, func(c *client.Client) { _ = rotateOnce(c, stolen.Token) })
 	d.run("admin rotate --credentials far/admin.json")
 	if !thief.isLockedOut() {
 		t.Error("the thief still has a token after admin rotate")

@@ -26,6 +26,8 @@ type AdminOp struct {
 	Request uint64 `json:",omitempty"`
 	// After, if set, is the point that the caller had seen.
 	After *wire.CommandPoint `json:",omitempty"`
+	// Insists, from level 3, lets an operation that is overtaken make a Reservation.
+	Insists bool `json:",omitempty"`
 	// Node names the node whose change the caller is about to make. Such an operation has a Note, or else no action.
 	Node string `json:",omitempty"`
 	// NodeChange is that change, in a form that only nodes read. It is empty in the operation which says that it was refused.
@@ -161,10 +163,11 @@ func (s *State) Administer(a *AdminOp) *wire.Refusal {
 			return refusal
 		}
 	}
-	if s.isOvertaken(a) {
-		return s.RefuseOvertaken()
+	if refusal := s.checkOrder(a); refusal != nil {
+		return refusal
 	}
 	what, refusal := s.carryOut(a)
+	s.endReservationOf(a)
 	s.rememberRequest(a, refusal)
 	if refusal != nil {
 		return refusal

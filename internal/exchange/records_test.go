@@ -24,7 +24,7 @@ var leftOut = map[string][]string{
 		"Progress.Unsettled", "Progress.LapsedBelow", "Profile.Heard",
 	},
 	"it only orders the commands that are under way": {
-		"Meta.RecentAdminOps", "Meta.Requests", "Meta.Decided", "Meta.Stagings", "Profile.Serial", "Profile.Declined", "Profile.Plans",
+		"Meta.RecentAdminOps", "Meta.Requests", "Meta.Decided", "Meta.Reservations", "Meta.Stagings", "Profile.Serial", "Profile.Declined", "Profile.Plans",
 	},
 	"a restore ends it": {"Meta.Admin", "Meta.LogBackup", "Profile.Invitation"},
 	"the sites bring it back": {

@@ -95,9 +95,12 @@ func (s *State) isOvertaken(a *AdminOp) bool {
 }
 
 // Insist keeps an operation that ends a token from being overtaken, if its sender was still waiting at sinceMs.
-// The operation is stamped with that time, so the rules refuse it once GraceMs have passed. A node calls this before it proposes.
+// A node calls this before it proposes. From level 3 the rules decide: see Reservation.
+// Below that, the operation is stamped with that time, so the rules refuse it once GraceMs have passed.
 func (s *State) Insist(a *AdminOp, sinceMs uint64) {
-	if a.After != nil && a.After.Incarnation == s.Incarnation && sinceMs >= s.CutoffMs() && s.wouldEndToken(a) {
+	if s.Level >= wire.Level3 {
+		a.Insists = sinceMs >= s.CutoffMs()
+	} else if a.After != nil && a.After.Incarnation == s.Incarnation && sinceMs >= s.CutoffMs() && s.wouldEndToken(a) {
 		a.After = nil
 		a.StampMs = min(a.StampMs, sinceMs)
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestOnlyARecentCommandThatEndsATokenMayInsist(t *testing.T) {
@@ -28,7 +27,14 @@ func TestOnlyARecentCommandThatEndsATokenMayInsist(t *testing.T) {
 	expectOvertaken("a revocation that insists too late", revoke)
 
 	late.InsistsSinceMs = new(n.Machine.Clock().Ms)
+	late.Request = 7
+	expectOvertaken("a revocation that has yet to reserve the account", revoke)
+	reserved, err := n.Point()
+	require(t, err)
+	late.After = &reserved
+	n.administer("", exchange.AdminOp{ChangeUser: &exchange.ChangeUser{Name: "deputy", UserChange: wire.UserChange{Revoke: true}}})
 	require(t, n.Administer(late, revoke))
+	late.Request, late.After = 0, &before
 	expectOvertaken("a new token for a user who has been revoked since", rotate)
 	expectOvertaken("a command that ends no token", add)
 }
@@ -46,9 +52,6 @@ func TestARotationDoesNotEndARecoveryThatIsUnderWay(t *testing.T) {
 }
 
 func TestALateRevocationThatInsistsEndsNoLaterToken(t *testing.T) {
-	if knownbug.Expect(t, "ADM-17", "the late copy has ended the later token") {
-		return
-	}
 	n := startCluster(t, 1)[0]
 	n.administer("", exchange.AdminOp{AddUser: &wire.NewUser{Name: "deputy", Role: wire.RoleAdmin, TokenHash: wire.Digest{1}}})
 	before, err := n.Point()

@@ -8,8 +8,8 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// insistAfter is how many tries of a command are overtaken before it sends wire.InsistHeader. A copy with that header can
-// undo a later command for some seconds, so it is kept for a command that is being starved.
+// insistAfter is how many tries of a command are overtaken before it sends wire.InsistHeader. That can hold up
+// other commands for some seconds, so it is kept for a command that is being starved.
 const insistAfter = 3
 
 // orderKey is where a try's context has its wire.AfterHeader and wire.InsistHeader.
