@@ -2,6 +2,8 @@ package payload
 
 import (
 	"time"
+
+	"github.com/lanternway/logitx/internal/disk/integrity"
 )
 
 // An erasure must take the bytes off the disk, however few they are of a file. The store cannot tell which dead payloads
@@ -13,6 +15,8 @@ const (
 	erasePauseFactor = 4
 	// reuseMs is far longer than a node takes to apply an erasure, and so to stop reusing files with payloads from before it.
 	reuseMs = 60 * 60_000
+	// onItsWay is longer than a payload is missing merely because its record has come first.
+	onItsWay = 3 * time.Second
 )
 
 // Erase has the files cleared of every payload with a stamp below before that has no reference now, once a cutoff
@@ -26,6 +30,7 @@ func (s *Store) Erase(before uint64) {
 	for _, g := range s.segments.all() {
 		g.suspicions.Add(1)
 	}
+	s.erasedAside.Store(true)
 	s.segments.retireSpares()
 }
 
@@ -78,4 +83,27 @@ func (s *Store) eraseSome(cutoff uint64) {
 		s.drop(next, false)
 	}
 	s.nextEraseAt = time.Now().Add(erasePauseFactor * time.Since(began))
+}
+
+// noteSetAside is for a damaged file, of which the store cannot know all that it holds.
+func (s *Store) noteSetAside() {
+	if s.erasedBefore.Load() != 0 {
+		s.erasedAside.Store(true)
+	}
+}
+
+// eraseSetAside deletes the damaged files once their repair has ended. Until then one may have a payload's last bytes.
+// It is a part of reclaim.
+func (s *Store) eraseSetAside(cutoff uint64) {
+	if !s.erasedAside.Load() || !s.erasureIsDue(cutoff) || s.HasUnscanned() || s.CountOverdue(onItsWay) > 0 {
+		return
+	}
+	s.erasedAside.Store(false)
+	deleted, err := integrity.DeleteSetAside(s.fs, s.dir)
+	if len(deleted) > 0 {
+		s.options.Log.Warn("deleted damaged files of payloads, which have been repaired and may have held erased uploads", "paths", deleted)
+	}
+	if err != nil {
+		s.erasedAside.Store(true)
+	}
 }

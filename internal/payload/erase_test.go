@@ -169,3 +169,38 @@ func eraseAllBut(s *Store, kept []Item) {
 	s.Collect(200)
 	s.finishErasure()
 }
+
+func TestAnErasureDeletesTheDamagedFilesOnceTheirRepairHasEnded(t *testing.T) {
+	for _, erasesFirst := range []bool{false, true} {
+		items := newItems(3, 100)
+		disk, segment, _ := sealedDisk(t, items)
+		contents(t, disk, segment)[headerBytes] ^= 1
+		const ofTheLog = "20270101T000000.000000Z-ledger-0.log"
+		must(t, disk.MkdirAll(disk.PathJoin(damagedDir, ofTheLog), 0o700))
+		s := openStill(t, disk)
+		recount(s, 0, items[:2]...)
+		wantAside := func(when string, want int) {
+			t.Helper()
+			s.finishErasure()
+			if names, _ := disk.List(damagedDir); len(names) != want || !slices.Contains(names, ofTheLog) {
+				t.Errorf("%s, these are set aside: %v", when, names)
+			}
+		}
+		erase := func() {
+			s.Erase(5)
+			s.Collect(6)
+		}
+		requireHas(t, s, false, items[0])
+		if erasesFirst {
+			erase()
+		}
+		wantAside("while the damaged payload is missing", 2)
+		must(t, s.Put(items[:1], 7))
+		if !erasesFirst {
+			wantAside("with no erasure", 2)
+			erase()
+		}
+		wantAside("after the erasure and the repair", 1)
+		requireHas(t, s, true, items[:2]...)
+	}
+}

@@ -60,6 +60,7 @@ func (s *Store) rescan() { s.settleUnscanned(s.loadSegment) }
 func (s *Store) SetAsideUnscanned() {
 	s.settleUnscanned(func(mark uint64) error {
 		path, err := integrity.SetAside(s.fs, s.dir, nameOf(mark, segmentKind))
+		s.noteSetAside()
 		if err == nil {
 			s.options.Log.Warn("a file of payloads that cannot be read is no longer needed, and has been set aside", "path", path)
 		} else if errors.Is(err, fs.ErrNotExist) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	iofs "io/fs"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,8 +12,8 @@ import (
 	"github.com/lanternway/logitx/internal/disk/dirs"
 )
 
-// DamagedDir is the directory, beside those of the stores, that holds what they have set aside. A node never
-// deletes that, and reads it only to salvage an archive.
+// DamagedDir is the directory, beside those of the stores, that holds what they have set aside. A node reads that
+// only to salvage an archive, and deletes from it only the payloads, after an erasure.
 const DamagedDir = "damaged"
 
 // SetAside moves the file or directory called name out of a store's directory and into DamagedDir, durably, and
@@ -37,6 +38,30 @@ func SetAside(fs vfs.FS, storeDir, name string) (string, error) {
 		return "", fmt.Errorf("setting %s aside: %w", fs.PathJoin(storeDir, name), err)
 	}
 	return path, nil
+}
+
+// DeleteSetAside deletes all that one store has set aside, durably, and returns the paths.
+func DeleteSetAside(fs vfs.FS, storeDir string) (deleted []string, _ error) {
+	aside := fs.PathJoin(fs.PathDir(storeDir), DamagedDir)
+	names, err := fs.List(aside)
+	if errors.Is(err, iofs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if _, rest, _ := strings.Cut(name, "-"); !strings.HasPrefix(rest, fs.PathBase(storeDir)+"-") {
+			continue
+		}
+		path := fs.PathJoin(aside, name)
+		if failure := fs.RemoveAll(path); failure != nil {
+			err = errors.Join(err, failure)
+		} else {
+			deleted = append(deleted, path)
+		}
+	}
+	if len(deleted) > 0 {
+		err = errors.Join(err, dirs.Sync(fs, aside))
+	}
+	return deleted, err
 }
 
 // SetAsideBytes returns the size of all that has been set aside in a data directory.
