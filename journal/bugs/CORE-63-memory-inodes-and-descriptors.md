@@ -28,3 +28,9 @@ A running node already tells `status`. Such a disk has no room, so its node coun
 `status` was unhealthy at every look, and called the node unreachable, or not to be relied on. With a limit of 256 the port kept six descriptors free, the node gave receipts, and `status` was rightly healthy.
 
 **Test.** None is new.
+
+## Closing
+
+A leader whose log is refused for lack of room now hands the lead to any voter that can write, so it no longer grows while it leads.
+A node with no room for its log, and no majority that has, refuses as `disk_full`. A disk with no free inodes is a failed disk, and stays a limit.
+The tests are `TestALeaderWhoseDiskIsFullHandsOverTheLead` and `TestNodesWithNoRoomForTheirLogsSaySo`.

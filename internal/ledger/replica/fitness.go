@@ -27,7 +27,7 @@ type fitness struct {
 	stays bool
 	// whole says that it has caught up, and can give a snapshot.
 	whole bool
-	// willing says that it is not slow, and has not just given up the lead.
+	// willing says that it is not slow, can write its log, and has not just given up the lead.
 	willing bool
 	// readmits counts the fenced members that it reaches.
 	readmits int
@@ -99,7 +99,7 @@ func (r *Replica) fitness(term uint64) fitness {
 		stays: !r.stopping && r.now >= r.leading.leavingUntil,
 		// No leader can catch up before its first commit.
 		whole:   !r.established() || caughtUp && !r.machine.damaged,
-		willing: !r.slow,
+		willing: !r.slow && !r.unwritable,
 	}
 	f.commits = r.membership.IsQuorum(func(member *roster.Member) bool {
 		if member.Name == r.Self.Name {
@@ -181,6 +181,13 @@ func (r *Replica) SetSlow(slow bool) {
 	r.yieldAtOnce()
 }
 
+// SetUnwritable says whether the system refuses to write the log, as on a full disk. Such a leader could commit through
+// the others, but all that it cannot save would pile up in its memory.
+func (r *Replica) SetUnwritable(unwritable bool) {
+	r.unwritable = unwritable
+	r.yieldAtOnce()
+}
+
 // Stop says that the process is about to end. The node hands over the lead, and stands for election only if no other can.
 // It also saves its machine, so that the next process has little of the log to apply again.
 func (r *Replica) Stop() {
@@ -256,7 +263,7 @@ func (f fitness) shortfall(fitter fitness) string {
 	case f.whole != fitter.whole:
 		return "this node has not caught up, or its state is damaged"
 	case f.willing != fitter.willing:
-		return "this node is slow"
+		return "this node is slow, or cannot write its log"
 	}
 	return "this node's messages or snapshots do not reach a node that has to catch up"
 }
@@ -284,7 +291,9 @@ func (r *Replica) fittestVoter(own fitness) (fittest uint64) {
 }
 
 // reluctant is true of a node that would rather not lead. It still does if no other can.
-func (r *Replica) reluctant() bool { return r.slow || r.stopping || r.now < r.reluctantUntil }
+func (r *Replica) reluctant() bool {
+	return r.slow || r.unwritable || r.stopping || r.now < r.reluctantUntil
+}
 
 // othersCanLead says whether the other voters could elect one of themselves. They cannot count on this node's vote, since
 // its log may be the longest. A leader on a bad link does not hear them all, so it takes a follower's word too.
