@@ -64,6 +64,9 @@ func siteListCommand() *cobra.Command {
 			} else if len(s.Mutes) > 1 {
 				state += fmt.Sprintf(", muted in %d classes", len(s.Mutes))
 			}
+			if s.KnowsAddresses != nil && !*s.KnowsAddresses {
+				state += ", old addresses"
+			}
 			if s.FixedModel {
 				state += ", fixed model"
 			}

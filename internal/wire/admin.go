@@ -247,6 +247,8 @@ type Site struct {
 	IdleS *float64 `json:"idle_s,omitempty"`
 	// Mutes are those in force, in the order of the classes.
 	Mutes []Mute `json:"mutes,omitempty"`
+	// KnowsAddresses says whether the addresses that it was last given are the present nodes'. It is nil if no node remembers giving it any.
+	KnowsAddresses *bool `json:"knows_addresses,omitempty"`
 	// NotJoined says that it was enrolled by invitation, and has never had a token.
 	NotJoined bool `json:"not_joined,omitempty"`
 	// InvitedUntil is when its unused invitation expires, or has expired.

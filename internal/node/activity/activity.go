@@ -81,6 +81,8 @@ type siteKey struct{ Exchange, Name string }
 type contact struct {
 	Site      siteKey
 	HeardAt   moment
+	Told      uint32                 `json:",omitempty"` // a checksum of the addresses that it was last given
+	ToldAt    moment                 `json:",omitempty"`
 	Refusals  map[wire.Reason]uint64 `json:",omitempty"`
 	Refusal   wire.Reason            `json:",omitempty"` // the latest
 	RefusedAt moment                 `json:",omitempty"`

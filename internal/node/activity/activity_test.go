@@ -173,3 +173,19 @@ func TestCopiesAreBounded(t *testing.T) {
 		expect(t, "the runs a day later", len(a.copies), 0)
 	})
 }
+
+func TestTheAddressesThatASiteWasGivenLastCountWhicheverNodeGaveThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, old, present := NewLog("a"), NewLog("b"), []string{"a"}, []string{"a", "b"}
+		a.ToldAddresses("x", "ann", old)
+		b.ToldAddresses("x", "bob", old)
+		b.Contact("x", "cy", nil)
+		time.Sleep(time.Second)
+		b.ToldAddresses("x", "ann", present)
+		time.Sleep(time.Second)
+		hear(t, a, b)
+		if diff := cmp.Diff(map[string]bool{"ann": true, "bob": false}, a.KnowAddresses("x", present)); diff != "" {
+			t.Error(diff)
+		}
+	})
+}

@@ -12,6 +12,10 @@ import (
 // Sum adds up every run that this log knows of, at the resolution Steps[resolution], with the sites of one exchange.
 // It is as of a moment ago, when the caller had every node asked: a step that ended since then may lack some nodes' share.
 func (l *Log) Sum(resolution int, exchange string, ago time.Duration) wire.Activity {
+	return l.sum(resolution, exchange, ago).result()
+}
+
+func (l *Log) sum(resolution int, exchange string, ago time.Duration) *sum {
 	now := l.now()
 	own := newRunCopy(l.node)
 	own.learn(l.ownNews(0), now)
@@ -24,7 +28,7 @@ func (l *Log) Sum(resolution int, exchange string, ago time.Duration) wire.Activ
 	for _, c := range l.copies {
 		s.add(c, resolution, exchange)
 	}
-	return s.result()
+	return &s
 }
 
 // sum is an activity in the making. Its moments are on our clock.
@@ -70,6 +74,9 @@ func (s *sum) addContact(c contact, behind time.Duration) {
 	}
 	if c.Refusal != "" && c.RefusedAt+behind > total.RefusedAt {
 		total.Refusal, total.RefusedAt = c.Refusal, c.RefusedAt+behind
+	}
+	if c.ToldAt != 0 && c.ToldAt+behind > total.ToldAt {
+		total.Told, total.ToldAt = c.Told, c.ToldAt+behind
 	}
 	if c.ReceiptAt != 0 {
 		total.ReceiptAt = max(total.ReceiptAt, c.ReceiptAt+behind)

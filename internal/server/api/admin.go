@@ -164,6 +164,7 @@ func (a *API) deleteExchange(w http.ResponseWriter, _ *http.Request, c node.Call
 func (a *API) sites(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
 	sites := []wire.Site{}
 	err := a.node.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) { sites = appendSites(sites, e, s) })
+	a.node.AddKnowledgeOfAddresses(c.Of, sites)
 	return reply(w, wire.Sites{Sites: sites}, err)
 }
 
