@@ -10,8 +10,8 @@ func TestTheSiteListSaysWhoHasYetToLearnANewNodesAddress(t *testing.T) {
 	d := newDesk(t)
 	d.dev("--nodes 1")
 	d.run(smallExchange)
-	call := func(name string) {
-		ensure(d.client(name+".json").Call(t.Context(), http.MethodGet, "/v1/exchanges/x/site", nil, nil))
+	call := func(name, route string) {
+		ensure(d.client(name+".json").Call(t.Context(), http.MethodGet, "/v1/exchanges/x/"+route, nil, nil))
 	}
 	for _, name := range []string{"back", "away", "never"} {
 		d.run(fmt.Sprintf("site add %s --exchange x --out %[1]s.json", name))
@@ -28,12 +28,12 @@ func TestTheSiteListSaysWhoHasYetToLearnANewNodesAddress(t *testing.T) {
 			t.Errorf("the list says %q, and not %q", got, knowledge)
 		}
 	}
-	call("back")
-	call("away")
+	call("back", "site")
+	call("away", "site")
 	want("back true; away true; ")
 	d.run("node add node2 --dir . --timeout 2m " + unusedHost())
 	want("back false; away false; ")
-	call("back")
+	call("back", "shards")
 	want("back true; away false; ")
 	d.run("site list --exchange x", "enrolled, old addresses")
 }

@@ -14,3 +14,10 @@ func (n *Node) AddKnowledgeOfAddresses(exchangeName string, sites []wire.Site) {
 		}
 	}
 }
+
+// noteAddressesTold is for each answer from which a site's client learns them. err is that of the request.
+func (n *Node) noteAddressesTold(c Caller, addresses []string, err error) {
+	if err == nil && c.Role == wire.RoleSite {
+		n.Recent.ToldAddresses(n.ActivityKey(c.Of), c.Name, addresses)
+	}
+}

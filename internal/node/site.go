@@ -11,9 +11,7 @@ import (
 func (n *Node) SiteStatus(c Caller) (siteStatus wire.SiteStatus, err error) {
 	err = n.Read(c, func(e *exchange.Exchange) error { siteStatus = e.SiteStatus(c.ID); return nil })
 	siteStatus.Addresses, siteStatus.Revoked = n.addresses(), n.revoked()
-	if err == nil {
-		n.Recent.ToldAddresses(n.ActivityKey(c.Of), c.Name, siteStatus.Addresses)
-	}
+	n.noteAddressesTold(c, siteStatus.Addresses, err)
 	siteStatus.DiskFull = n.Payloads.IsLatelyFull()
 	return siteStatus, err
 }
