@@ -26,3 +26,9 @@ The count is measured in generations, so it stands still exactly when they do. A
 
 ## What remains
 If over 95% of the sites leave within one bound, that is an outage as far as the cluster can tell. The generation waits, says so, and names the participation that would end it.
+
+## After a restore
+
+An independent check replayed a log backup, and let one hospital of eight return first. It ended 26 generations alone, and all 14 uploads of the others were then refused as stale.
+The guard against a lone site counted only sites with live uploads, and a replay declares every upload since the full backup lost. A restore that skips generations has the same effect.
+So a site that has lost receipts, or has had none since the skip, now counts as being in the consensus for as long as the generation waits for it at all.

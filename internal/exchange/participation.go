@@ -26,7 +26,7 @@ type turnout struct {
 	// expected counts those that the generation waits for. They include all that have uploaded.
 	expected, expectedHospitals uint32
 	uploaded, hospitalsUploaded uint32
-	// started counts those that have ever had a receipt, and contributing the expected ones that have live uploads.
+	// started counts those that have ever had a receipt, and contributing the expected ones that have live uploads or may send some again.
 	started, contributing uint32
 	// The pools have a bit for that of each clinic that has uploaded, or is contributing.
 	hospitalsContributing, poolsUploaded, poolsContributing uint32
@@ -59,7 +59,7 @@ func (e *Exchange) turnoutOf(tookPart func(*Site) bool) (t turnout) {
 		did := tookPart(s)
 		expected := did || s.UploadedIn >= since
 		enrolled := expected || !s.TokenHash.IsNoToken()
-		contributes := expected && s.Live > 0
+		contributes := expected && (s.Live > 0 || e.maySendAgain(s))
 		t.enrolled += oneIf(enrolled)
 		t.expected += oneIf(expected)
 		t.uploaded += oneIf(did)
@@ -76,6 +76,12 @@ func (e *Exchange) turnoutOf(tookPart func(*Site) bool) (t turnout) {
 		}
 	}
 	return t
+}
+
+// maySendAgain is true, from level 3, of a site whose uploads may be missing only because of a loss or a restore.
+// It has as much to lose by a generation's end as one whose uploads are live.
+func (e *Exchange) maySendAgain(s *Site) bool {
+	return e.state.Level >= wire.Level3 && (s.LostReceipts > 0 || s.UploadedIn < e.GivenBack.Below)
 }
 
 func oneIf(is bool) uint32 {

@@ -168,3 +168,31 @@ func TestOneSiteCannotBackItsOwnClaimWhereNobodyHasUploaded(t *testing.T) {
 		}
 	}
 }
+
+// After a restore the others have no live upload, but each has work that it will send again.
+func TestTheFirstSiteThatIsBackAfterARestoreAgesNobodyOut(t *testing.T) {
+	for name, restore := range map[string]func(*rollOut){
+		"their uploads are lost": func(r *rollOut) {
+			gone := map[wire.Digest]bool{}
+			r.EachLive(func(row Row) { gone[row.Digest] = true })
+			r.lose(gone, time.Time{})
+			r.updateMetaChecksum()
+		},
+		"their uploads are undone": func(r *rollOut) {
+			r.x().returnTo(50)
+			r.x().saveProgress()
+			r.revision++
+			for shard := range uint32(8) { // which ends the backup's stale uploads there
+				r.upload(0, shard, r.revision, 50)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRollOut(t, wire.Level3)
+			r.run(0, 8, 2, 2)
+			restore(r)
+			r.run(0, 1, 10, 0)
+			r.run(0, 8, 2, 2)
+		})
+	}
+}
