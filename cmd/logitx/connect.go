@@ -72,7 +72,7 @@ func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *clie
 			return err
 		}
 		defer c.Close()
-		err = explainOldNode(cmd.Context(), c, run(cmd.Context(), c, *timeout, args))
+		err = run(cmd.Context(), c, *timeout, args)
 		return errors.Join(err, unsaved.Await(cmd.Context(), *timeout))
 	}
 	return cmd

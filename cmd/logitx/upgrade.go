@@ -13,7 +13,6 @@ import (
 	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
-	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -30,7 +29,7 @@ func upgradeStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show each node's release, and whether a node can still go back", Args: console.Arguments(0)}
 	asJSON := jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		u, err := lookAtUpgrade(ctx, c)
+		u, err := c.Upgrade(ctx)
 		if err != nil {
 			return err
 		}
@@ -44,17 +43,24 @@ func finalizeCommand() *cobra.Command {
 		Long: `Switch the cluster to the newest level of the rules, for good. Every node must be running a release that knows that level,
 whether it votes or not. Sites go on uploading, and published versions keep their labels. Repeating the command is harmless.
 
+From level 3, sites and readers that run logitx 0.1 or 0.2 are refused until they are updated. If the nodes have heard any,
+the command names them and does nothing, unless you pass --refuse-old-clients.
+
 Afterwards no node can go back to an earlier level, so take a backup first.
 If the command gets no answer it may still take effect: repeat it, or ask "logitx upgrade status", before you take a node back.`,
 	}
 	asJSON := jsonFlag(cmd)
+	refuseOld := cmd.Flags().Bool("refuse-old-clients", false, "go on although some sites or readers still run logitx 0.1 or 0.2")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		u, err := lookAtUpgrade(ctx, c)
+		u, err := c.Upgrade(ctx)
 		if err != nil {
 			return err
 		}
 		if u.Level < u.NewestLevel && !u.CanFinalize {
 			return errors.New(strings.Join(u.Summary, "\n"))
+		}
+		if len(u.OutdatedClients) > 0 && !*refuseOld {
+			return fmt.Errorf("%s\nNothing has been done.\nNext: update those, or repeat this with --refuse-old-clients", strings.Join(u.Summary, "\n"))
 		}
 		if err := c.Finalize(ctx, u.NewestLevel); err != nil {
 			return err
@@ -65,15 +71,6 @@ If the command gets no answer it may still take effect: repeat it, or ask "logit
 		}
 		return printUpgrade(cmd, u, *asJSON)
 	})
-}
-
-// lookAtUpgrade also answers for a cluster in which no node has been upgraded, so that none has the route.
-func lookAtUpgrade(ctx context.Context, c *client.Client) (wire.Upgrade, error) {
-	s, err := look(ctx, c)
-	if err == nil && s.Readable && !s.NamesReleases() {
-		return node.DescribeUpgrade(wire.Level0, wire.Level0, s.Nodes), nil
-	}
-	return c.Upgrade(ctx)
 }
 
 // awaitLevel finds any node that was taken back just after it had said that it knew the level. Such a node has stopped.
@@ -109,21 +106,6 @@ func printUpgrade(cmd *cobra.Command, u wire.Upgrade, asJSON bool) error {
 		}
 		return []any{n.Name, n.State, releaseOf(n.Build), n.Level, n.NewestLevel}
 	})
-}
-
-// explainOldNode says what a node from before levels means when it does not know a route or a field. A later one says so itself.
-func explainOldNode(ctx context.Context, c *client.Client, err error) error {
-	refusal := wire.AsRefusal(err)
-	if refusal == nil || !strings.Contains(refusal.Detail, "there is no route") && !strings.Contains(refusal.Detail, "unknown field") {
-		return err
-	}
-	s, _ := look(ctx, c) // without a status the refusal stands as it is
-	for _, n := range s.Nodes {
-		if n.State != wire.NodeUnreachable && n.Release == "" {
-			return wire.Refuse(wire.NeedsUpgrade, "%s runs an earlier release, which does not know this request (%s)", n.Name, refusal.Detail)
-		}
-	}
-	return err
 }
 
 // releaseOf also names the releases from before levels, which do not name themselves.

@@ -82,7 +82,12 @@ func TestTheAuthorityRecoversALostAdministrator(t *testing.T) {
 
 	var point wire.CommandPoint
 	ensure(admin.Call(t.Context(), http.MethodGet, "/v1/admin/point", nil, &point))
-	signed := wire.SignedRecovery(wire.Digest{1}, point.String())
+	recovery := func(hash wire.Digest, after wire.CommandPoint) *http.Request {
+		r := must(admin.NewRequest(t.Context(), 1, http.MethodPut, wire.RecoveryPath+hash.String(), nil))
+		r.Header.Set(wire.AfterHeader, after.String())
+		return r
+	}
+	signed := wire.WholeRequest(recovery(wire.Digest{1}, point), admin.Credentials().Token, nil)
 	d.run("admin rotate --timeout 2m")
 	d.run("init --dir other https://127.0.0.1:9443,127.0.0.1:9444")
 	later := wire.CommandPoint{Incarnation: point.Incarnation, Commands: point.Commands + 1}
@@ -99,9 +104,8 @@ func TestTheAuthorityRecoversALostAdministrator(t *testing.T) {
 	} {
 		var err error
 		await(t, "an answer", func() bool {
-			r := must(admin.NewRequest(t.Context(), 1, http.MethodPut, wire.RecoveryPath+c.hash.String(), nil))
-			r.Header.Set(wire.AfterHeader, c.after.String())
-			r.Header.Set(wire.AuthorityHeader, must(must(config.LoadSigner(c.authority)).Sign(signed)))
+			r := recovery(c.hash, c.after)
+			r.Header.Set(wire.SignatureHeader, must(must(config.LoadSigner(c.authority)).Sign(signed)))
 			_, err = admin.Send(r)
 			return err == nil || wire.IsFinal(err) || wire.IsRefusal(err, wire.Overtaken)
 		})

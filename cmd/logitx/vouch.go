@@ -59,9 +59,6 @@ It is looked for beside your credentials, where "logitx init" wrote it. The file
 			return fmt.Errorf("--confirm needs the file of %s: %w\nNext: name it with --config. Its host has it as /etc/logitx/node.json", name, noFile)
 		}
 		plan, err := vouchAt(ctx, c, node, request)
-		if wire.IsRefusal(err, wire.NotFound) {
-			return fmt.Errorf("%s runs an earlier release, which takes no vouch\nNext: start it with this release, and repeat the command", name)
-		}
 		if err != nil {
 			return err
 		}

@@ -63,7 +63,7 @@ func (a authority) serial(dir string) uint64 {
 	return serial
 }
 
-// Sign gives the wire.SignatureHeader or wire.AuthorityHeader of a request.
+// Sign gives the wire.SignatureHeader of a request.
 func (s *Signer) Sign(r wire.SignedRequest) (string, error) {
 	digest := sha256.Sum256(signedText(s.Cluster, r, s.serial))
 	signature, err := s.key.Sign(rand.Reader, digest[:], crypto.SHA256)

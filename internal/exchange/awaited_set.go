@@ -76,10 +76,3 @@ func (e *Exchange) MayHaveLostSet(name string) bool {
 		!e.Resumed.LostNoSet && !slices.Contains(e.replacedSets(), name) &&
 		!slices.ContainsFunc(e.TestedValidation().Earlier, func(set NamedLabels) bool { return set.Name == name })
 }
-
-// AwaitUnknownSet is the refusal of such a set, for a client that cannot tell.
-func (e *Exchange) AwaitUnknownSet(name string) *wire.Refusal {
-	refusal := wire.Refuse(wire.Unavailable, "exchange %s has no validation set %.80q, but a restore may have undone it", e.Name, name)
-	refusal.Next = `wait until the operator has repeated "logitx exchange replace-validation", or run "logitx exchange set --confirm-repeated"`
-	return refusal
-}

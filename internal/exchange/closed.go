@@ -10,8 +10,8 @@ import (
 // and override closes the cluster to sites and readers, until the operator has repeated what was undone and opens it.
 // See journal/closed-after-a-restore.md.
 
-// closedWait keeps thousands of waiting sites from asking five times a second, for as long as a person takes.
-const closedWait = 2 * time.Second
+// OperatorWait keeps thousands of waiting sites from asking five times a second, for as long as a person takes.
+const OperatorWait = 2 * time.Second
 
 // Closure is the last point up to which a closed cluster is known to have every act. It is empty while the cluster is open.
 type Closure struct {
@@ -43,7 +43,7 @@ func (s *State) CheckOpen() *wire.Refusal {
 	}
 	refusal := wire.Refuse(wire.Unavailable, "the cluster is closed after a restore or an override")
 	refusal.Next = `keep your work, and wait until the operator has run "logitx open"`
-	refusal.RetryAfterMs = closedWait.Milliseconds()
+	refusal.RetryAfterMs = OperatorWait.Milliseconds()
 	return refusal
 }
 

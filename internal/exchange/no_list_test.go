@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // call is a site's request with a proof.
@@ -159,19 +158,6 @@ func TestAMuteAfterARestoreReachesTheUploadsThatWereUndone(t *testing.T) {
 	}
 	if c.countsInB(exchange.Upload{Shard: 1, Revision: 1, HidesReceipt: true}) {
 		t.Error("an earlier client's upload from before the mute counts")
-	}
-}
-
-func TestAMuteReachesAnEarlierClientThatStaysAwayThroughTwoRestores(t *testing.T) {
-	if knownbug.Expect(t, "REST-36", "its upload from before the mute counts") {
-		return
-	}
-	lost := newCluster(t, wire.Level2)
-	backup := lost.backup()
-	c := lost.restore(backup, lost.list())
-	c.amend("site-0", mutingB(false), mutingB(true))
-	if c.restore(backup, c.list()).countsInB(exchange.Upload{Revision: 1, HidesReceipt: true}) {
-		t.Error("its upload from before the mute counts")
 	}
 }
 

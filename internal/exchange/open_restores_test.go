@@ -5,23 +5,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
-
-func TestAWithdrawalAfterARestoreSparesTheUnsentShardsOfAnEarlierClient(t *testing.T) {
-	if knownbug.Expect(t, "REST-14", "the unsent shard gets superseded") {
-		return
-	}
-	lost := newCluster(t, wire.Level2)
-	backup := lost.backup()
-	lost.send("site-0", 0, 1, 1, "")
-	c := lost.restore(backup, lost.list())
-	c.amend("site-0", withdrawal, admission)
-	unsent := exchange.Upload{Shard: 1, Revision: 1, Generation: 1, Positives: []byte{1, 1}, HidesReceipt: true}
-	if reason := c.sendAs(wire.HashToken("site-0"), unsent); reason != "" {
-		t.Errorf("the unsent shard gets %s", reason)
-	}
-}
 
 // newScoredCluster has a score of site-0's revision 1.
 func newScoredCluster(t *testing.T) *cluster { return newScoredClusterAt(t, wire.Level2) }

@@ -21,14 +21,6 @@ func (e *Exchange) giveIdentity(nonce uint64) {
 	e.saveProgress()
 }
 
-// Heeds gives as much of what a site has said as a command may carry at this level.
-func (s *State) Heeds(f wire.MadeFor) wire.MadeFor {
-	if s.Level < wire.Level1 {
-		return wire.MadeFor{}
-	}
-	return f
-}
-
 // checkOrigin refuses predictions that were made for another exchange of this name, or for other items.
 // Even for the same items, another exchange's generation says nothing of a model's age in this one.
 func (e *Exchange) checkOrigin(f wire.MadeFor) *wire.Refusal {

@@ -31,7 +31,7 @@ func TestAnExchangeFromLevel0RefusesWhatWasMadeForSomethingElse(t *testing.T) {
 		n.apply(n.adminOp("x", exchange.AdminOp{Manifest: &manifest}))
 		n.apply(n.adminOp("x", exchange.AdminOp{Change: &wire.ExchangeChange{ForbidFixedModels: new(true)}}))
 		expect := func(shard uint32, what string, madeFor wire.MadeFor, want wire.Reason) {
-			if got := n.send(0, exchange.Upload{Shard: shard, Revision: 1, Generation: 1, For: n.state.Heeds(madeFor)}); got != want {
+			if got := n.send(0, exchange.Upload{Shard: shard, Revision: 1, Generation: 1, For: heeded(n.state, madeFor)}); got != want {
 				t.Errorf("an exchange from level %d answers %q to %s", level, got, what)
 			}
 		}

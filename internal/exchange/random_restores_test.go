@@ -77,7 +77,7 @@ func (l *drawnLife) upload(e *exchange.Exchange, site *exchange.Site) {
 	u, known := l.models[key]
 	if !known || l.IntN(3) == 0 {
 		u = exchange.Upload{Revision: u.Revision + 1, Generation: e.Generation, Positives: slices.Repeat([]byte{1}, len(e.Classes))}
-		u.For = l.state.Heeds(wire.MadeFor{Identity: e.Identity})
+		u.For = heeded(l.state, wire.MadeFor{Identity: e.Identity})
 		l.models[key] = u
 	}
 	u.Shard = l.Uint32N(e.Shards)

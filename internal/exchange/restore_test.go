@@ -227,3 +227,11 @@ func (c *cluster) reload() {
 		c.t.Fatal("the saved rows are not those of the state")
 	}
 }
+
+// heeded is as much of what a site has said as the release of that level put into a command.
+func heeded(s *exchange.State, f wire.MadeFor) wire.MadeFor {
+	if s.Level < wire.Level1 {
+		return wire.MadeFor{}
+	}
+	return f
+}

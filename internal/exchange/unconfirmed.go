@@ -33,9 +33,14 @@ func (e *Exchange) changeOrRepeat(c *wire.ExchangeChange) (string, *wire.Refusal
 	return what, refusal
 }
 
+// MayGetUndoneUploads is true from a restore or an override until every upload of a lost incarnation is stale.
+func (e *Exchange) MayGetUndoneUploads() bool {
+	return e.oldestAccepted() <= max(e.mostReached(), e.GivenBack.Below)
+}
+
 // confirmIfStale ends the doubt once no upload of a lost incarnation can count. The caller must save the progress.
 func (e *Exchange) confirmIfStale() {
-	if e.IsUnconfirmed() && e.state.Level >= wire.Level3 && e.oldestAccepted() > max(e.mostReached(), e.GivenBack.Below) {
+	if e.IsUnconfirmed() && e.state.Level >= wire.Level3 && !e.MayGetUndoneUploads() {
 		e.Unconfirmed = Unconfirmed{}
 		e.LengthenedIn = 0
 	}

@@ -58,8 +58,8 @@ func (e *Exchange) MayReturnTo() uint32 {
 	return highest
 }
 
-// CheckSettled refuses, for now, while the exchange may yet return to a later generation.
-func (e *Exchange) CheckSettled() *wire.Refusal {
+// checkSettled refuses, for now, while the exchange may yet return to a later generation.
+func (e *Exchange) checkSettled() *wire.Refusal {
 	highest := e.MayReturnTo()
 	if highest == 0 {
 		return nil
@@ -75,7 +75,7 @@ func (e *Exchange) awaitSettling(u *Upload) *wire.Refusal {
 	if highest == 0 || u.Generation >= highest-min(highest, *e.StalenessBound, *e.Resumed.Bound) {
 		return nil
 	}
-	return e.CheckSettled().With("shard", uint64(u.Shard))
+	return e.checkSettled().With("shard", uint64(u.Shard))
 }
 
 // WouldHear says whether the command would change anything.

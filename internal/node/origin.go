@@ -7,27 +7,25 @@ import (
 
 // origin is what is known of an upload's model and its past. Most fields are as in Caller.
 type origin struct {
-	madeFor         wire.MadeFor
-	replaces        uint64
-	hasCompared     bool
-	isEarlierClient bool
+	madeFor     wire.MadeFor
+	replaces    uint64
+	hasCompared bool
 	// wasSearched says that the archive has been asked about it: see exchange.Repeat.
 	wasSearched bool
 }
 
 // SetOrigin adds what the site has said of the upload with this index in its request. It comes between Init and Submit.
 func (u *Upload) SetOrigin(c *Caller, index int) {
-	u.origin = origin{madeFor: c.For, replaces: c.Replaces.At(index), hasCompared: c.HasCompared, isEarlierClient: c.IsEarlierClient}
+	u.origin = origin{madeFor: c.For, replaces: c.Replaces.At(index), hasCompared: c.HasCompared}
 }
 
-// recordOrigin puts as much of it into the record as the level allows.
+// recordOrigin puts it into the record.
 func (u *Upload) recordOrigin(s *exchange.State) {
-	u.record.For = s.Heeds(u.madeFor)
-	u.record.KeepsFate = s.Level >= wire.Level2
-	u.record.Unsearched = s.Level >= wire.Level2 && !u.wasSearched
-	if s.Level >= wire.Level2 && s.Incarnation != 0 {
+	u.record.For = u.madeFor
+	u.record.KeepsFate = true
+	u.record.Unsearched = !u.wasSearched
+	if s.Incarnation != 0 {
 		u.record.Replaces = u.replaces
-		u.record.HidesReceipt = u.isEarlierClient
 	}
 }
 

@@ -54,9 +54,6 @@ func (n *Node) ValidationSet(c Caller, name string) (set *exchange.ValidationSet
 			refusal = e.CheckValidationSet(name)
 			if refusal != nil && e.MayHaveLostSet(name) {
 				refusal.With("may_be_undone", 1)
-				if c.IsEarlierClient && e.IsUnconfirmed() { // which does not know that number, and would drop the predictions
-					refusal = e.AwaitUnknownSet(name)
-				}
 			}
 		}
 		return asError(refusal)
@@ -96,7 +93,7 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 		return wire.SiteStatus{}, err
 	}
 	request := exchange.ScoreRequest{
-		By: c.Principal, ValidationSerial: set.Serial,
+		By: c.Principal, For: c.For, Renews: true, ValidationSerial: set.Serial,
 		Revision: f.Revision, Generation: f.Content.Generation(), Digest: f.Content.Digest(),
 	}
 	var wanted bool
@@ -105,8 +102,6 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 		e, refusal := c.enter(s)
 		if refusal == nil {
 			siteStatus = e.SiteStatusOf(c.ID, f.Revision)
-			request.For = s.Heeds(c.For)
-			request.Renews = s.Level >= wire.Level2
 			if e.Validation.Name == set.Name { // it may have been replaced, and have come back
 				request.ValidationSerial = e.Validation.Serial
 			}
@@ -206,10 +201,7 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 
 	record := &exchange.RecordScore{
 		ScoreRequest: request, Declined: declined, Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset,
-		Losses: fit.Losses, Blind: fit.Blind, Predictions: predictions, Level: level,
-	}
-	if level >= wire.Level2 {
-		record.Doubted = doubted
+		Losses: fit.Losses, Blind: fit.Blind, Doubted: doubted, Predictions: predictions, Level: level,
 	}
 	return n.command(exchange.Command{RecordScore: record})
 }

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -21,13 +19,9 @@ func (n *Node) NumberModels(c Caller, models wire.Models) (wire.Numbering, error
 		return wire.Numbering{}, refusal
 	}
 	command := &exchange.RegisterModels{By: c.Principal, Models: models}
-	// After a restore, the client of release 0.1 declares its fixed models again in this way.
-	mayBeRepeated := !models.AboveIsParent && models.Above == 0 && slices.ContainsFunc(models.Models, func(m wire.Model) bool { return m.Fixed })
 	n.Machine.View(func(s *exchange.State) {
 		command.Models = models.At(s.Level)
-		isRestored := s.Level >= wire.Level2 && s.Incarnation != 0
-		command.AfterRestore = isRestored
-		command.MayBeRepeated = isRestored && mayBeRepeated
+		command.AfterRestore = s.Incarnation != 0
 	})
 	o, err := n.decideFor(c, exchange.Command{RegisterModels: command})
 	if err != nil {

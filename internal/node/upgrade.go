@@ -15,7 +15,11 @@ func (n *Node) Upgrade(ctx context.Context, c Caller) (wire.Upgrade, error) {
 	nodes, _ := n.askStatuses(ctx, n.Ledger.Membership().Members, statusQuestion{})
 	var level, logged wire.Level
 	err := n.ReadCluster(c, func(s *exchange.State) { level, logged = s.Level, s.LoggedLevel() })
-	return DescribeUpgrade(level, logged, nodes), err
+	u := DescribeUpgrade(level, logged, nodes)
+	if err == nil && level < wire.Level3 {
+		n.addOutdatedClients(ctx, &u)
+	}
+	return u, err
 }
 
 // Finalize raises the cluster's level, if every member says now that it knows that level.
@@ -92,6 +96,9 @@ func DescribeUpgrade(level, logged wire.Level, nodes []wire.NodeStatus) wire.Upg
 		say("The cluster is at level %d, and every node knows level %d. Run \"logitx upgrade finalize\" to use it.", level, u.NewestLevel)
 	default:
 		say("The cluster is at level %d, and cannot rise to level %d yet: %s.", level, u.NewestLevel, strings.Join(obstacles, "; "))
+	}
+	if level < wire.Level2 {
+		say("Below level 2, a node of this release serves no site or reader. It only lets you look, back up, mend the nodes and finalize.")
 	}
 	switch {
 	case u.CanGoBack:

@@ -3,7 +3,6 @@ package wire
 import (
 	"fmt"
 	"runtime/debug"
-	"slices"
 	"sync"
 )
 
@@ -54,11 +53,6 @@ type Build struct {
 // ThisBuild describes the running program.
 func ThisBuild() Build { return Build{Release: Release(), NewestLevel: NewestLevel} }
 
-// NamesReleases is false of the view of a node from before levels, which drops what the others say of their builds.
-func (s Status) NamesReleases() bool {
-	return slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.Release != "" })
-}
-
 // Upgrade says how far an upgrade has come.
 type Upgrade struct {
 	// Level is the cluster's.
@@ -69,6 +63,8 @@ type Upgrade struct {
 	CanFinalize bool `json:"can_finalize"`
 	// CanGoBack is true while a release that does not know NewestLevel can still run a node.
 	CanGoBack bool `json:"can_go_back"`
+	// OutdatedClients names, below level 3, the sites and readers whose last call came from release 0.1 or 0.2.
+	OutdatedClients []string `json:"outdated_clients,omitempty"`
 	// Summary says all this in words.
 	Summary []string      `json:"summary"`
 	Nodes   []NodeUpgrade `json:"nodes"`

@@ -26,12 +26,9 @@ const AfterHeader = "Logitx-After"
 // is carried out whatever has overtaken it. Otherwise the token's holder could overtake every try.
 const InsistHeader = "Logitx-Insist"
 
-// AuthorityHeader has the consent of the cluster's authority to a change of nodes or an override, which level 1 demands.
-// It is a serial, a dot, and a signature over the serial and a SignedRequest without its Rest. The serial is the highest
+// SignatureHeader has the consent of the cluster's authority to a change of nodes, an override or a recovery.
+// It is a serial, a dot, and a signature over the serial and a SignedRequest. The serial is the highest
 // succession that the authority knows of, and the ledger numbers the change above it.
-const AuthorityHeader = "Logitx-Authority"
-
-// SignatureHeader is like AuthorityHeader, but covers the whole request. Level 2 demands it in place of that.
 const SignatureHeader = "Logitx-Signature"
 
 // SignedRequest is what a signature of the authority is good for.
@@ -39,7 +36,7 @@ type SignedRequest struct {
 	// Path has no query.
 	Method, Path string
 	TokenHash    Digest
-	// Rest is empty for an AuthorityHeader.
+	// Rest has the query, the headers that order a command, and the hash of the body.
 	Rest string
 }
 

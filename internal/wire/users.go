@@ -64,9 +64,3 @@ const RecoveryPath = "/v1/admin/recovery/"
 
 // RevokeAdminsQuery has a recovery also revoke every user who is an administrator.
 const RevokeAdminsQuery = "revoke_admins=true"
-
-// SignedRecovery is what the AuthorityHeader of a recovery covers. It names a point, so a copy of the request
-// cannot bring the token back after a later rotation.
-func SignedRecovery(hash Digest, after string) SignedRequest {
-	return SignedRequest{Method: "PUT", Path: RecoveryPath + " after " + after, TokenHash: hash}
-}

@@ -9,9 +9,8 @@ import pytest
 from test_agent import SHARDS, make_clinic
 
 import logitx
-from lab import agents, releases
+from lab import agents
 from lab.cluster import Cluster
-from lab.known_bug import known_bug
 from logitx._agent import agent, settings
 
 
@@ -32,15 +31,7 @@ def test_no_pass_begins_while_the_validation_set_is_awaited(
     assert clinic.listed()["receipts"] == SHARDS
 
 
-_DOES_NOT_WAIT = known_bug("REST-44: an earlier agent does not wait for the set", symptom="^its weight has fallen to 0")
-
-
-@pytest.mark.parametrize("release", [None, pytest.param("0.2", marks=_DOES_NOT_WAIT)])
-def test_a_new_model_costs_no_weight_while_the_first_set_is_awaited(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, release: str | None
-) -> None:
-    if release:
-        monkeypatch.setenv("PYTHONPATH", releases.unpack(release, tmp_path))
+def test_a_new_model_costs_no_weight_while_the_first_set_is_awaited(tmp_path: Path) -> None:
     with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
         clinic = make_clinic(cluster, tmp_path)
         clinic.once()
@@ -51,7 +42,7 @@ def test_a_new_model_costs_no_weight_while_the_first_set_is_awaited(
         cluster.run("revocations", "--out", tmp_path / "list")
         cluster.restore(tmp_path / "backup", "--revocations", tmp_path / "list")
         clinic.edit("triage.py", "-1.0", "-2.25")
-        clinic.once(ok=bool(release))
+        clinic.once(ok=False)
         with logitx.Reader(clinic.credentials, spool=tmp_path / "reader") as reader:
             (receipt,) = reader.version(0).receipts
         assert any(receipt.quality_weight), "its weight has fallen to 0"

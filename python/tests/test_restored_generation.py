@@ -14,7 +14,7 @@ from test_agent import SHARDS, make_clinic
 from test_restore import ClusterWithAWrongClock, alter_spool
 
 import logitx
-from lab import agents, releases
+from lab import agents
 from lab.cluster import Cluster, Link, rewrite, wait_for
 
 QUICK = "--generation", "1ms"
@@ -230,44 +230,3 @@ def test_a_model_that_is_made_just_after_a_restore_with_no_list_is_fresh(own: Cl
     subprocess.run([agents.PROGRAM, "run", "--once"], cwd=clinic.folder, timeout=300, check=False)
     record = agents.record(clinic.credentials)
     assert not record["age_problem"], f"the new model is of generation {record['model_generation']}, and stale"
-
-
-@pytest.fixture
-def _agents_of_level_0(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    """Each agent that the test starts is that of the last release of level 0, from the repository's history."""
-    monkeypatch.setenv("PYTHONPATH", releases.unpack("0.1", tmp_path))
-
-
-@pytest.mark.usefixtures("_agents_of_level_0")
-@pytest.mark.parametrize(("is_first", "has_list"), [(False, False), (True, True), (True, False)])
-def test_an_agent_of_level_0_keeps_its_models_date_after_a_restore(
-    own: Cluster, tmp_path: Path, is_first: bool, has_list: bool
-) -> None:
-    clinic = make_clinic(own, tmp_path, *QUICK, "--staleness-bound", 6)
-    mover = own.enrol(clinic.exchange, tmp_path / "mover.json", "site", "--kind", "hospital")
-    for name in ("second.json", "third.json"):  # so that the clinic's claim is not enough
-        own.enrol(clinic.exchange, tmp_path / name)
-    own.run("backup", tmp_path / "backup")
-    with logitx.Site(mover) as site:
-        reach(site, 9, shard=0)
-
-    def date_after_a_turn() -> int:
-        subprocess.run([agents.PROGRAM, "run", "--once"], cwd=clinic.folder, timeout=300, check=False)
-        return int(agents.record(clinic.credentials)["model_generation"])
-
-    before = date_after_a_turn()
-    assert before >= 9
-    own.run("revocations", "--out", tmp_path / "list")
-    own.restore(tmp_path / "backup", *(("--revocations", tmp_path / "list") if has_list else ()))
-    if has_list:
-        own.run("exchange", "set", clinic.exchange, WAIT_IS_OVER)
-    if is_first:
-        date_after_a_turn()
-    with logitx.Site(mover) as site:
-        assert site.generation() >= 9
-    after = date_after_a_turn()
-    verdict = "stale" if agents.record(clinic.credentials)["age_problem"] else "fresh"
-    assert (after, verdict) == (before, "fresh"), (
-        f"a model of generation {before} is taken for one of generation {after}, and for {verdict}"
-    )
-    assert [receipt.generation for receipt in clinic.version(1).receipts] == [before]

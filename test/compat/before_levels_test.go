@@ -21,8 +21,8 @@ func TestABackupFromBeforeLevelsIsRestoredWhole(t *testing.T) {
 	n, old := serveBackup(t, filepath.Join(dir, "backup")), readJSON[recorded](t, dir, "disk/answers.json")
 	n.expect(t, old, inABackup, "history", "used_bytes")
 	n.expectAuditEntries(t, old)
-	n.expectLevel(t, wire.Level1)
 	n.expectVerified(t)
+	n.finalize(t, wire.Level1)
 
 	for name, want := range map[string]wire.Reason{"hospital-0": "", "student": "", "clinic-4": wire.BadToken} {
 		credentials := must(config.LoadCredentials(filepath.Join(dir, "site", name+".json")))

@@ -17,11 +17,10 @@ func (c *cluster) cutPower(numbers ...int) {
 
 func TestAMixedClusterTakesAVouchAndItsNodesCanGoBack(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, needReleases(t, level0), 4)
+	c := newCluster(t, needReleases(t, level2), 3)
 	c.found(3, c.old, []string{"init"}, c.old)
 	c.install(1, c.new, restart)
 	c.install(3, c.new, reboot)
-	c.expectRefusal("upgrade finalize", c.new, "node", "add", "node4", c.hosts[3], "--dir", ".", "--trust-disk")
 
 	c.cutPower(1, 2, 3)
 	for number, program := range []string{c.new, c.old, c.new} {
@@ -31,7 +30,6 @@ func TestAMixedClusterTakesAVouchAndItsNodesCanGoBack(t *testing.T) {
 
 	c.cutPower(3, 1)
 	c.start(1, c.new)
-	c.expectRefusal("earlier release", c.new, "node", "vouch", "node2", "--confirm")
 	c.run(c.new, "node", "vouch", "node1", "--confirm")
 	eventually(t, func() error {
 		log, err := c.try(nil, c.old, "audit-log")

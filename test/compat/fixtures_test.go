@@ -43,6 +43,11 @@ func forEachLevel(t *testing.T, test func(t *testing.T, commit string)) {
 	forEach(t, []string{level0, level1, level2}, test)
 }
 
+// forLastRelease runs a test for the one release whose nodes serve beside this one's.
+func forLastRelease(t *testing.T, test func(t *testing.T, commit string)) {
+	forEach(t, []string{level2}, test)
+}
+
 func forEach(t *testing.T, commits []string, test func(t *testing.T, commit string)) {
 	t.Parallel()
 	for _, commit := range commits {

@@ -10,7 +10,7 @@ import (
 
 // node1 has the earlier release and node2 this one. Each answers a replacement, from a set-up directory that knows of no earlier one.
 func TestAMixedClusterReplacesANodeAndKeepsTheOldReleasesRemovals(t *testing.T) {
-	r := needReleases(t, level0)
+	r := needReleases(t, level2)
 	t.Parallel()
 	c := newCluster(t, r, 3)
 	c.found(3, c.old, []string{"init"}, c.old)
@@ -43,7 +43,6 @@ func TestAMixedClusterReplacesANodeAndKeepsTheOldReleasesRemovals(t *testing.T) 
 	revoked := c.config(1).Retired["node9"]
 	c.install(1, c.new, restart)
 	c.run(c.new, "upgrade", "finalize")
-	c.expectRefusal("signature of this cluster's authority", c.old, "node", "remove", "node3")
 	replace(c.new, 1, "fifth")
 	c.run(c.new, "node", "add", "node9", "127.0.0.1:1,127.0.0.1:2", "--dir", ".")
 	if given := c.config(9).Succession; revoked == 0 || given != revoked {

@@ -58,18 +58,14 @@ rate = 20.0
 `
 
 func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forLastRelease(t, func(t *testing.T, commit string) {
 		r := needReleases(t, commit)
 		c := newCluster(t, r, 3)
 		c.found(3, c.old, []string{"init"}, c.old)
 		c.enrolPythonSites()
 		c.expectReceipts(c.oldPython)
 		old, newest := r.oldLevel, wire.NewestLevel
-		c.expectUpgrade(old, false, old == wire.Level0, old, old, old)
-		needsLevel1 := strings.Fields("site set client --exchange xray --region north")
-		if old == wire.Level0 {
-			c.expectRefusal("needs_upgrade: node1 runs an earlier release", c.new, needsLevel1...)
-		}
+		c.expectUpgrade(old, false, false, old, old, old)
 
 		c.whileSitesUpload(func() {
 			c.install(3, c.new, restart)
@@ -78,15 +74,12 @@ func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
 			c.expectRefusal(fmt.Sprint("node1 knows only level ", r.oldLevel), c.new, "upgrade", "finalize")
 			c.install(1, c.new, reboot)
 			c.expectUpgrade(old, true, true, newest, newest, newest)
-			if old == wire.Level0 {
-				c.expectRefusal("needs level 1", c.new, needsLevel1...)
-			}
 			c.administer("first")
 
 			c.install(1, c.old, restart)
 			c.install(2, c.old, reboot)
 			c.install(3, c.old, crash)
-			c.expectUpgrade(old, false, old == wire.Level0, old, old, old)
+			c.expectUpgrade(old, false, false, old, old, old)
 			c.expectReceipts(c.oldPython)
 
 			for number := 1; number <= 3; number++ {
@@ -94,7 +87,6 @@ func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
 			}
 			c.run(c.new, "upgrade", "finalize")
 			c.expectUpgrade(newest, false, false, newest, newest, newest)
-			c.run(c.new, needsLevel1...)
 			c.expectReceipts(c.oldPython)
 			c.install(1, c.new, crash)
 			c.administer("second")
@@ -105,7 +97,7 @@ func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
 }
 
 func TestFoundersThatDifferentReleasesCreateAgree(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forLastRelease(t, func(t *testing.T, commit string) {
 		r := needReleases(t, commit)
 		found := func(declare []string, create ...string) *cluster {
 			c := newCluster(t, r, 3)
@@ -149,7 +141,7 @@ func TestTheReleaseThatDeclaresARestoreDecidesItsLevel(t *testing.T) {
 }
 
 func TestOldSitesGetReceiptsFromANewCluster(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forLastRelease(t, func(t *testing.T, commit string) {
 		r := needReleases(t, commit)
 		c := newCluster(t, r, 1)
 		c.found(1, c.new, []string{"init"}, c.new)
@@ -162,7 +154,7 @@ func TestOldSitesGetReceiptsFromANewCluster(t *testing.T) {
 
 // The log of a restored cluster does not reach back to its start, so a node with an empty disk needs a snapshot.
 func TestReleasesCatchEachOtherUpUntilTheUpgradeIsFinalized(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forLastRelease(t, func(t *testing.T, commit string) {
 		r := needReleases(t, commit)
 		first := newCluster(t, r, 1)
 		first.found(1, r.old, []string{"init"}, r.new) // the file decides the level, so the old release can take over
@@ -256,24 +248,18 @@ func (c *cluster) administer(name string) {
 		"site revoke ann --exchange X",
 		"reader add bob --exchange X --out X-bob.json",
 		"backup X.backup",
+		"site add cai --exchange X --out X-cai.json --kind hospital",
+		"site mute cai --exchange X --class b",
+		"site set cai --exchange X --region east",
+		"site invite cai --exchange X",
+		"exchange set X --add-class d --shards 3 --staleness-bound 4",
+		"user add X --role viewer --out X-user.json",
+		"user rotate X --out X-user.json",
+		"user revoke X",
+		"exchange delete X --confirm",
+		"revocations --out X.revocations",
 	} {
 		c.run(c.new, strings.Fields(strings.ReplaceAll(command, "X", name))...)
-	}
-	if c.oldLevel >= wire.Level1 {
-		for _, command := range []string{
-			"site add cai --exchange X --out X-cai.json --kind hospital",
-			"site mute cai --exchange X --class b",
-			"site set cai --exchange X --region east",
-			"site invite cai --exchange X",
-			"exchange set X --add-class d --shards 3 --staleness-bound 4",
-			"user add X --role viewer --out X-user.json",
-			"user rotate X --out X-user.json",
-			"user revoke X",
-			"exchange delete X --confirm",
-			"revocations --out X.revocations",
-		} {
-			c.run(c.new, strings.Fields(strings.ReplaceAll(command, "X", name))...)
-		}
 	}
 	c.expectReceipts(c.oldPython)
 }
@@ -282,7 +268,7 @@ func (c *cluster) administer(name string) {
 func (c *cluster) whileSitesUpload(operate func()) {
 	admin := must(client.New(c.admin(), client.Options{}))
 	defer admin.Close()
-	l, err := load.New(c.t.Context(), must(workload.Parse(underLoad)), admin, load.Options{Exchange: "load", EarlierNodes: true})
+	l, err := load.New(c.t.Context(), must(workload.Parse(underLoad)), admin, load.Options{Exchange: "load"})
 	require(c.t, err)
 	defer l.Close()
 	require(c.t, l.Prefill(c.t.Context()))
@@ -363,7 +349,7 @@ func (c *cluster) expectReceipts(packageIn string) {
 
 // With zones a node has others make its labels, and an override puts commands in the log that nothing else does.
 func TestTheOldReleaseFollowsWhatThisOneDoesToTheMembers(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forLastRelease(t, func(t *testing.T, commit string) {
 		r := needReleases(t, commit)
 		c := newCluster(t, r, 6)
 		c.found(6, c.old, []string{"init", "--zones", "3"}, c.old)

@@ -33,6 +33,7 @@ func TestAnOldSpoolKeepsItsReceiptsAndSendsTheRest(t *testing.T) {
 		}
 		dir := unpack(t, commit)
 		n, _ := serveDisk(t, commit, filepath.Join(dir, "disk"))
+		n.finalizeIfBelowLevel2(t, commit)
 		n.expectSpoolSent(t, dir)
 		n.expectVerified(t)
 	})
@@ -45,6 +46,7 @@ func TestAnOldAgentsFolderKeepsItsModels(t *testing.T) {
 	forEach(t, []string{level1, level2}, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		n, _ := serveDisk(t, commit, filepath.Join(dir, "disk"))
+		n.finalizeIfBelowLevel2(t, commit)
 		n.runSite(t, filepath.Join(dir, "agent/clinic-0.json"), "testdata/run_agent.py", filepath.Join(dir, "agent"))
 		n.expectVerified(t)
 	})
@@ -61,8 +63,8 @@ func TestAnAgentsFolderOfLevel0KeepsItsModelAndItsHolds(t *testing.T) {
 		t.Helper()
 		n.runSite(t, filepath.Join(dir, "agent/clinic-0.json"), "testdata/run_holding_agent.py", filepath.Join(dir, "agent"), outcome)
 	}
-	expect("rolled-back")
 	n.finalize(t, wire.Level0)
+	expect("rolled-back")
 	expect("held")
 	for i := range 4 {
 		site := fmt.Sprintf("/v1/exchanges/triage/sites/hospital-%d", i)
@@ -70,6 +72,13 @@ func TestAnAgentsFolderOfLevel0KeepsItsModelAndItsHolds(t *testing.T) {
 	}
 	expect("withdrawn")
 	n.expectVerified(t)
+}
+
+// finalizeIfBelowLevel2 does what it takes for sites to be served.
+func (n *node) finalizeIfBelowLevel2(t *testing.T, commit string) {
+	if level := levelOf[commit]; level < wire.Level2 {
+		n.finalize(t, level)
+	}
 }
 
 // expectSpoolSent has this release's client open the spool in dir.

@@ -20,11 +20,10 @@ func TestAnUpgradedClusterOfThreeGrowsIntoZonesWhileSitesUpload(t *testing.T) {
 	c.enrolPythonSites()
 	c.expectReceipts(c.oldPython)
 	setZones := strings.Fields("node set-zones node1@north node2@east node3@south --timeout 90s")
-	c.expectRefusal("needs_upgrade", c.new, setZones...)
 	for number := 1; number <= 3; number++ {
 		c.install(number, c.new, restart)
 	}
-	c.expectRefusal("needs level 1", c.new, setZones...)
+	c.expectRefusal("needs level 2", c.new, setZones...)
 	c.expectUpgrade(0, true, true, wire.NewestLevel, wire.NewestLevel, wire.NewestLevel)
 	c.run(c.new, "upgrade", "finalize")
 
@@ -38,7 +37,7 @@ func TestAnUpgradedClusterOfThreeGrowsIntoZonesWhileSitesUpload(t *testing.T) {
 	c.whileSitesUpload(func() {
 		c.stop(1, crash) // it misses the change, and the uploads on both sides of it
 		c.run(c.new, setZones...)
-		c.expectReceipts(c.oldPython)
+		c.expectReceipts("")
 		c.awaitStatus(func(s wire.Status) bool { return s.Serving && s.Survives == 0 && s.Nodes[0].Zone == "north" })
 		for i, zone := range []string{"north", "east", "south"} {
 			c.run(c.new, "node", "add", fmt.Sprint("node", 4+i), c.hosts[3+i]+"@"+zone, "--dir", ".", "--data-dir", c.dataDirs(), "--timeout", "90s")
@@ -53,7 +52,7 @@ func TestAnUpgradedClusterOfThreeGrowsIntoZonesWhileSitesUpload(t *testing.T) {
 
 		c.stop(3, crash)
 		c.stop(6, crash)
-		c.expectReceipts(c.oldPython)
+		c.expectReceipts("")
 		c.run(c.new, "verify", "--exchange", "xray", "--timeout", "90s")
 		c.start(3, c.new)
 		c.start(6, c.new)

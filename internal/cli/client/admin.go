@@ -147,12 +147,12 @@ func (c *Client) Status(ctx context.Context) (wire.Status, error) {
 		switch v := <-views; {
 		case v.err != nil:
 			failed.Errors[v.node] = v.err
-		case v.status.Readable && v.status.NamesReleases():
+		case v.status.Readable:
 			return v.status, nil
 		case best == nil:
 			best = &v.status
 			defer time.AfterFunc(c.hedgeAfter, cancel).Stop()
-		case !best.Readable && (v.status.Readable || reachable(v.status) > reachable(*best)):
+		case reachable(v.status) > reachable(*best):
 			best = &v.status
 		}
 	}

@@ -27,25 +27,12 @@ func (c *Client) sign(r *http.Request, body []byte) error {
 		return nil
 	}
 	whole := wire.WholeRequest(r, c.credentials.Token, body)
-	var part wire.SignedRequest // for a node of release 0.2
-	switch path := whole.Path; {
-	case r.URL.RawQuery == wire.RevokeAdminsQuery:
-		part = whole // that release would ignore the query, so it must refuse
-	case strings.HasPrefix(path, wire.RecoveryPath):
-		part = wire.SignedRecovery(whole.TokenHash, r.Header.Get(wire.AfterHeader))
-	case path == overridePath, path == zonesPath, strings.HasPrefix(path, nodesPath):
-		part = wire.SignedRequest{Method: whole.Method, Path: path, TokenHash: whole.TokenHash}
-	default:
+	if path := whole.Path; path != overridePath && path != zonesPath && !strings.HasPrefix(path, nodesPath) && !strings.HasPrefix(path, wire.RecoveryPath) {
 		return nil
 	}
-	for header, signed := range map[string]wire.SignedRequest{wire.SignatureHeader: whole, wire.AuthorityHeader: part} {
-		signature, err := c.signer.Sign(signed)
-		if err != nil {
-			return err
-		}
-		r.Header.Set(header, signature)
-	}
-	return nil
+	signature, err := c.signer.Sign(whole)
+	r.Header.Set(wire.SignatureHeader, signature)
+	return err
 }
 
 // PlaceNode adds or replaces a node. It returns once that is decided, before the node has caught up.

@@ -84,7 +84,9 @@ type contact struct {
 	Refusals  map[wire.Reason]uint64 `json:",omitempty"`
 	Refusal   wire.Reason            `json:",omitempty"` // the latest
 	RefusedAt moment                 `json:",omitempty"`
-	ReceiptAt moment                 `json:",omitempty"` // nodes of release 0.2 and earlier leave it out
+	ReceiptAt moment                 `json:",omitempty"`
+	// These are when it last called with a program of release 0.1 or 0.2, and with any other. They are noted only below level 3.
+	OutdatedAt, UpToDateAt moment `json:",omitempty"`
 }
 
 type event struct {

@@ -68,7 +68,6 @@ func (a *API) overview(w http.ResponseWriter, r *http.Request, c node.Caller) er
 	var from overview.Sources
 	from.Quality, from.Coverage, err = a.readQuality(c, func(e *exchange.Exchange, s exchange.Stretch) {
 		from.GenerationPeriod, from.StalenessBound = time.Duration(e.GenerationPeriod), *e.StalenessBound
-		from.MayHaveEarlierNodes = e.Level() < wire.Level2
 		from.Sites = appendSites(from.Sites, e, s)
 	})
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 // caller says who is asking, if the route is for their role and their exchange.
 func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 	if rt.roles == nil {
-		return node.Caller{}, nil
+		return node.Caller{}, a.checkLevelServes(rt, node.Caller{})
 	}
 	token := bearerToken(r)
 	if token == "" {
@@ -40,6 +40,9 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 		return node.Caller{}, wire.Refuse(wire.Forbidden, "the role %s may not %s", p.Role, rt.pattern)
 	}
 	c := node.Caller{Principal: p, Of: r.PathValue("exchange")}
+	if err := a.checkLevelServes(rt, c); err != nil {
+		return node.Caller{}, err
+	}
 	if p.Role == wire.RoleAdmin {
 		if c, err = withCommandHeaders(c, r.Header); err != nil {
 			return node.Caller{}, err

@@ -62,13 +62,6 @@ func (a *API) setZones(w http.ResponseWriter, r *http.Request, c node.Caller) er
 			return wire.Refuse(wire.Malformed, "%.300s", err)
 		}
 	}
-	var tooEarly *wire.Refusal
-	if err := a.node.ReadCluster(c, func(s *exchange.State) { tooEarly = s.Require(wire.Level1, "giving a cluster zones") }); err != nil {
-		return err
-	}
-	if tooEarly != nil {
-		return tooEarly
-	}
 	serial, err := a.node.Consents(signed, r.Header)
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -13,7 +12,9 @@ import (
 // withOrigin takes in what a site or reader says of its models and of the generation, before any rule is asked.
 func (a *API) withOrigin(c node.Caller, r *http.Request) (_ node.Caller, err error) {
 	h := r.Header
-	c.IsEarlierClient = earlierPythonClient.MatchString(r.UserAgent())
+	if err := a.node.CheckClient(c, outdatedClient.MatchString(r.UserAgent())); err != nil {
+		return c, err
+	}
 	if text := h.Get(wire.HistoryHeader); text != "" {
 		incarnation, err := strconv.ParseUint(text, 10, 32)
 		if err != nil {
@@ -49,17 +50,5 @@ func (a *API) recall(c node.Caller, route string) error {
 		return nil
 	}
 	// A client that keeps no proofs claims its generation by lookups, which come before its uploads.
-	if err := a.node.Hear(c, c.Seen.Proof != 0 || strings.HasSuffix(route, "/uploads")); err != nil {
-		return err
-	}
-	// An earlier agent dates its model by the description, for good. Without one it goes on as if it were offline.
-	if c.IsEarlierClient && strings.HasSuffix(route, "{exchange}") {
-		return a.node.Read(c, func(e *exchange.Exchange) error {
-			if refusal := e.CheckSettled(); refusal != nil {
-				return refusal
-			}
-			return nil
-		})
-	}
-	return nil
+	return a.node.Hear(c, c.Seen.Proof != 0 || strings.HasSuffix(route, "/uploads"))
 }

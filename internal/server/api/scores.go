@@ -65,7 +65,7 @@ func (a *API) readPredictions(w http.ResponseWriter, r *http.Request, c node.Cal
 	p.classes = frames.Classes()
 	refuse := func(refusal *wire.Refusal) *wire.Refusal {
 		if p.classes > framed.Classes {
-			return a.unlessAppended(c, p.shape.Classes, untilAppended(refusal, r.UserAgent()))
+			return a.unlessAppended(c, p.shape.Classes, untilAppended(refusal))
 		}
 		return refusal
 	}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"regexp"
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
@@ -20,7 +19,7 @@ func (s *uploadStream) follow(config *exchange.Config, frames *wire.FrameReader)
 func (s *uploadStream) refuseWider(p *pending, refusal *wire.Refusal) {
 	p.dropContent()
 	known := s.shape.Classes
-	go func() { p.settle(0, s.api.unlessAppended(s.caller, known, untilAppended(refusal, s.userAgent))) }()
+	go func() { p.settle(0, s.api.unlessAppended(s.caller, known, untilAppended(refusal))) }()
 }
 
 // unlessAppended lets the refusal of a wider frame stand only once a barrier has shown that no class was appended meanwhile.
@@ -35,18 +34,9 @@ func (a *API) unlessAppended(c node.Caller, knownClasses int, refusal *wire.Refu
 }
 
 // untilAppended takes the finality from the refusal of a shard or a class that an operator may yet append.
-//
-// The Python clients of releases 0.1 and 0.2 would send such an upload again and again, ahead of all others and without a word.
-// They are told of a leap, which they do set aside.
-func untilAppended(refusal *wire.Refusal, userAgent string) *wire.Refusal {
-	aside := refusal.UntilAppended()
-	if !aside.SetsAside() { // it was refused for something else
-		return refusal
+func untilAppended(refusal *wire.Refusal) *wire.Refusal {
+	if aside := refusal.UntilAppended(); aside.SetsAside() {
+		return aside
 	}
-	if earlierPythonClient.MatchString(userAgent) {
-		aside.Reason = wire.Leap
-	}
-	return aside
+	return refusal // it was refused for something else
 }
-
-var earlierPythonClient = regexp.MustCompile(`^logitx-python($|/0\.[12]\.)`)

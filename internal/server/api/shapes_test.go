@@ -83,9 +83,9 @@ func TestWhatAnAppendCanMakeFitIsSetAsideAndNotFinallyRefused(t *testing.T) {
 		return answers.Answers[0].Refusal
 	}
 	for agent, want := range map[string][]wire.Reason{
-		"logitx-python/0.3.0": {wire.UnknownShard, wire.UnknownShard, wire.WrongShape, wire.TooLarge},
-		"logitx-python/0.2.0": slices.Repeat([]wire.Reason{wire.Leap}, 4),
-		"logitx-python":       slices.Repeat([]wire.Reason{wire.Leap}, 4),
+		"logitx-python/0.3.0":  {wire.UnknownShard, wire.UnknownShard, wire.WrongShape, wire.TooLarge},
+		"logitx-python/0.10.0": {wire.UnknownShard, wire.UnknownShard, wire.WrongShape, wire.TooLarge},
+		"":                     {wire.UnknownShard, wire.UnknownShard, wire.WrongShape, wire.TooLarge},
 	} {
 		refusals := []*wire.Refusal{lookUp("User-Agent", agent)}
 		for _, f := range frames {

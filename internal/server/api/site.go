@@ -61,7 +61,7 @@ func (a *API) lookups(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	answers, err := a.node.Lookup(c, l.Uploads)
 	for i, answer := range answers {
 		if answer.Refusal != nil && answer.Refusal.Reason == wire.UnknownShard {
-			answers[i].Refusal = untilAppended(answer.Refusal, r.UserAgent())
+			answers[i].Refusal = untilAppended(answer.Refusal)
 		}
 	}
 	return reply(w, wire.Answers{Answers: answers}, err)

@@ -45,7 +45,7 @@ type pending struct {
 func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
 	p.stream.admitted.Free(len(*p.content), p.admitted)
 	if refusal != nil && refusal.Reason == wire.UnknownShard {
-		refusal = untilAppended(refusal, p.stream.userAgent)
+		refusal = untilAppended(refusal)
 	}
 	p.settle(version, refusal)
 }
@@ -71,7 +71,6 @@ type uploadStream struct {
 	api        *API
 	admitted   *admission.Stream
 	caller     node.Caller
-	userAgent  string
 	shape      wire.Shape
 	buffers    *sync.Pool
 	order      chan *pending // nil is the end
@@ -126,7 +125,7 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	}
 
 	s := &uploadStream{
-		api: a, admitted: admitted, caller: c, userAgent: r.UserAgent(), activityKey: activityKey,
+		api: a, admitted: admitted, caller: c, activityKey: activityKey,
 		order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
 	}
 	if wantsPulses {

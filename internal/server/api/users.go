@@ -37,7 +37,7 @@ func (a *API) recoverAdmin(w http.ResponseWriter, r *http.Request, c node.Caller
 		return wire.Refuse(wire.Malformed, "the path must end with the new token's hash")
 	}
 	revokeAdmins := r.URL.RawQuery == wire.RevokeAdminsQuery
-	if err := a.node.ConsentsToRecovery(wire.WholeRequest(r, bearerToken(r), nil), hash, revokeAdmins, r.Header); err != nil {
+	if err := a.node.ConsentsToRecovery(wire.WholeRequest(r, bearerToken(r), nil), r.Header); err != nil {
 		return err
 	}
 	if r.URL.RawQuery != "" && !revokeAdmins {

@@ -15,9 +15,6 @@ import (
 // Methods take the answer and the error as a client returned them: an error with a *wire.Refusal
 // in its chain is that refusal, and any other is an unknown outcome. They keep nothing that they are given.
 type Recorder struct {
-	// EarlierNodes says that some nodes may be from before release 0.3.
-	EarlierNodes bool
-
 	start time.Time
 	sites map[string]uint32
 	locks []shardLock
@@ -91,7 +88,7 @@ func (r *Recorder) attempt(a Attempt, answer *wire.Answer, err error) {
 	case answer.Refusal != nil && answer.Receipt == nil:
 		if answer.Refusal.Reason == wire.UnknownShard {
 			a.Outcome = Refused(wire.UnknownShard)
-			if answer.Refusal.Final && !r.EarlierNodes {
+			if answer.Refusal.Final {
 				r.Garbled(a.Call, "a final refusal of a shard that may yet be appended: %s", answer.Refusal.Detail)
 			}
 		} else {

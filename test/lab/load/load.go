@@ -41,8 +41,6 @@ type Options struct {
 	WholeLists bool
 	// WithheldLists has a reader and a site also read lists with their own tokens alone. It needs level 1.
 	WithheldLists bool
-	// EarlierNodes is as in history.Recorder.
-	EarlierNodes bool
 }
 
 // Load is one run. Call New, Prefill, Run and Sweep in that order, and then Close.

@@ -57,7 +57,6 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 	l.header.Incarnation = l.exchange.Incarnation
 	l.header.Zones = len(l.layout.Zones)
 	l.recorder = history.NewRecorder(l.header)
-	l.recorder.EarlierNodes = l.EarlierNodes
 	if err := l.enrolReaders(ctx); err != nil {
 		return nil, fmt.Errorf("enrolling the readers: %w", err)
 	}

@@ -31,8 +31,6 @@ type Sources struct {
 	Quality          wire.Quality
 	Coverage         wire.Coverage
 	Contacts         map[string]wire.Contact
-	// MayHaveEarlierNodes says that Contacts may miss receipts, which nodes of release 0.2 and earlier do not date.
-	MayHaveEarlierNodes bool
 }
 
 func (from *Sources) silentAfterS() float64 {

@@ -199,15 +199,6 @@ func TestTheLedgersClockDoesNotDecideWhetherARefusalWasMended(t *testing.T) {
 	}
 }
 
-func TestAReceiptFromAnEarlierReleaseMendsARefusal(t *testing.T) {
-	from := newSources(2) // idle for 30 s
-	from.MayHaveEarlierNodes = true
-	from.Contacts[from.Sites[0].Name] = wire.Contact{LastRefusal: &wire.LastRefusal{Reason: wire.FixedModel, AgoS: 35, AfterLastReceipt: new(true)}}
-	if got := ask(t, from, "sort=name").Sites[0].State; got != "working" {
-		t.Errorf("the state is %s", got)
-	}
-}
-
 func TestARegionIsNotDarkForItsSitesThatHaveNotStarted(t *testing.T) {
 	from := newSources(12)
 	for i := 1; i < 12; i++ {

@@ -17,7 +17,7 @@ const (
 
 // lastingRefusals will not pass until somebody acts. A full quota is a problem in its own right.
 var lastingRefusals = []wire.Reason{
-	wire.Stale, wire.FutureGeneration, wire.WrongShape, wire.UnknownShard, wire.Conflict, wire.WrongExchange,
+	wire.Stale, wire.FutureGeneration, wire.WrongShape, wire.UnknownShard, wire.Conflict, wire.WrongExchange, wire.NeedsUpgrade,
 	wire.Leap, wire.FixedModel, wire.TooLarge, wire.Malformed, wire.UnknownFormat,
 }
 
@@ -78,8 +78,8 @@ func (s *site) mutedBy(who string) bool {
 }
 
 // mendedSince says whether the site has had a receipt since a refusal.
-func (s *site) mendedSince(r *wire.LastRefusal, mayMissReceipts bool) bool {
-	if after := r.AfterLastReceipt; after != nil && (!*after || !mayMissReceipts) {
+func (s *site) mendedSince(r *wire.LastRefusal) bool {
+	if after := r.AfterLastReceipt; after != nil {
 		return !*after
 	}
 	// This is only a guess: IdleS is by the ledger's clock, which loses time at each step and in each outage.
@@ -141,7 +141,7 @@ func (from *Sources) describe(enrolled wire.Site, quality *wire.SiteQuality) *si
 	silentAfterS := from.silentAfterS()
 	if contact, ok := from.Contacts[s.Name]; ok {
 		s.AgoS, s.Refusals = least(s.AgoS, &contact.AgoS), contact.Refusals
-		if r := contact.LastRefusal; r != nil && slices.Contains(lastingRefusals, r.Reason) && r.AgoS < silentAfterS && !s.mendedSince(r, from.MayHaveEarlierNodes) {
+		if r := contact.LastRefusal; r != nil && slices.Contains(lastingRefusals, r.Reason) && r.AgoS < silentAfterS && !s.mendedSince(r) {
 			s.RefusedFor = r.Reason
 		}
 	}

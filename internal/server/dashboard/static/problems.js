@@ -10,6 +10,7 @@ const REFUSALS = {
   wrong_exchange: "its model was made for other items, other classes or another exchange",
   conflict: "it sends different predictions under the same revision",
   leap: "its revision is too far above its earlier ones",
+  needs_upgrade: "it runs logitx 0.1 or 0.2, and must be updated",
   fixed_model: "its model is fixed, and the operator has forbidden those",
   too_large: "its requests are too large",
   malformed: "its requests cannot be read",
