@@ -1,6 +1,6 @@
 # API-9. A lost upload of a fixed model comes back after those were forbidden
 
-State: fixed at level 2.
+State: ended at level 3.
 
 **How it showed.** Found by an independent tester of the API. The tester suspected it, and a test then showed it: the upload was sent again as the client does, and was accepted.
 
@@ -16,3 +16,7 @@ The search was removed when the header came, and put back when an independent ch
 **Cost.** A byte for each upload in the ledger's record, from level 2 also for one that says nothing of its model.
 
 **Test.** `internal/node/fixed_models_test.go`.
+
+## Closing
+
+What remained needed a program of 0.1 or 0.2, or a cluster below level 2. [Neither is served any more](../old-programs.md), and `test/compat/outdated_test.go` shows that.

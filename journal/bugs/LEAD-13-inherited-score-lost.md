@@ -1,6 +1,6 @@
 # LEAD-13. After a restore, a model that had inherited its score counted uncalibrated
 
-State: partly fixed at level 2.
+State: ended at level 3.
 
 **Found by.** An independent check that followed up earlier leads.
 
@@ -13,4 +13,8 @@ State: partly fixed at level 2.
 **Cost and limits.** The score then ages from the restore. Clients of earlier releases do not offer it, and the cluster cannot make up for that. The score came after the backup, so only the site has the predictions, and such a client sends none of a model that is below the status's `oldest_accepted`. To tell it a lower number would be a wrong answer to its programs. Its upload looks like that of a site which was never scored, and to hold it back would bring no score. The site's next model with validation predictions ends it.
 
 **Test.** `test_an_inherited_score_returns_after_a_restore_though_its_model_is_stale`.
-What remains with the client of release 0.2 is shown by `test_an_earlier_client_keeps_a_score_that_it_inherited_from_a_stale_model`, which is expected to fail.
+What remains with the client of release 0.2 is shown by `test_an_earlier_client_keeps_a_score_that_it_inherited_from_a_stale_model`, which was expected to fail.
+
+## Closing
+
+What remained needed a program of 0.1 or 0.2, or a cluster below level 2. [Neither is served any more](../old-programs.md), and `test/compat/outdated_test.go` shows that.

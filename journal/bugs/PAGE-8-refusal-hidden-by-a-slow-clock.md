@@ -1,6 +1,6 @@
 # PAGE-8. A site that was being refused was shown as working once the ledger's clock had lost time
 
-State: fixed at level 2. Found by CI, where `test_a_site_whose_fixed_model_is_forbidden_is_listed_as_being_refused` failed once.
+State: ended at level 3.
 
 **How it showed.** A site had a receipt, and 3 s later a refusal. The dashboard said "No site has a warning". Pausing the only node of a cluster for 8 s after the refusal gives the same page. CI kept no node's log, so its own run cannot be traced.
 
@@ -13,4 +13,8 @@ Once it had lost the 3 s, which a busy disk soon brings about, the receipt looke
 Clocks that differ by under 2 s are not corrected, so answers of two nodes that are closer than that difference can be put in the wrong order.
 
 **Test.** `test_a_refused_site_stays_listed_though_the_ledgers_clock_has_lost_time`, `TestAnswersOfSeveralNodesWithinASecondKeepTheirOrder` and `TestTheLedgersClockDoesNotDecideWhetherARefusalWasMended`.
-`test_a_refused_site_stays_listed_below_level_2_though_the_node_stands_still` shows what remains, and is expected to fail.
+`test_a_refused_site_stays_listed_below_level_2_though_the_node_stands_still` shows what remains, and was expected to fail.
+
+## Closing
+
+What remained needed a program of 0.1 or 0.2, or a cluster below level 2. [Neither is served any more](../old-programs.md), and `test/compat/outdated_test.go` shows that.

@@ -1,6 +1,6 @@
 # REST-36. A second restore refused an earlier client's work from after its admission
 
-State: partly fixed at level 2.
+State: ended at level 3.
 
 **Found by.** An independent check of the fix of [REST-14](REST-14-erased-uploads-return-at-a-later-undo.md), which caused it.
 
@@ -12,4 +12,8 @@ State: partly fixed at level 2.
 
 **Cost.** If the site had stayed away through both restores, it sends its erased or muted uploads again, and they count. The backup and the requests are the same in both cases. To repeat the withdrawal after each restore prevents that.
 
-**Test.** `TestAWithdrawalInTheBackupEndsNoLaterModelOfAnEarlierClient`. `TestAMuteReachesAnEarlierClientThatStaysAwayThroughTwoRestores` shows the cost, and is expected to fail.
+**Test.** `TestAWithdrawalInTheBackupEndsNoLaterModelOfAnEarlierClient`. `TestAMuteReachesAnEarlierClientThatStaysAwayThroughTwoRestores` shows the cost, and was expected to fail.
+
+## Closing
+
+What remained needed a program of 0.1 or 0.2, or a cluster below level 2. [Neither is served any more](../old-programs.md), and `test/compat/outdated_test.go` shows that.

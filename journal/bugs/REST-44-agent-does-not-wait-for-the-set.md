@@ -1,6 +1,6 @@
 # REST-44. The agent did not wait for a validation set that a restore had undone
 
-State: fixed for agents of this release.
+State: ended at level 3.
 
 **Found by** an independent check of the fixes for restores.
 
@@ -24,4 +24,8 @@ State: fixed for agents of this release.
 Only the last is this bug. No fix was built. To refuse such an agent the description has it work as if offline, and so spool the same unscored pass. To put its uploads off only delays that pass, since the site has no predictions with which it could be scored.
 
 **Test.** `test_no_pass_begins_while_the_validation_set_is_awaited`, which adds that field to the description in place of a restore.
-`test_a_new_model_costs_no_weight_while_the_first_set_is_awaited` has a real restore, and is expected to fail with the agent of 0.2.
+`test_a_new_model_costs_no_weight_while_the_first_set_is_awaited` has a real restore, and was expected to fail with the agent of 0.2.
+
+## Closing
+
+What remained needed a program of 0.1 or 0.2, or a cluster below level 2. [Neither is served any more](../old-programs.md), and `test/compat/outdated_test.go` shows that.

@@ -48,7 +48,9 @@ func TestOutdatedSitesAreNamedAndThenRefusedAndLoseNoUpload(t *testing.T) {
 			t.Errorf("before any site has called: %s", said)
 		}
 		c.expectReceipts(outdated)
-		c.install(1, c.new, crash) // the others remember for it
+		c.run(c.new, "doctor", "--credentials", "client.json")
+		c.run(c.new, "upgrade", "status", "--credentials", c.adminAt(2)) // node2 now has what node1 has heard
+		c.install(1, c.new, crash)
 		c.expectRefusal("site client of xray, site agent of xray", c.new, "upgrade", "finalize", "--credentials", c.adminAt(1))
 		c.expectUpgrade(wire.Level2, true, true, wire.NewestLevel, wire.NewestLevel, wire.NewestLevel)
 
@@ -84,4 +86,26 @@ func TestASiteThatHasBeenUpdatedDoesNotHoldTheFinalizingUp(t *testing.T) {
 	c.expectReceipts(outdated)
 	c.expectReceipts(c.oldPython)
 	c.run(c.new, "upgrade", "finalize")
+}
+
+// Such a client does not tell a restore's undone uploads from new ones, so a repeated withdrawal could not end them.
+func TestAnOutdatedSiteIsRefusedAtLevel2WhileUndoneUploadsMayReturn(t *testing.T) {
+	t.Parallel()
+	outdated := needReleases(t, level1).oldPython
+	c := newCluster(t, needReleases(t, level2), 3)
+	c.found(3, c.old, []string{"init"}, c.old)
+	c.enrolPythonSites()
+	c.stop(2, crash)
+	c.stop(3, crash)
+	eventually(t, func() error {
+		_, err := c.try(nil, c.old, "node", "override", "node1", "--confirm")
+		return err
+	})
+	c.stop(1, restart)
+	c.start(1, c.new)
+	c.run(c.new, "audit-log", "--timeout", "2m")
+	if said, err := c.try([]string{"PYTHONPATH=" + outdated}, must(python()), "client.py", outdated); err == nil || !strings.Contains(said, howToUpdate) {
+		t.Errorf("the site says %s, %v", said, err)
+	}
+	c.expectReceipts(c.oldPython)
 }

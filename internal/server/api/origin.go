@@ -12,7 +12,7 @@ import (
 // withOrigin takes in what a site or reader says of its models and of the generation, before any rule is asked.
 func (a *API) withOrigin(c node.Caller, r *http.Request) (_ node.Caller, err error) {
 	h := r.Header
-	if err := a.node.CheckClient(c, outdatedClient.MatchString(r.UserAgent())); err != nil {
+	if err := a.checkClient(c, r.UserAgent()); err != nil {
 		return c, err
 	}
 	if text := h.Get(wire.HistoryHeader); text != "" {

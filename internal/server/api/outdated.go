@@ -15,6 +15,14 @@ import (
 // outdatedClient matches the User-Agent of their Python clients and agents. Any other, or none, is served.
 var outdatedClient = regexp.MustCompile(`^logitx-python($|/0\.[12]\.)`)
 
+// checkClient passes over Go programs, such as "logitx site add" and "logitx doctor". They say nothing of what the site runs.
+func (a *API) checkClient(c node.Caller, userAgent string) error {
+	if strings.HasPrefix(userAgent, "Go-http-client/") {
+		return nil
+	}
+	return a.node.CheckClient(c, outdatedClient.MatchString(userAgent))
+}
+
 // towardsFinalizing has the requests other than reads that a cluster below level 2 still takes.
 var towardsFinalizing = []string{
 	"PUT /v1/upgrade", "PUT /v1/backup/saved", "PUT /v1/open", "PUT /v1/nodes/{name}", "DELETE /v1/nodes/{name}",
