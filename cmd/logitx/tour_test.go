@@ -67,8 +67,10 @@ func (t tour) routes() (routes []*routers.Route) {
 	rank := func(r *routers.Route) int {
 		return cmp.Or(map[string]int{"/v1/admin/token": 3}[r.Path], map[string]int{"deleteExchange": 2}[r.Operation.OperationID], map[string]int{http.MethodGet: 1}[r.Method])
 	}
+	// The log backup is stopped straight after the example has begun it, or every later command would wait for it.
+	late := func(r *routers.Route) int { return map[string]int{"stopLogBackup": 1}[r.Operation.OperationID] }
 	slices.SortFunc(routes, func(a, b *routers.Route) int {
-		return cmp.Or(rank(a)-rank(b), strings.Compare(a.Path, b.Path), strings.Compare(a.Method, b.Method))
+		return cmp.Or(rank(a)-rank(b), strings.Compare(a.Path, b.Path), late(a)-late(b), strings.Compare(a.Method, b.Method))
 	})
 	return routes
 }

@@ -1,6 +1,6 @@
 # KNOWN-B11. An unsent model in a restored image replaced the site's later work
 
-State: partly fixed at level 2.
+State: ended at level 3.
 
 **Found by** an independent check of sites.
 
@@ -27,4 +27,8 @@ The first build compared a model only with the last one that was not in doubt. W
 **Cost.** Two parameters of `POST X/models`, and two columns in the spool. A wiped box whose clock is behind must connect before it makes a model.
 A clock that is corrected between the making of a model and its sending can still mislead. Clients of 0.1 and 0.2 give no time, so for them the two cases still look the same, and the rule of level 1 stays.
 
-**Test.** `TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration` and `test_reimaged.py`. `TestAnEarlierClientsImageReplacesNoLaterModelOfItsGeneration` is expected to fail.
+**Test.** `TestAnUnsentModelOfAnOldImageReplacesNoLaterOneOfItsGeneration` and `test_reimaged.py`. `TestAnEarlierClientsImageReplacesNoLaterModelOfItsGeneration` was expected to fail.
+
+## Closing
+
+The clients that did not say when a model was made are [no longer served](../old-programs.md). A client of your own must send `made`, or its models count in order of arrival: `TestModelsThatDoNotSayWhenTheyWereMadeCountInOrderOfArrival` asserts that limit.

@@ -1,6 +1,6 @@
 # L-45. A re-imaged box's new model yielded to its older work
 
-State: fixed at level 2.
+State: ended at level 3.
 
 **Found by** a reading of the fix of KNOWN-B11.
 
@@ -11,3 +11,7 @@ State: fixed at level 2.
 **Fix.** The model says when it was made, [which tells the two apart](KNOWN-B11-unsent-model-of-an-old-image.md). It keeps the generation that it was given, so it is still `stale` if the credentials are older than the bound.
 
 **Test.** `test_a_reimaged_boxs_offline_model_replaces_its_older_work`.
+
+## Closing
+
+The clients that did not say when a model was made are [no longer served](../old-programs.md). A client of your own must send `made`, or its models count in order of arrival: `TestModelsThatDoNotSayWhenTheyWereMadeCountInOrderOfArrival` asserts that limit.

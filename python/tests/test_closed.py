@@ -43,7 +43,7 @@ def test_a_site_waits_until_its_enrolment_is_repeated_and_the_cluster_is_opened(
         cluster.run("backup", tmp_path / "backup")
         file = cluster.enrol(exchange, tmp_path / "clinic.json")
         cluster.restore(tmp_path / "backup", closed=True)
-        command = [sys.executable, "-c", PROGRAM, file]
+        command = [sys.executable, "-c", PROGRAM, str(file)]
         with subprocess.Popen(
             command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         ) as site:
