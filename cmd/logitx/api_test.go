@@ -190,7 +190,12 @@ func TestLimits(test *testing.T) {
 
 func TestAlertsUseMetricsThatExist(test *testing.T) {
 	t := newTour(test)
-	_, body := t.send(t.route("getMetrics"), t.example(t.route("getMetrics"), t.token("admin.json")))
+	t.send(t.route("scoreModel"), t.example(t.route("scoreModel"), t.token("site.json")))
+	var body []byte
+	await(test, "an AUROC, which is left out until there is one", func() bool {
+		_, body = t.send(t.route("getMetrics"), t.example(t.route("getMetrics"), t.token("admin.json")))
+		return bytes.Contains(body, []byte("\nlogitx_validation_auroc{"))
+	})
 	t.contains("/metrics", string(body), "\nlogitx_ready 1\n", "\nlogitx_receipt_wait_seconds_count 1\n", `logitx_sites{exchange="xray"} 3`)
 	notInName := func(r rune) bool { return r != '_' && (r < 'a' || r > 'z') }
 	for _, word := range strings.FieldsFunc(string(must(os.ReadFile("../../deploy/alerts.yaml"))), notInName) {
