@@ -281,7 +281,10 @@ func TestAnOverrideTakesTheLogBackupsListAndTheFollowerBeginsANewChain(t *testin
 	d.run("backup --replay logs --revocations list.json")
 	d.serve(3)
 	await(t, "the override", func() bool {
-		_, _, err := d.try("node override node3 --confirm --revocations list.json")
+		plan, _, err := d.try("node override node3 --confirm --revocations list.json")
+		if err == nil {
+			d.contains("the plan", plan, "If you have a log backup, restore from that instead")
+		}
 		return err == nil
 	})
 	d.run("open" + patiently)

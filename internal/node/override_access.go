@@ -73,7 +73,12 @@ func (n *Node) planList(s *exchange.State, next *exchange.Genesis, list *wire.Re
 		return nil, "", refuseList(fmt.Sprintf("with the state of %s as the backup, %v", n.Self.Name, err))
 	}
 	next.Apply(list)
-	return list, fmt.Sprintf(" The revocations up to line %d of the audit log stay in force.", list.AuditEntries), nil
+	detail = fmt.Sprintf(" The revocations up to line %d of the audit log stay in force.", list.AuditEntries)
+	if list.Incarnation != s.Incarnation || list.AuditEntries > s.AuditEntries {
+		detail += fmt.Sprintf(" The audit log of %s ends at line %d, and no list has labels, so any later audit labels, validation set and receipts are undone. "+
+			"If you have a log backup, restore from that instead, which keeps them.", n.Self.Name, s.AuditEntries)
+	}
+	return list, detail, nil
 }
 
 func askToRepeat(what string, acts []string) string {
