@@ -42,3 +42,33 @@ So every scene, the load and the checker run on either kind of cluster.
 - It is not fast. A torture schedule of 26 s takes 20 to 40 s of one core, since the nodes, sites and checker still do their work. The gain is that this core may be shared.
 - The order of goroutines is not fixed, so a seed gives the same faults and not the same run.
 - All nodes share their package variables and their heap, so limits on memory need real processes.
+
+## The first runs
+
+**Seeds.** The aim was the seeds 1 to 200 of `TestVirtualSchedules`, and 150 of them were played before the hour was up. That was at a7a9382e, with the full load and the limit of 3 s.
+Eight ran at once on four cores, beside up to 12 other tests. Their processes were stopped 3,410 times at random, for 0.1 to 5 s each.
+
+They had 1,276 faults and 1.7 million receipts, and 149 passed. Their longest gaps had a median of 0.3 s, and the longest of all was 2.6 s.
+Seed 88 failed with 3.8 s. Its logs show that the host's own disk had fallen below the nodes' reserve of 2 GiB, so that they rightly refused uploads.
+Five runs of the tests below failed at about that time too, and their logs were not kept. The patch has since hidden the host's free space.
+
+An earlier start found that the undo log's stamps could repeat when no time passes, which is mended. In another, one process ended with no output. That was not explained and did not recur, and a failure now names the signal.
+
+**Repeats.** These ran on the same crowded cores. The figures leave out the runs of that time.
+
+| test | runs | figure | limit or ceiling |
+|---|---|---|---|
+| The leader is killed, on 3 and on 5 nodes | 20 each | 0.04 to 0.12 s | 3 s |
+| It is cut off | 20 each, of which two failed at that time | 0.74 to 0.84 s | 3 s |
+| It is paused | 20 each, of which one failed at that time | 1.0 to 1.3 s | 3 s |
+| An election on saturated disks (LOAD-3) | 21 | 3.9 to 4.7 s | 8 s |
+| Payloads queued for a narrow link (STALL-10) | 20 | 4.0 to 5.5 s | 7 s |
+| Labels at 14 Mbit/s (STALL-3) | 20, of which two failed otherwise at that time | 24.5 to 29 s | 40 s |
+| Light sites in overload (L-31) | 38 | 4.3 to 7.7 s | 11 s |
+| A kill in overload (KNOWN-A10) | 38 | 6.9 to 10.5 s | 11.5 s |
+| Reads of a store larger than memory (L-32) | 20 | 3.2 to 4.8 a second | at least 2 |
+
+On real processes the first three gave 0.12, 0.92 and 1.13 s, in one run each. An election timeout of 3.5 s, planted, fails the test of the pause.
+The schedules that were moved from real processes ran only once or twice each.
+
+**Bugs with no certain test.** STALL-9, STALL-11, OUT-5 and LOAD-2 need processor time to run short. Scenes were tried for STALL-7, OUT-4 and KNOWN-A9, and none failed every time. None was tried for STORE-6.
