@@ -36,3 +36,18 @@ One token called a node on 800 connections, beside another on 8. These are singl
 
 So that works. With 24 connections on a free link, it gave about 5% fewer answers. It was left out because it is unfinished, and lies on the path of every read.
 A connection's next request must end its last turn, or a quick client could hold many turns on each. And it has not been run with the floods, or on a long path, where each turn would last a round trip.
+
+## Closing
+
+That attempt is now finished. A turn lasts until its answer has been acknowledged, or for a second. The sockets are asked only once a token's turns have run out, so a token with at most 64 connections never waits, on a path of any length.
+A connection that asks again before its last answer has arrived keeps its one turn. Had that request ended the turn, a client could have freed its turns by sending requests ahead.
+
+One token fetched answers of 14 kB for 12 s on 8 connections, beside another on more. The node and both shared four cores.
+
+| the link | the other token's connections | the small token's answers, before and after | the other's |
+| --- | --- | --- | --- |
+| 40 Mbit/s, with a queue of 0.1 s; one run | 600 | 56; 572 | 3,396; 3,064, and 60 refusals |
+| free; one run, against an earlier build | 600 | 7,022; 6,939 | 62,516; 55,731 |
+| free; the medians of three alternating runs | 24 | 13,695; 13,575 | 40,771; 40,513 |
+
+`TestMoreConnectionsGainATokenNoMoreOfALinkForSmallAnswers` passes. Totals are still not limited, for the reason above.

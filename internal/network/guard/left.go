@@ -14,3 +14,9 @@ func HasLeft(ctx context.Context) bool {
 	c := Of(secure)
 	return c != nil && hungUp(c.Conn)
 }
+
+// ConnOf gives the connection of a request, or nil if no Port has accepted it.
+func ConnOf(ctx context.Context) *Conn { return connOf(ctx) }
+
+// HasDelivered says whether the other end has acknowledged all that was written. It is true if that cannot be known.
+func (c *Conn) HasDelivered() bool { return unacknowledgedBytes(c.Conn) == 0 }

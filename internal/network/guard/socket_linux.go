@@ -24,6 +24,18 @@ func hungUp(c net.Conn) (closed bool) {
 	return closed || err != nil
 }
 
+// unacknowledgedBytes includes those that have not been sent yet. It is 0 for a socket that is closed.
+func unacknowledgedBytes(c net.Conn) (bytes int) {
+	socket, ok := c.(syscall.Conn)
+	if !ok {
+		return 0
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	}
+	return bytes
+}
+
 // LimitUnsent makes each connection of a listener keep only so many bytes in the kernel that it has not yet sent.
 // Otherwise every caller that does not read pins megabytes there, and a write's progress says little about the caller's.
 // What is in flight is not limited, so a fast link with a long round trip stays full.

@@ -6,5 +6,7 @@ import "net"
 
 func hungUp(net.Conn) bool { return false }
 
+func unacknowledgedBytes(net.Conn) int { return 0 }
+
 // LimitUnsent does nothing, except on Linux.
 func LimitUnsent(*net.TCPListener, int) error { return nil }

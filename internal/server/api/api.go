@@ -236,7 +236,11 @@ func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Ca
 	answer.isRead = r.Method == http.MethodGet && c.Of != ""
 	// Uploads have the gate, and nobody may keep an administrator waiting, not even a thief with the same token.
 	if c.Role != "" && c.Role != wire.RoleAdmin && rt.pattern != uploadsRoute {
-		answer.turn = a.turns.For(c.Account())
+		var socket admission.Socket
+		if conn := guard.ConnOf(r.Context()); conn != nil {
+			socket = conn
+		}
+		answer.turn = a.turns.For(c.Account(), socket)
 		defer answer.turn.End()
 	}
 	if answer.turn.MustWait() {
