@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,7 +32,15 @@ func TestAClusterBelowLevel2IsBackedUpMendedAndFinalizedBeforeItServes(t *testin
 		c.expectRefusal("serves no site or reader", c.new, strings.Fields("exchange show xray --credentials client.json --timeout 3s")...)
 		c.expectRefusal("node3 does not answer", c.new, "upgrade", "finalize")
 		c.run(c.new, "node", "remove", "node3", "--timeout", "2m")
-		c.run(c.new, "upgrade", "finalize")
+		eventually(t, func() error { // the site is turned away, and must be named all the same
+			_, _ = c.try([]string{"PYTHONPATH=" + c.oldPython}, must(python()), "-c", "import logitx; logitx.Site('client.json').generation()")
+			if said := c.run(c.new, "upgrade", "status"); !strings.Contains(said, "site client of xray") {
+				return errors.New(said)
+			}
+			return nil
+		})
+		c.expectRefusal("site client of xray", c.new, "upgrade", "finalize")
+		c.run(c.new, "upgrade", "finalize", "--refuse-old-clients")
 		c.expectReceipts("")
 		c.run(c.new, "verify")
 	})

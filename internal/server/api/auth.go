@@ -41,6 +41,9 @@ func (a *API) caller(rt route, r *http.Request) (node.Caller, error) {
 	}
 	c := node.Caller{Principal: p, Of: r.PathValue("exchange")}
 	if err := a.checkLevelServes(rt, c); err != nil {
+		if _, unknown := a.node.ExchangeConfig(c); unknown == nil && !p.Role.IsClusterWide() {
+			_ = a.checkClient(c, r.UserAgent()) // it is turned away in any case, but finalizing must know what it runs
+		}
 		return node.Caller{}, err
 	}
 	if p.Role == wire.RoleAdmin {
