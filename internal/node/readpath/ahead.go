@@ -28,40 +28,40 @@ const (
 )
 
 // blendAhead does the blending that no reader has asked for yet, until ctx ends.
-func (n *Path) blendAhead(ctx context.Context) {
-	for pace.Sleep(ctx, n.lists.AheadEvery) {
-		_ = n.panics.Run("the blending ahead of readers", func() { n.blendAheadOnce(ctx) }) // readers blend for themselves
+func (p *Path) blendAhead(ctx context.Context) {
+	for pace.Sleep(ctx, p.lists.AheadEvery) {
+		_ = p.panics.Run("the blending ahead of readers", func() { p.blendAheadOnce(ctx) }) // readers blend for themselves
 	}
 }
 
-func (n *Path) blendAheadOnce(ctx context.Context) {
-	n.reviewColdness() // also before the first readers are let in
-	if n.host.Ready() != nil {
+func (p *Path) blendAheadOnce(ctx context.Context) {
+	p.reviewColdness() // also before the first readers are let in
+	if p.host.Ready() != nil {
 		return
 	}
-	r := n.backgroundReader()
+	r := p.backgroundReader()
 	defer r.releasePermit()
-	if n.cold.on.Load() {
+	if p.cold.on.Load() {
 		r.sweepIfDue(ctx)
 	}
 	r.followAhead(ctx)
 }
 
 // backgroundReader blends ahead of the readers. It counts as one of them, because they may be waiting for its shard.
-func (n *Path) backgroundReader() *reader { return n.patientReader(sched.Caller{Role: "ahead"}) }
+func (p *Path) backgroundReader() *reader { return p.patientReader(sched.Caller{Role: "ahead"}) }
 
 // sweepIfDue adds up this node's usual shards that have no sums. Those of a node that is away, and those for which
 // others must be evicted, wait until readers ask for them.
-func (n *reader) sweepIfDue(ctx context.Context) {
+func (r *reader) sweepIfDue(ctx context.Context) {
 	var shards []shardKey
-	if last, demanded := n.cold.takeDemand(); demanded {
-		shards = n.shardsWithoutSums(last)
-		if !n.cache.mayFollow(cacheKey{}) {
-			n.cache.evictDownTo(n.lists.FollowedBytes / 4)
+	if last, demanded := r.cold.takeDemand(); demanded {
+		shards = r.shardsWithoutSums(last)
+		if !r.cache.mayFollow(cacheKey{}) {
+			r.cache.evictDownTo(r.lists.FollowedBytes / 4)
 		}
-	} else if n.cache.mayFollow(cacheKey{}) {
-		for _, key := range n.shardsBehind() {
-			if key.divided && !n.cache.hasSums(key.forGivenLists()) {
+	} else if r.cache.mayFollow(cacheKey{}) {
+		for _, key := range r.shardsBehind() {
+			if key.divided && !r.cache.hasSums(key.forGivenLists()) {
 				shards = append(shards, key.shardKey)
 			}
 		}
@@ -69,45 +69,45 @@ func (n *reader) sweepIfDue(ctx context.Context) {
 	if len(shards) == 0 {
 		return
 	}
-	began, spare := time.Now(), n.cache.spareBytes()
-	err := n.sweep(ctx, shards, spare-min(spare/4, payload.SweepBytes))
-	n.cold.takeDemand() // what readers have lacked meanwhile is no reason for another
+	began, spare := time.Now(), r.cache.spareBytes()
+	err := r.sweep(ctx, shards, spare-min(spare/4, payload.SweepBytes))
+	r.cold.takeDemand() // what readers have lacked meanwhile is no reason for another
 	if took := time.Since(began); took > time.Second {
-		n.log.Info("this node has added up shards in its disk's order", "shards", len(shards), "took", took, "error", err)
+		r.log.Info("this node has added up shards in its disk's order", "shards", len(shards), "took", took, "error", err)
 	}
 }
 
 // shardsWithoutSums lists those of an exchange that this node would have to blend from nothing. Students go through
 // the shards in turn, so it begins after the one that was read last.
-func (n *Path) shardsWithoutSums(last shardKey) (shards []shardKey) {
+func (p *Path) shardsWithoutSums(last shardKey) (shards []shardKey) {
 	var crowded []bool
-	_ = n.viewOf(last.exchange)(func(e *exchange.Exchange) error { // if it fails, so does the sweep
+	_ = p.viewOf(last.exchange)(func(e *exchange.Exchange) error { // if it fails, so does the sweep
 		crowded = make([]bool, e.Shards)
 		for step := range e.Shards {
 			key := shardKey{e.ID, (last.shard + 1 + step) % e.Shards}
 			most := e.MostReceipts(key.shard, true)
-			crowded[key.shard] = most >= n.lists.Followed
-			if most >= fewestSwept && !n.cache.hasSums(key.forGivenLists()) && !n.cache.hasSums(newestKey(e, key.shard, forLabels)) {
+			crowded[key.shard] = most >= p.lists.Followed
+			if most >= fewestSwept && !p.cache.hasSums(key.forGivenLists()) && !p.cache.hasSums(newestKey(e, key.shard, forLabels)) {
 				shards = append(shards, key)
 			}
 		}
 		return nil
 	})
 	return slices.DeleteFunc(shards, func(key shardKey) bool {
-		return n.copies.Owner(key.shard) != nil || !crowded[key.shard] && !n.copies.IsBlender(key.shard)
+		return p.copies.Owner(key.shard) != nil || !crowded[key.shard] && !p.copies.IsBlender(key.shard)
 	})
 }
 
 // followAhead moves on the shards that are behind, one at a time.
-func (n *reader) followAhead(ctx context.Context) {
-	for _, s := range n.shardsBehind() {
-		mayMove := n.cache.hasSums(s.forGivenLists())
+func (r *reader) followAhead(ctx context.Context) {
+	for _, s := range r.shardsBehind() {
+		mayMove := r.cache.hasSums(s.forGivenLists())
 		if !s.divided {
-			mayMove = n.copies.Owner(s.shard) == nil && n.cache.mayFollow(s.newest)
+			mayMove = r.copies.Owner(s.shard) == nil && r.cache.mayFollow(s.newest)
 		}
 		if ctx.Err() == nil && mayMove {
-			if err := n.catchUp(s); err != nil {
-				n.log.Debug("a shard was not blended ahead of its readers", "shard", s.shard, "error", err)
+			if err := r.catchUp(s); err != nil {
+				r.log.Debug("a shard was not blended ahead of its readers", "shard", s.shard, "error", err)
 			}
 		}
 	}
@@ -122,47 +122,47 @@ type shardBehind struct {
 
 // shardsBehind lists the shards with long lists whose next read would have much to blend.
 // A shard that has lost its sums is left alone until it has changed much.
-func (n *Path) shardsBehind() (behind []shardBehind) {
-	n.state.View(func(state *exchange.State) {
+func (p *Path) shardsBehind() (behind []shardBehind) {
+	p.state.View(func(state *exchange.State) {
 		for _, e := range state.Existing() {
-			if len(e.Sites) < n.lists.Followed && !n.divides(len(e.Sites)) {
+			if len(e.Sites) < p.lists.Followed && !p.divides(len(e.Sites)) {
 				continue
 			}
 			newest := newestKey(e, 0, forLabels)
 			for newest.shard = range e.Shards {
 				most := e.MostReceipts(newest.shard, true)
-				s := shardBehind{shardKey{e.ID, newest.shard}, newest, n.divides(most)}
-				kept, fewest := newest, n.lists.Followed
+				s := shardBehind{shardKey{e.ID, newest.shard}, newest, p.divides(most)}
+				kept, fewest := newest, p.lists.Followed
 				if s.divided {
 					kept, fewest = s.forGivenLists(), fewestSwept
 				}
-				if most < fewest || !n.cache.mayFollow(kept) {
+				if most < fewest || !p.cache.mayFollow(kept) {
 					continue
 				}
-				v, number := n.cache.peek(kept), e.NewestNumber(s.shard)
+				v, number := p.cache.peek(kept), e.NewestNumber(s.shard)
 				changedMuch := v == nil || number > v.number+uint64(max(v.receipts, fewest)/behindShare)
 				// A payload can be taken out of the sums only while it is retained.
-				if changedMuch || s.divided && number > v.number && v.age() > max(time.Duration(e.PayloadRetention)/2, leastAgeBehind) && n.cache.hasSums(kept) {
+				if changedMuch || s.divided && number > v.number && v.age() > max(time.Duration(e.PayloadRetention)/2, leastAgeBehind) && p.cache.hasSums(kept) {
 					behind = append(behind, s)
 				}
 			}
 		}
 	})
 	return slices.DeleteFunc(behind, func(s shardBehind) bool {
-		return s.divided && (!n.copies.IsUsualBlender(s.shard) || n.copies.Owner(s.shard) != nil)
+		return s.divided && (!p.copies.IsUsualBlender(s.shard) || p.copies.Owner(s.shard) != nil)
 	})
 }
 
 var errShortList = errors.New("most of the shard's uploads have expired")
 
 // catchUp moves a shard to its newest version, unless a reader is doing so.
-func (n *reader) catchUp(shard shardBehind) error {
-	if err := n.takePermit(); err != nil {
+func (r *reader) catchUp(shard shardBehind) error {
+	if err := r.takePermit(); err != nil {
 		return err
 	}
-	defer n.releasePermit()
+	defer r.releasePermit()
 	key := shard.newest
-	s := n.cache.find(key)
+	s := r.cache.find(key)
 	select {
 	case s.turn <- struct{}{}:
 	default:
@@ -171,25 +171,25 @@ func (n *reader) catchUp(shard shardBehind) error {
 	defer s.endTurn()
 	var newest uint64
 	view := func(f func(*exchange.Exchange) error) error {
-		return n.viewOf(key.exchange)(func(e *exchange.Exchange) error {
+		return r.viewOf(key.exchange)(func(e *exchange.Exchange) error {
 			if e == key.state.Value() { // f refuses any other
 				newest = e.NewestNumber(key.shard)
 				// Counting for all shards at once would hold up the ledger.
-				if live := e.MostReceipts(key.shard, false); live < n.lists.Followed && !n.divides(live) {
+				if live := e.MostReceipts(key.shard, false); live < r.lists.Followed && !r.divides(live) {
 					return errShortList
 				}
 			}
 			return f(e)
 		})
 	}
-	var memory loan
-	defer memory.giveBack()
+	var borrowed loan
+	defer borrowed.giveBack()
 	q := Query{Shard: key.shard, Labels: wire.ExactLabels}
-	_, err := n.move(view, q.withDefaults(), s, memory.reading())
+	_, err := r.move(view, q.withDefaults(), s, borrowed.reading())
 	if err != nil && !shard.divided { // so that it is tried again only once it has changed much
-		n.cache.store(s, (&sharedVersion{number: newest}).withChecksums(), nil)
+		r.cache.store(s, (&sharedVersion{number: newest}).withChecksums(), nil)
 	} else if errors.Is(err, errShortList) {
-		n.cache.takeSums(shard.forGivenLists())
+		r.cache.takeSums(shard.forGivenLists())
 	}
 	return err
 }

@@ -14,9 +14,9 @@ type promptArchive struct {
 }
 
 // Archive is State.Archive for a request that holds no permit.
-func (n *Path) Archive() exchange.Archive { return (&reader{Path: n}).archive() }
+func (p *Path) Archive() exchange.Archive { return (&reader{Path: p}).archive() }
 
-func (n *reader) archive() exchange.Archive { return promptArchive{n.state.Archive(), n} }
+func (r *reader) archive() exchange.Archive { return promptArchive{r.state.Archive(), r} }
 
 func (a promptArchive) Search(ex, shard uint32, searches []exchange.Search) error {
 	if !slices.ContainsFunc(searches, func(s exchange.Search) bool { return !s.IsProved() }) {

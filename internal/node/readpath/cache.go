@@ -337,23 +337,23 @@ func (c *shardCache) dropSuperseded(state *exchange.State) {
 }
 
 // tidyCache gives back the memory that is of no more use, until ctx ends.
-func (n *Path) tidyCache(ctx context.Context) {
+func (p *Path) tidyCache(ctx context.Context) {
 	const roundsOfPastRows = 10
 	for round := 1; pace.Sleep(ctx, time.Second); round++ {
-		_ = n.panics.Run("the tidying of the cache", func() { // the cache keeps to its budget without this
-			n.state.View(n.cache.dropSuperseded)
+		_ = p.panics.Run("the tidying of the cache", func() { // the cache keeps to its budget without this
+			p.state.View(p.cache.dropSuperseded)
 			if round%roundsOfPastRows == 0 {
-				n.pastRows.forget()
+				p.pastRows.forget()
 			}
 		})
 	}
 }
 
 // takeIntact is the cache's take, without a version that has changed since it was made.
-func (n *Path) takeIntact(s *cachedShard, since uint64) (*sharedVersion, *blend.Twins) {
-	v, sums := n.cache.take(s)
+func (p *Path) takeIntact(s *cachedShard, since uint64) (*sharedVersion, *blend.Twins) {
+	v, sums := p.cache.take(s)
 	if v != nil && !v.intact(min(since, v.number)) {
-		n.ReportBadMemory(s.key.shard)
+		p.ReportBadMemory(s.key.shard)
 		return nil, nil
 	}
 	return v, sums

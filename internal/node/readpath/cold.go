@@ -108,54 +108,54 @@ func (c *coldness) takeDemand() (last shardKey, many bool) {
 func (c *coldness) sweepIsAwaited() bool { return c.sweeping.Load() && len(c.blends) == cap(c.blends) }
 
 // divides says whether only one node is to keep the sums of a list of this length.
-func (n *Path) divides(receipts int) bool { return n.cold.on.Load() && n.mayDivide(receipts) }
+func (p *Path) divides(receipts int) bool { return p.cold.on.Load() && p.mayDivide(receipts) }
 
 // mayDivide is false for a list that is too long to be sent to a peer for each read.
-func (n *Path) mayDivide(receipts int) bool {
-	return receipts >= fewestSwept && receipts < n.lists.Followed
+func (p *Path) mayDivide(receipts int) bool {
+	return receipts >= fewestSwept && receipts < p.lists.Followed
 }
 
 // isLate says whether it would take more reads to move a shard's sums back to a list, and on again, than to blend it from nothing.
-func (n *Path) isLate(job *delegate.Job) bool {
+func (p *Path) isLate(job *delegate.Job) bool {
 	const readsPerChange = 4
 	key := shardKey{job.Exchange, job.Shard}.forGivenLists()
-	if !n.divides(len(job.Uploads)) || !n.cache.hasSums(key) {
+	if !p.divides(len(job.Uploads)) || !p.cache.hasSums(key) {
 		return false
 	}
-	kept := n.cache.peek(key)
+	kept := p.cache.peek(key)
 	return kept != nil && kept.number > job.Number+uint64(len(job.Uploads)/readsPerChange)
 }
 
 // isOutgrown estimates whether this node's live payloads of the lists that may be divided are more than the page cache holds.
-func (n *Path) isOutgrown() bool {
+func (p *Path) isOutgrown() bool {
 	const samples = 16
 	var bytes int64
-	n.state.View(func(state *exchange.State) {
+	p.state.View(func(state *exchange.State) {
 		for _, e := range state.Existing() {
 			step := (e.Shards + samples - 1) / samples
 			for shard := uint32(0); shard < e.Shards && len(e.Sites) >= fewestSwept; shard += step {
-				if live := e.MostReceipts(shard, false); n.mayDivide(live) {
+				if live := e.MostReceipts(shard, false); p.mayDivide(live) {
 					bytes += int64(min(step, e.Shards-shard)) * int64(live*e.Shape().ContentBytes())
 				}
 			}
 		}
 	})
-	bytes = int64(float64(bytes) * n.copies.OwnShare())
-	return bytes > n.lists.PageCacheBytes
+	bytes = int64(float64(bytes) * p.copies.OwnShare())
+	return bytes > p.lists.PageCacheBytes
 }
 
 // reviewColdness also gives the cache the memory that goes with it.
-func (n *Path) reviewColdness() {
-	was := n.cold.on.Load()
-	n.cold.review(n.isOutgrown())
-	switch is := n.cold.on.Load(); {
+func (p *Path) reviewColdness() {
+	was := p.cold.on.Load()
+	p.cold.review(p.isOutgrown())
+	switch is := p.cold.on.Load(); {
 	case is && !was:
 		// The mappings count in full, since readers may lock whatever a sweep brings into the page cache.
-		bytes := max(n.lists.FollowedBytes, coldSumsBytes(memory.Total(), memory.Needed(), payload.UsualMappedBytes()))
-		n.log.Info("the payloads are not all in memory, so this node keeps the sums of its share of the shards", "most_bytes", bytes)
-		n.cache.resize(bytes)
+		bytes := max(p.lists.FollowedBytes, coldSumsBytes(memory.Total(), memory.Needed(), payload.UsualMappedBytes()))
+		p.log.Info("the payloads are not all in memory, so this node keeps the sums of its share of the shards", "most_bytes", bytes)
+		p.cache.resize(bytes)
 	case was && !is:
-		n.cache.resize(n.lists.FollowedBytes)
+		p.cache.resize(p.lists.FollowedBytes)
 	}
 }
 
@@ -167,35 +167,35 @@ func coldSumsBytes(total, process, mappings int64) int64 {
 
 // awaitSumsOrDisk is for a long list of a cold store, for which the reader has no sums. It gives those of a sweep
 // if there are any. Otherwise it waits until the list may be blended from nothing, after which leave must be called.
-func (n *reader) awaitSumsOrDisk(job *delegate.Job) (sums *blend.Twins, leave func(), err error) {
+func (r *reader) awaitSumsOrDisk(job *delegate.Job) (sums *blend.Twins, leave func(), err error) {
 	key := shardKey{job.Exchange, job.Shard}
 	takeSums := func() *blend.Twins {
-		if n.isLate(job) {
+		if r.isLate(job) {
 			return nil
 		}
-		return n.cache.takeSums(key.forGivenLists())
+		return r.cache.takeSums(key.forGivenLists())
 	}
 	if sums := takeSums(); sums != nil {
 		return sums, func() {}, nil
 	}
-	if n.copies.IsBlender(job.Shard) && !n.isLate(job) {
-		n.cold.noteMiss(key, len(job.Uploads))
+	if r.copies.IsBlender(job.Shard) && !r.isLate(job) {
+		r.cold.noteMiss(key, len(job.Uploads))
 	}
-	n.releasePermit()
-	defer n.store.ExpectPreloads(len(job.Uploads) * job.Shape().ContentBytes())()
-	ctx, cancel := n.waitContext()
+	r.releasePermit()
+	defer r.store.ExpectPreloads(len(job.Uploads) * job.Shape().ContentBytes())()
+	ctx, cancel := r.waitContext()
 	defer cancel()
 	select {
-	case n.cold.blends <- struct{}{}:
+	case r.cold.blends <- struct{}{}:
 	case <-ctx.Done():
 		return nil, nil, fmt.Errorf("waiting while it reads the payloads of many shards from its disk: %w", ctx.Err())
 	}
-	n.fromNothing = true
+	r.fromNothing = true
 	leave = func() {
-		n.fromNothing = false
-		<-n.cold.blends
+		r.fromNothing = false
+		<-r.cold.blends
 	}
-	if err := n.takePermit(); err != nil {
+	if err := r.takePermit(); err != nil {
 		leave()
 		return nil, nil, err
 	}

@@ -14,8 +14,8 @@ type Cut struct {
 }
 
 // CutOf is called under the terms of State.View.
-func (n *Path) CutOf(e *exchange.Exchange) Cut {
-	return Cut{path: n, config: &e.Config, key: newestKey(e, 0, forLabels)}
+func (p *Path) CutOf(e *exchange.Exchange) Cut {
+	return Cut{path: p, config: &e.Config, key: newestKey(e, 0, forLabels)}
 }
 
 // Labels passes use the labels of a version whose calibrations have been found. They are the very ones that readers were given,

@@ -47,13 +47,13 @@ var versionLayout = checksum.LayoutOf[exchange.Version]()
 // Both blends share their list and their payloads, so neither shows a bit that flips in those. They are tested afterwards.
 
 // checkCopy fails if a version, or the uploads that the reading has made of it, have changed since it had a checksum.
-func (n *Path) checkCopy(r *reading, v *exchange.Version, copied checksum.Sum) error {
+func (p *Path) checkCopy(memory *reading, v *exchange.Version, copied checksum.Sum) error {
 	intact := copied == versionLayout.Of(0, v)
-	for i := 0; intact && i < len(r.uploads); i++ {
-		intact = len(r.uploads) == len(v.List) && r.uploads[i].IsCopyOf(uploadOf(v, i))
+	for i := 0; intact && i < len(memory.uploads); i++ {
+		intact = len(memory.uploads) == len(v.List) && memory.uploads[i].IsCopyOf(uploadOf(v, i))
 	}
 	if !intact {
-		n.ReportBadMemory(v.Shard)
+		p.ReportBadMemory(v.Shard)
 		return blend.ErrChanged
 	}
 	return nil
@@ -61,20 +61,20 @@ func (n *Path) checkCopy(r *reading, v *exchange.Version, copied checksum.Sum) e
 
 // labelsOf gives the labels of a list that has been copied whole, such as an earlier version's.
 // If the cache has that version under the given key, which may be zero, they are the very labels that its readers got.
-func (n *reader) labelsOf(key cacheKey, job *delegate.Job) (*blend.Labels, error) {
-	if read := n.cache.peek(key); read != nil && read.number == job.Number && read.labels != nil && read.intact(withoutList) {
+func (r *reader) labelsOf(key cacheKey, job *delegate.Job) (*blend.Labels, error) {
+	if read := r.cache.peek(key); read != nil && read.number == job.Number && read.labels != nil && read.intact(withoutList) {
 		return read.labels, nil
 	}
-	if labels, err := n.askPeer(job); labels != nil || err != nil {
+	if labels, err := r.askPeer(job); labels != nil || err != nil {
 		return labels, err
 	}
-	return n.blendGiven(job)
+	return r.blendGiven(job)
 }
 
 // blendGiven blends a list here, whichever node's state it is from. It compares lists, never version numbers.
-func (n *reader) blendGiven(job *delegate.Job) (*blend.Labels, error) {
-	if !job.Cache() && !n.divides(len(job.Uploads)) {
-		return n.blendAnew(job)
+func (r *reader) blendGiven(job *delegate.Job) (*blend.Labels, error) {
+	if !job.Cache() && !r.divides(len(job.Uploads)) {
+		return r.blendAnew(job)
 	}
 	given := job.Checksum()
 	inputs, err := blend.Inputs(job.Shape(), job.HalfLife, job.Rule(), job.Uploads)
@@ -82,70 +82,70 @@ func (n *reader) blendGiven(job *delegate.Job) (*blend.Labels, error) {
 		return nil, err
 	}
 	key := shardKey{job.Exchange, job.Shard}.forGivenLists()
-	if n.isLate(job) {
+	if r.isLate(job) {
 		key.purpose = forLateLists
 	}
-	s := n.cache.find(key)
-	if err := n.awaitTurn(s); err != nil {
+	s := r.cache.find(key)
+	if err := r.awaitTurn(s); err != nil {
 		return nil, err
 	}
 	defer s.endTurn()
 	if v := s.version.Load(); v != nil && v.inputs == inputs && v.intact(withoutList) {
 		return v.labels, nil
 	}
-	last, sums := n.takeIntact(s, withoutList)
-	labels, sums, err := n.blendList(job, last, sums)
+	last, sums := r.takeIntact(s, withoutList)
+	labels, sums, err := r.blendList(job, last, sums)
 	if err != nil {
 		return nil, err
 	}
 	if given != job.Checksum() { // the labels would be kept as those of the right list
-		n.ReportBadMemory(job.Shard)
+		r.ReportBadMemory(job.Shard)
 		return nil, blend.ErrChanged
 	}
 	made := &sharedVersion{number: job.Number, receipts: len(job.Uploads), labels: labels, inputs: inputs}
-	n.cache.store(s, made.withChecksums(), sums)
+	r.cache.store(s, made.withChecksums(), sums)
 	return labels, nil
 }
 
 // blendList blends a whole list, with the help of the sums of the version that was read last.
 // It returns the sums that are worth keeping for the next read, if any are.
-func (n *reader) blendList(job *delegate.Job, last *sharedVersion, sums *blend.Twins) (*blend.Labels, *blend.Twins, error) {
-	if sums == nil && len(job.Uploads) >= fewestSwept && n.cold.on.Load() {
-		swept, leave, err := n.awaitSumsOrDisk(job)
+func (r *reader) blendList(job *delegate.Job, last *sharedVersion, sums *blend.Twins) (*blend.Labels, *blend.Twins, error) {
+	if sums == nil && len(job.Uploads) >= fewestSwept && r.cold.on.Load() {
+		swept, leave, err := r.awaitSumsOrDisk(job)
 		if err != nil {
 			return nil, nil, err
 		}
 		defer leave()
 		sums = swept
 	}
-	return n.blendFrom(job, last, sums)
+	return r.blendFrom(job, last, sums)
 }
 
-func (n *reader) blendFrom(job *delegate.Job, last *sharedVersion, sums *blend.Twins) (*blend.Labels, *blend.Twins, error) {
+func (r *reader) blendFrom(job *delegate.Job, last *sharedVersion, sums *blend.Twins) (*blend.Labels, *blend.Twins, error) {
 	// The shard's rule may have changed, or an override may have given the exchange's number to another.
 	if sums != nil && !sums.IsFor(job.Shape(), job.HalfLife, job.Rule()) {
 		sums = nil
 	}
 	// Sums are of no use where most uploads change between two reads.
 	// At a first read nobody knows, so they are kept while there is room to spare.
-	changedLittle := last != nil && last.isNear(job.Uploads) && n.cache.wouldKeep(last) || last == nil && n.cache.mayFollow(cacheKey{})
-	keepsSums := len(job.Uploads) >= n.lists.Followed || len(job.Uploads) >= fewestSummed && changedLittle
-	if n.divides(len(job.Uploads)) {
-		keepsSums = n.copies.IsBlender(job.Shard) && !n.isLate(job) || n.cache.mayFollow(cacheKey{})
+	changedLittle := last != nil && last.isNear(job.Uploads) && r.cache.wouldKeep(last) || last == nil && r.cache.mayFollow(cacheKey{})
+	keepsSums := len(job.Uploads) >= r.lists.Followed || len(job.Uploads) >= fewestSummed && changedLittle
+	if r.divides(len(job.Uploads)) {
+		keepsSums = r.copies.IsBlender(job.Shard) && !r.isLate(job) || r.cache.mayFollow(cacheKey{})
 	}
 	if sums == nil && !keepsSums {
-		labels, err := n.blendAnew(job)
+		labels, err := r.blendAnew(job)
 		return labels, nil, err
 	}
 	wereKept := sums != nil
 	if !wereKept {
 		sums = blend.NewTwins(job.Shape(), job.HalfLife, job.Rule())
 	}
-	labels, err := sums.Become(job.Uploads, n.fetcher(job.Shard, job.Shape()))
+	labels, err := sums.Become(job.Uploads, r.fetcher(job.Shard, job.Shape()))
 	if errors.Is(err, blend.ErrChanged) {
-		n.ReportBadMemory(job.Shard)
+		r.ReportBadMemory(job.Shard)
 		if wereKept {
-			return n.blendFrom(job, last, nil)
+			return r.blendFrom(job, last, nil)
 		}
 	}
 	if err != nil || !keepsSums {
@@ -156,10 +156,10 @@ func (n *reader) blendFrom(job *delegate.Job, last *sharedVersion, sums *blend.T
 }
 
 // blendAnew keeps no sums.
-func (n *reader) blendAnew(job *delegate.Job) (*blend.Labels, error) {
-	labels, err := blend.Twice(job.Shape(), job.HalfLife, job.Rule(), job.Uploads, n.fetcher(job.Shard, job.Shape()))
+func (r *reader) blendAnew(job *delegate.Job) (*blend.Labels, error) {
+	labels, err := blend.Twice(job.Shape(), job.HalfLife, job.Rule(), job.Uploads, r.fetcher(job.Shard, job.Shape()))
 	if errors.Is(err, blend.ErrChanged) {
-		n.ReportBadMemory(job.Shard)
+		r.ReportBadMemory(job.Shard)
 	}
 	return labels, err
 }

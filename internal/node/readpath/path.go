@@ -112,26 +112,26 @@ func New(c Config) *Path {
 }
 
 // Run does the background work until ctx ends.
-func (n *Path) Run(ctx context.Context) {
+func (p *Path) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	wg.Go(func() { n.tidyCache(ctx) })
-	wg.Go(func() { n.blendAhead(ctx) })
+	wg.Go(func() { p.tidyCache(ctx) })
+	wg.Go(func() { p.blendAhead(ctx) })
 	wg.Wait()
 }
 
 // patientReader is never refused for overload.
-func (n *Path) patientReader(account sched.Caller) *reader {
-	return &reader{Path: n, permit: n.host.PatientPermit(account)}
+func (p *Path) patientReader(account sched.Caller) *reader {
+	return &reader{Path: p, permit: p.host.PatientPermit(account)}
 }
 
 // A View runs f on one exchange, under the terms of State.View.
 type View func(f func(*exchange.Exchange) error) error
 
 // viewOf is for work that answers nobody, and so needs no barrier.
-func (n *Path) viewOf(id uint32) View {
+func (p *Path) viewOf(id uint32) View {
 	return func(f func(*exchange.Exchange) error) error {
 		err := fsm.ErrReset
-		n.state.View(func(s *exchange.State) {
+		p.state.View(func(s *exchange.State) {
 			if int(id) < len(s.Exchanges) && !s.Exchanges[id].Deleted {
 				err = f(s.Exchanges[id])
 			}
@@ -144,8 +144,8 @@ func (n *Path) viewOf(id uint32) View {
 }
 
 // ReportBadMemory logs that a check has found a flipped bit.
-func (n *Path) ReportBadMemory(shard uint32) {
-	n.log.Error("what this node had kept of a shard has changed in its memory, and is made again; test its memory", "shard", shard)
+func (p *Path) ReportBadMemory(shard uint32) {
+	p.log.Error("what this node had kept of a shard has changed in its memory, and is made again; test its memory", "shard", shard)
 }
 
 // asError keeps a nil refusal from becoming a non-nil error.

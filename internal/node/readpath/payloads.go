@@ -19,19 +19,19 @@ const (
 )
 
 // fetcher reads the payloads of one shard for the blend. It lets other reads in between two batches.
-func (n *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
+func (r *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 	each := min(blendBatchBytes/shape.ContentBytes(), blendBatchPayloads)
 	each = max(each, min(largestBatchBytes/shape.ContentBytes(), fewestBatched), 1)
 	return func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 		for first := 0; first < len(digests); first += each {
 			if first > 0 {
-				n.releasePermit()
-				if err := n.host.Ready(); err != nil { // the permits can take longer than a node that is cut off may
+				r.releasePermit()
+				if err := r.host.Ready(); err != nil { // the permits can take longer than a node that is cut off may
 					return err
 				}
 			}
 			some := digests[first:min(first+each, len(digests))]
-			if err := n.useBatch(shard, some, func(contents []wire.Content) { use(first, contents...) }); err != nil {
+			if err := r.useBatch(shard, some, func(contents []wire.Content) { use(first, contents...) }); err != nil {
 				return err
 			}
 		}
@@ -40,25 +40,25 @@ func (n *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 }
 
 // useBatch obtains some payloads, has them used under a permit, and then tests that they have not changed.
-func (n *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.Content)) error {
-	preloaded, err := n.preload(digests)
+func (r *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.Content)) error {
+	preloaded, err := r.preload(digests)
 	if err != nil {
 		return err
 	}
-	if err := n.takePermit(); err != nil {
+	if err := r.takePermit(); err != nil {
 		return err
 	}
-	batch, lacking := n.store.ReadBatch(digests, preloaded)
+	batch, lacking := r.store.ReadBatch(digests, preloaded)
 	defer batch.Release()
-	n.cold.noteReads(len(digests), preloaded.Seeks+batch.Seeks)
+	r.cold.noteReads(len(digests), preloaded.Seeks+batch.Seeks)
 	if len(lacking) > 0 {
-		n.releasePermit()
-		ctx, cancel := context.WithTimeout(n.host.Contact(), n.timeout)
+		r.releasePermit()
+		ctx, cancel := context.WithTimeout(r.host.Contact(), r.timeout)
 		defer cancel()
-		if err := n.copies.ViewFromPeers(ctx, ItemsOf(shard, digests), lacking, batch.Set); err != nil {
+		if err := r.copies.ViewFromPeers(ctx, ItemsOf(shard, digests), lacking, batch.Set); err != nil {
 			return err
 		}
-		if err := n.takePermit(); err != nil {
+		if err := r.takePermit(); err != nil {
 			return err
 		}
 	}
@@ -69,13 +69,13 @@ func (n *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.C
 }
 
 // preload waits for the disk of a cold store, without a permit.
-func (n *reader) preload(digests []wire.Digest) (preloaded payload.Preloaded, err error) {
-	if !n.cold.on.Load() || n.fromNothing && n.cold.sweepIsAwaited() {
+func (r *reader) preload(digests []wire.Digest) (preloaded payload.Preloaded, err error) {
+	if !r.cold.on.Load() || r.fromNothing && r.cold.sweepIsAwaited() {
 		return preloaded, nil
 	}
-	ctx, cancel := n.waitContext()
+	ctx, cancel := r.waitContext()
 	defer cancel()
-	preloaded = n.store.Preload(ctx, digests, n.releasePermit)
+	preloaded = r.store.Preload(ctx, digests, r.releasePermit)
 	return preloaded, ctx.Err()
 }
 

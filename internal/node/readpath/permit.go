@@ -31,41 +31,41 @@ type reader struct {
 }
 
 // waitContext bounds a wait for other work of this node.
-func (n *reader) waitContext() (context.Context, context.CancelFunc) {
-	if n.noDeadline {
-		return context.WithCancel(n.host.Contact())
+func (r *reader) waitContext() (context.Context, context.CancelFunc) {
+	if r.noDeadline {
+		return context.WithCancel(r.host.Contact())
 	}
-	return context.WithTimeout(n.host.Contact(), n.timeout)
+	return context.WithTimeout(r.host.Contact(), r.timeout)
 }
 
 // takePermit does nothing if one is held.
-func (n *reader) takePermit() error {
-	if n.permit == nil || n.release != nil {
+func (r *reader) takePermit() error {
+	if r.permit == nil || r.release != nil {
 		return nil
 	}
-	release, err := n.permit(n.admitted)
+	release, err := r.permit(r.admitted)
 	if err != nil {
 		return err
 	}
-	n.release = release
-	n.admitted = true
+	r.release = release
+	r.admitted = true
 	return nil
 }
 
 // releasePermit does nothing unless one is held.
-func (n *reader) releasePermit() {
-	if n.release != nil {
-		n.release()
-		n.release = nil
+func (r *reader) releasePermit() {
+	if r.release != nil {
+		r.release()
+		r.release = nil
 	}
 }
 
 // withPermit is for a reader that holds none.
-func (n *reader) withPermit(work func()) error {
-	if err := n.takePermit(); err != nil {
+func (r *reader) withPermit(work func()) error {
+	if err := r.takePermit(); err != nil {
 		return err
 	}
-	defer n.releasePermit()
+	defer r.releasePermit()
 	work()
 	return nil
 }

@@ -34,13 +34,13 @@ func (b *waitingBlend) bytes() int64 {
 
 // sweep adds up the newest versions of some shards in one pass over the disk, which is ten times as quick as seeking
 // each payload, and leaves their sums in the cache. It takes as many of the first as the memory allows.
-func (n *reader) sweep(ctx context.Context, shards []shardKey, bytes int64) error {
+func (r *reader) sweep(ctx context.Context, shards []shardKey, bytes int64) error {
 	var blends []*waitingBlend
 	var lists [][]wire.Digest
-	var r reading
+	var memory reading
 	for _, key := range shards {
 		var b *waitingBlend
-		if err := cmp.Or(n.withPermit(func() { b = n.beginNewest(key, &r) }), ctx.Err()); err != nil {
+		if err := cmp.Or(r.withPermit(func() { b = r.beginNewest(key, &memory) }), ctx.Err()); err != nil {
 			return err
 		}
 		if b == nil {
@@ -51,44 +51,44 @@ func (n *reader) sweep(ctx context.Context, shards []shardKey, bytes int64) erro
 		}
 		blends, lists = append(blends, b), append(lists, b.work.Wanted())
 	}
-	n.cold.sweeping.Store(true)
-	defer n.cold.sweeping.Store(false)
-	err := n.store.Sweep(ctx, payload.Sweep{
-		Lists: lists, Work: n.withPermit,
+	r.cold.sweeping.Store(true)
+	defer r.cold.sweeping.Store(false)
+	err := r.store.Sweep(ctx, payload.Sweep{
+		Lists: lists, Work: r.withPermit,
 		Use: func(list int, indices []int, contents []wire.Content) { blends[list].work.Use(indices, contents) },
 	})
 	for i := 0; err == nil && i < len(blends); i++ {
-		err = cmp.Or(n.withPermit(func() { n.finish(blends[i]) }), ctx.Err())
+		err = cmp.Or(r.withPermit(func() { r.finish(blends[i]) }), ctx.Err())
 		blends[i] = nil
 	}
 	return err
 }
 
 // beginNewest returns nil unless the shard has a long list.
-func (n *reader) beginNewest(key shardKey, r *reading) *waitingBlend {
+func (r *reader) beginNewest(key shardKey, memory *reading) *waitingBlend {
 	var config *exchange.Config
-	err := n.viewOf(key.exchange)(func(e *exchange.Exchange) error {
+	err := r.viewOf(key.exchange)(func(e *exchange.Exchange) error {
 		config = &e.Config
-		if refusal := e.Newest(key.shard, &r.version); refusal != nil {
+		if refusal := e.Newest(key.shard, &memory.version); refusal != nil {
 			return refusal
 		}
-		return asError(e.FindCalibrations(&r.version))
+		return asError(e.FindCalibrations(&memory.version))
 	})
 	if err != nil {
 		return nil
 	}
-	if len(r.version.List) < fewestSwept {
-		n.cache.offer(key.forGivenLists(), r.version.Number, len(r.version.List), nil)
+	if len(memory.version.List) < fewestSwept {
+		r.cache.offer(key.forGivenLists(), memory.version.Number, len(memory.version.List), nil)
 		return nil
 	}
-	return beginBlend(r.jobOf(config, &r.version))
+	return beginBlend(memory.jobOf(config, &memory.version))
 }
 
 // finish fetches the payloads that a sweep has missed in the ordinary way.
-func (n *reader) finish(b *waitingBlend) {
+func (r *reader) finish(b *waitingBlend) {
 	key := shardKey{b.head.Exchange, b.head.Shard}
-	if _, err := b.work.Finish(n.fetcher(key.shard, b.head.Shape())); err != nil {
+	if _, err := b.work.Finish(r.fetcher(key.shard, b.head.Shape())); err != nil {
 		b.sums = nil // its reader will find out why
 	}
-	n.cache.offer(key.forGivenLists(), b.head.Number, b.uploads, b.sums)
+	r.cache.offer(key.forGivenLists(), b.head.Number, b.uploads, b.sums)
 }

@@ -83,8 +83,8 @@ func (l *loan) giveBack() {
 
 // Version passes the version asked for to use, which must not keep it. It calls participant after view, for whom the list is meant.
 // If it fails, it gives the receipts of the version that have ended since, whose payloads may be gone for good.
-func (n *Path) Version(view View, q Query, participant func() *wire.Participant, use func(*wire.Version)) (ended []exchange.Ended, _ error) {
-	r := &reader{Path: n, permit: q.Permit}
+func (p *Path) Version(view View, q Query, participant func() *wire.Participant, use func(*wire.Version)) (ended []exchange.Ended, _ error) {
+	r := &reader{Path: p, permit: q.Permit}
 	defer r.releasePermit()
 	var memory loan
 	defer memory.giveBack()
@@ -105,12 +105,12 @@ func (n *Path) Version(view View, q Query, participant func() *wire.Participant,
 
 // version finds or makes the version that a query asks for, and lowers the query's Since to what it can serve.
 // If the caller has the version already, it gives only its number, and no shape.
-func (n *reader) version(view View, asked *Query, memory *loan) (*sharedVersion, wire.Shape, error) {
-	if err := n.takePermit(); err != nil {
+func (r *reader) version(view View, asked *Query, borrowed *loan) (*sharedVersion, wire.Shape, error) {
+	if err := r.takePermit(); err != nil {
 		return nil, wire.Shape{}, err
 	}
 	q := asked.withDefaults()
-	archive := n.archive()
+	archive := r.archive()
 	var config *exchange.Config
 	var newest uint64
 	var newestClasses int
@@ -138,10 +138,10 @@ func (n *reader) version(view View, asked *Query, memory *loan) (*sharedVersion,
 			if err := q.Reserve(config.Shape(), e.MostReceipts(q.Shard, true)); err != nil {
 				return err
 			}
-			if e.MostReceipts(q.Shard, true) < n.lists.SentAsChanges {
+			if e.MostReceipts(q.Shard, true) < r.lists.SentAsChanges {
 				past, refusal = e.Past(q.Shard)
 			} else {
-				shared := cachedArchive{archive, &n.pastRows, newestKey(e, q.Shard, forLabels)}
+				shared := cachedArchive{archive, &r.pastRows, newestKey(e, q.Shard, forLabels)}
 				past, refusal = shared.rows.pastOf(e, shared.key, q.Number)
 				archive = shared
 			}
@@ -149,18 +149,18 @@ func (n *reader) version(view View, asked *Query, memory *loan) (*sharedVersion,
 				key = newestKey(e, q.Shard, forLabels)
 			}
 		case newest != 0 && q.Labels != wire.NoLabels:
-			cached = n.cache.find(newestKey(e, q.Shard, forLabels))
+			cached = r.cache.find(newestKey(e, q.Shard, forLabels))
 			// A read that lacks only its own copy of the list has nothing to share, and need not wait for the shard's turn.
-			if known := cached.version.Load(); q.List && n.lacksOnlyItsList(known, newest) {
+			if known := cached.version.Load(); q.List && r.lacksOnlyItsList(known, newest) {
 				cached = nil
 				v = known
-				return n.copyNewest(e, q, memory.reading())
+				return r.copyNewest(e, q, borrowed.reading())
 			}
-		case q.Number == 0 && e.MostReceipts(q.Shard, true) >= n.lists.Followed:
-			cached = n.cache.find(newestKey(e, q.Shard, forListAlone))
+		case q.Number == 0 && e.MostReceipts(q.Shard, true) >= r.lists.Followed:
+			cached = r.cache.find(newestKey(e, q.Shard, forListAlone))
 		default:
-			err := n.copyNewest(e, q, memory.reading())
-			v = memory.reading().described()
+			err := r.copyNewest(e, q, borrowed.reading())
+			v = borrowed.reading().described()
 			return err
 		}
 		return asError(refusal)
@@ -172,9 +172,9 @@ func (n *reader) version(view View, asked *Query, memory *loan) (*sharedVersion,
 	case had:
 		return &sharedVersion{number: newest}, wire.Shape{}, nil
 	case past != nil:
-		v, err = n.byNumber(view, q, config, past, archive, key, memory.reading())
+		v, err = r.byNumber(view, q, config, past, archive, key, borrowed.reading())
 	case cached != nil:
-		v, err = n.newest(view, q, cached, newest, memory)
+		v, err = r.newest(view, q, cached, newest, borrowed)
 	}
 	if err != nil {
 		return nil, wire.Shape{}, err
@@ -186,8 +186,8 @@ func (n *reader) version(view View, asked *Query, memory *loan) (*sharedVersion,
 }
 
 // lacksOnlyItsList is true of a cached version that is the newest, and whose list is too short to be kept without sums.
-func (n *Path) lacksOnlyItsList(v *sharedVersion, newest uint64) bool {
-	return v != nil && v.number == newest && v.labels != nil && v.list == nil && !n.worthAList(v.receipts, nil) && v.intact(withoutList)
+func (p *Path) lacksOnlyItsList(v *sharedVersion, newest uint64) bool {
+	return v != nil && v.number == newest && v.labels != nil && v.list == nil && !p.worthAList(v.receipts, nil) && v.intact(withoutList)
 }
 
 // described is the version whose whole list the reading has, without its labels.
@@ -195,45 +195,45 @@ func (r *reading) described() *sharedVersion {
 	return &sharedVersion{number: r.version.Number, generation: r.version.Generation, rule: r.version.Rule, classes: r.version.Classes, receipts: len(r.version.List)}
 }
 
-// byNumber rebuilds a version's list in r, and blends its labels if they are wanted.
-func (n *reader) byNumber(view View, q Query, config *exchange.Config, past *exchange.Past, archive exchange.Archive, key cacheKey, r *reading) (*sharedVersion, error) {
+// byNumber rebuilds a version's list in memory, and blends its labels if they are wanted.
+func (r *reader) byNumber(view View, q Query, config *exchange.Config, past *exchange.Past, archive exchange.Archive, key cacheKey, memory *reading) (*sharedVersion, error) {
 	rebuilt, err := past.Version(archive, q.Number)
 	if err != nil {
 		return nil, err
 	}
 	if rebuilt.Shard != q.Shard { // the key under which its slots were kept has no checksum
-		n.ReportBadMemory(q.Shard)
+		r.ReportBadMemory(q.Shard)
 		return nil, blend.ErrChanged
 	}
 	// A list alone needs none, but rows that are forgotten can be read until the next save, and their calibrations cannot.
 	if err := view(func(e *exchange.Exchange) error { return asError(e.FindCalibrations(rebuilt)) }); err != nil {
 		return nil, err
 	}
-	r.version = *rebuilt
-	v := r.described()
+	memory.version = *rebuilt
+	v := memory.described()
 	if q.Labels == wire.NoLabels {
 		return v, nil
 	}
 	if rebuilt.PastPayloadRetention {
 		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window, or need an upload that is lost or erased; its list can still be had", q.Number)
 	}
-	copied := versionLayout.Of(0, &r.version)
-	job := r.jobOf(config, &r.version)
-	job.Options = delegate.NewOptions(v.rule, key != cacheKey{} || v.receipts >= n.lists.Followed)
-	v.labels, err = n.labelsOf(key, job)
+	copied := versionLayout.Of(0, &memory.version)
+	job := memory.jobOf(config, &memory.version)
+	job.Options = delegate.NewOptions(v.rule, key != cacheKey{} || v.receipts >= r.lists.Followed)
+	v.labels, err = r.labelsOf(key, job)
 	if err == nil {
-		err = n.checkCopy(r, &r.version, copied)
+		err = r.checkCopy(memory, &memory.version, copied)
 	}
-	n.ended = rebuilt.Ended
+	r.ended = rebuilt.Ended
 	return v, err
 }
 
 // answer gives the parts of a version that a reader asked for.
-// If the version has no list of its own, and one is needed, r has it.
-func (n *Path) answer(q Query, p *wire.Participant, shape wire.Shape, v *sharedVersion, r *reading) *wire.Version {
+// If the version has no list of its own, and one is needed, memory has it.
+func (p *Path) answer(q Query, participant *wire.Participant, shape wire.Shape, v *sharedVersion, memory *reading) *wire.Version {
 	out := &wire.Version{
 		Shard: q.Shard, Number: v.number, Generation: v.generation, Rule: v.rule, Shape: shape,
-		Receipts: v.receipts, Form: q.Labels, HasList: q.List, For: p,
+		Receipts: v.receipts, Form: q.Labels, HasList: q.List, For: participant,
 	}
 	switch {
 	case q.Labels != wire.NoLabels:
@@ -241,20 +241,20 @@ func (n *Path) answer(q Query, p *wire.Participant, shape wire.Shape, v *sharedV
 	case v.list != nil:
 		out.Present = present(v.list.Receipts(), shape.Classes)
 	default:
-		out.Present = present(slices.Values(r.version.List), shape.Classes)
+		out.Present = present(slices.Values(memory.version.List), shape.Classes)
 	}
 	switch {
 	case !q.List:
 	case v.list != nil && q.AsChanges:
-		out.Changes = v.list.SinceFor(p, q.Since)
+		out.Changes = v.list.SinceFor(participant, q.Since)
 	case v.list != nil:
 		out.Shared = v.list
-	case q.AsChanges && v.receipts >= n.lists.SentAsChanges:
-		changes := r.changes()
-		p.Withhold(changes)
+	case q.AsChanges && v.receipts >= p.lists.SentAsChanges:
+		changes := memory.changes()
+		participant.Withhold(changes)
 		out.Changes = new(wire.SharedList).Apply(v.number, changes).Since(q.Since)
 	default:
-		out.List = r.version.List
+		out.List = memory.version.List
 	}
 	return out
 }
