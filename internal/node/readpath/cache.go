@@ -349,14 +349,20 @@ func (p *Path) tidyCache(ctx context.Context) {
 	}
 }
 
+// A base is what the holder of a turn has taken from the cache, to make the next version from. Either part may be nil.
+type base struct {
+	version *sharedVersion
+	sums    *blend.Twins
+}
+
 // takeIntact is the cache's take, without a version that has changed since it was made.
-func (p *Path) takeIntact(s *cachedShard, since uint64) (*sharedVersion, *blend.Twins) {
+func (p *Path) takeIntact(s *cachedShard, since uint64) base {
 	v, sums := p.cache.take(s)
 	if v != nil && !v.intact(min(since, v.number)) {
 		p.ReportBadMemory(s.key.shard)
-		return nil, nil
+		return base{}
 	}
-	return v, sums
+	return base{v, sums}
 }
 
 // unlist takes a shard out of the budget for followed shards. It needs the cache's lock.

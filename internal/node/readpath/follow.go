@@ -3,6 +3,7 @@ package readpath
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"weak"
 
@@ -69,83 +70,115 @@ func (r *reader) newest(view View, q Query, s *cachedShard, number uint64, borro
 	return r.move(view, q, s, borrowed.reading())
 }
 
-// move brings a shard, whose turn is held, to its newest version. It takes from the state only what has changed if
-// it can, and otherwise the whole list. All the rest is done outside the state's lock.
-func (r *reader) move(view View, q Query, s *cachedShard, memory *reading) (*sharedVersion, error) {
-	last, lastSums := r.takeIntact(s, q.usesListSince())
-	withLabels := s.key.purpose == forLabels
-	if r.copies.Owner(q.Shard) != nil || last != nil && r.divides(last.receipts) {
-		lastSums = nil // they are kept for given lists, here or at a peer
-	}
-	followed := last != nil && last.list != nil && (lastSums != nil || !withLabels)
+// errKeptChanged means that a bit has flipped in the sums or the list of a followed shard, and that they have been thrown away.
+var errKeptChanged = fmt.Errorf("following a shard: %w", blend.ErrChanged)
 
-	var config *exchange.Config
-	err := view(func(e *exchange.Exchange) error {
-		if weak.Make(e) != s.key.state {
-			return wire.Refuse(wire.Unavailable, "node %s has just replaced its state, or the exchange has just changed", r.self)
-		}
-		config = &e.Config
-		followed = followed && e.NewestIsLike(q.Shard, last.generation, last.rule, last.classes) && last.isFollowable(e.NewestNumber(q.Shard))
-		if followed {
-			e.ListedSince(q.Shard, last.number, &memory.version)
-			memory.ended = e.EndedSince(q.Shard, last.number, memory.ended[:0])
-		} else if err := r.copyNewest(e, q, memory); err != nil {
-			return err
-		}
-		return asError(e.FindCalibrations(&memory.version))
-	})
+// move brings a shard, whose turn is held, to its newest version.
+func (r *reader) move(view View, q Query, s *cachedShard, memory *reading) (*sharedVersion, error) {
+	v, err := r.moveOnce(view, q, s, memory)
+	if err == errKeptChanged { // nothing is left to follow, so the second attempt takes the whole list
+		v, err = r.moveOnce(view, q, s, memory)
+	}
+	return v, err
+}
+
+// A step leads from what was kept of a shard to its newest version.
+type step struct {
+	shard *cachedShard
+	from  base
+	// followed says that the reading has only what has changed since the base, and not the whole list.
+	followed bool
+	config   *exchange.Config
+}
+
+func (s *step) withLabels() bool { return s.shard.key.purpose == forLabels }
+
+func (r *reader) moveOnce(view View, q Query, s *cachedShard, memory *reading) (*sharedVersion, error) {
+	step, err := r.takeList(view, q, s, memory)
 	if err != nil {
-		if last != nil {
-			r.cache.store(s, last, lastSums)
-		}
 		return nil, err
 	}
-
 	v := &memory.version
 	copied := versionLayout.Of(0, v) // it may have to wait for payloads before it is checksummed as a list, or sent
 	memory.uploads = memory.uploads[:0]
-	next := &sharedVersion{number: v.Number, generation: v.Generation, rule: v.Rule, classes: v.Classes, receipts: len(v.List)}
-	var sums *blend.Twins // set only together with the labels that they gave, since the next read trusts them to be of that version
-	switch {
-	case !withLabels:
-	case followed:
-		sums = lastSums
-		next.labels, err = sums.Advance(memory.left(), memory.uploadsOf(v), r.fetcher(q.Shard, config.ShapeWith(v.Classes)))
-	case last != nil && last.number == v.Number && last.labels != nil:
-		next.labels, sums = last.labels, lastSums
-	case r.divides(len(v.List)):
-		next.labels, err = r.labelsOf(cacheKey{}, memory.jobOf(config, v))
-	default:
-		job := memory.jobOf(config, v)
-		next.labels, err = r.askPeer(job)
-		if next.labels == nil && err == nil {
-			next.labels, sums, err = r.blendList(job, last, lastSums)
+	next := memory.described()
+	var sums *blend.Twins
+	if step.withLabels() {
+		if next.labels, sums, err = r.newestLabels(&step, memory); err != nil {
+			return nil, err
 		}
-	}
-	if followed && errors.Is(err, blend.ErrChanged) {
-		r.ReportBadMemory(q.Shard)
-		return r.move(view, q, s, memory) // the sums have been taken, so this begins from nothing
-	}
-	if err != nil {
-		return nil, err
 	}
 	if err := r.checkCopy(memory, v, copied); err != nil {
 		return nil, err
 	}
 
-	if followed {
+	if last := step.from.version; step.followed {
 		next.list = last.list.Apply(v.Number, memory.changes())
 		next.receipts = next.list.Len()
 		if !next.list.IntactSince(last.number) || last.storedListChecksum != last.list.Checksum() {
 			r.ReportBadMemory(q.Shard)
 			r.cache.store(s, new(sharedVersion).withChecksums(), nil)
-			return r.move(view, q, s, memory)
+			return nil, errKeptChanged
 		}
-	} else if r.worthAList(len(v.List), sums) && (q.List || sums != nil || !withLabels) {
+	} else if r.worthAList(len(v.List), sums) && (q.List || sums != nil || !step.withLabels()) {
 		next.list = wire.NewServedList().Apply(v.Number, memory.changes())
 	}
 	r.cache.store(s, next.withChecksums(), sums)
 	return next, nil
+}
+
+// takeList takes the shard's base from the cache. It then copies from the state only what has changed since, if it can,
+// and otherwise the whole list. If it fails, the base is back in the cache.
+func (p *Path) takeList(view View, q Query, s *cachedShard, memory *reading) (step, error) {
+	st := step{shard: s, from: p.takeIntact(s, q.usesListSince())}
+	last := st.from.version
+	if p.copies.Owner(q.Shard) != nil || last != nil && p.divides(last.receipts) {
+		st.from.sums = nil // they are kept for given lists, here or at a peer
+	}
+	st.followed = last != nil && last.list != nil && (st.from.sums != nil || !st.withLabels())
+	err := view(func(e *exchange.Exchange) error {
+		if weak.Make(e) != s.key.state {
+			return wire.Refuse(wire.Unavailable, "node %s has just replaced its state, or the exchange has just changed", p.self)
+		}
+		st.config = &e.Config
+		st.followed = st.followed && e.NewestIsLike(q.Shard, last.generation, last.rule, last.classes) && last.isFollowable(e.NewestNumber(q.Shard))
+		if st.followed {
+			e.ListedSince(q.Shard, last.number, &memory.version)
+			memory.ended = e.EndedSince(q.Shard, last.number, memory.ended[:0])
+		} else if err := p.copyNewest(e, q, memory); err != nil {
+			return err
+		}
+		return asError(e.FindCalibrations(&memory.version))
+	})
+	if err != nil && last != nil {
+		p.cache.store(s, last, st.from.sums)
+	}
+	return st, err
+}
+
+// newestLabels gives sums only together with the labels that they gave, since the next read trusts them to be of that version.
+func (r *reader) newestLabels(step *step, memory *reading) (*blend.Labels, *blend.Twins, error) {
+	v, last, sums := &memory.version, step.from.version, step.from.sums
+	if step.followed {
+		labels, err := sums.Advance(memory.left(), memory.uploadsOf(v), r.fetcher(step.shard.key.shard, step.config.ShapeWith(v.Classes)))
+		if errors.Is(err, blend.ErrChanged) {
+			r.ReportBadMemory(step.shard.key.shard)
+			return nil, nil, errKeptChanged
+		}
+		return labels, sums, err
+	}
+	if last != nil && last.number == v.Number && last.labels != nil { // the reader lacked only the list
+		return last.labels, sums, nil
+	}
+	job := memory.jobOf(step.config, v)
+	if labels, err := r.askPeer(job); labels != nil || err != nil {
+		return labels, nil, err
+	}
+	if r.divides(len(job.Uploads)) {
+		labels, err := r.blendGiven(job)
+		return labels, nil, err
+	}
+	return r.blendList(job, step.from)
 }
 
 // worthAList says whether a list should be kept beside a shard's labels. Without sums it saves only its own copying.

@@ -93,8 +93,7 @@ func (r *reader) blendGiven(job *delegate.Job) (*blend.Labels, error) {
 	if v := s.version.Load(); v != nil && v.inputs == inputs && v.intact(withoutList) {
 		return v.labels, nil
 	}
-	last, sums := r.takeIntact(s, withoutList)
-	labels, sums, err := r.blendList(job, last, sums)
+	labels, sums, err := r.blendList(job, r.takeIntact(s, withoutList))
 	if err != nil {
 		return nil, err
 	}
@@ -107,45 +106,43 @@ func (r *reader) blendGiven(job *delegate.Job) (*blend.Labels, error) {
 	return labels, nil
 }
 
-// blendList blends a whole list, with the help of the sums of the version that was read last.
+// blendList blends a whole list here, with the help of the sums of the version that was read last.
 // It returns the sums that are worth keeping for the next read, if any are.
-func (r *reader) blendList(job *delegate.Job, last *sharedVersion, sums *blend.Twins) (*blend.Labels, *blend.Twins, error) {
-	if sums == nil && len(job.Uploads) >= fewestSwept && r.cold.on.Load() {
+func (r *reader) blendList(job *delegate.Job, from base) (*blend.Labels, *blend.Twins, error) {
+	if from.sums == nil && len(job.Uploads) >= fewestSwept && r.cold.on.Load() {
 		swept, leave, err := r.awaitSumsOrDisk(job)
 		if err != nil {
 			return nil, nil, err
 		}
 		defer leave()
-		sums = swept
+		from.sums = swept
 	}
-	return r.blendFrom(job, last, sums)
+	// The shard's rule may have changed, or an override may have given the exchange's number to another.
+	if from.sums != nil && !from.sums.IsFor(job.Shape(), job.HalfLife, job.Rule()) {
+		from.sums = nil
+	}
+	labels, sums, err := r.blendFrom(job, from)
+	if from.sums != nil && errors.Is(err, blend.ErrChanged) { // the bit may have flipped while the sums were kept
+		labels, sums, err = r.blendFrom(job, base{version: from.version})
+	}
+	return labels, sums, err
 }
 
-func (r *reader) blendFrom(job *delegate.Job, last *sharedVersion, sums *blend.Twins) (*blend.Labels, *blend.Twins, error) {
-	// The shard's rule may have changed, or an override may have given the exchange's number to another.
-	if sums != nil && !sums.IsFor(job.Shape(), job.HalfLife, job.Rule()) {
-		sums = nil
-	}
-	// Sums are of no use where most uploads change between two reads.
-	// At a first read nobody knows, so they are kept while there is room to spare.
-	changedLittle := last != nil && last.isNear(job.Uploads) && r.cache.wouldKeep(last) || last == nil && r.cache.mayFollow(cacheKey{})
-	keepsSums := len(job.Uploads) >= r.lists.Followed || len(job.Uploads) >= fewestSummed && changedLittle
-	if r.divides(len(job.Uploads)) {
-		keepsSums = r.copies.IsBlender(job.Shard) && !r.isLate(job) || r.cache.mayFollow(cacheKey{})
-	}
+// blendFrom is one attempt of blendList. The base's sums are used up, whatever the outcome.
+func (r *reader) blendFrom(job *delegate.Job, from base) (*blend.Labels, *blend.Twins, error) {
+	sums, keepsSums := from.sums, r.worthSums(job, from.version)
 	if sums == nil && !keepsSums {
 		labels, err := r.blendAnew(job)
 		return labels, nil, err
 	}
-	wereKept := sums != nil
-	if !wereKept {
+	if sums == nil {
 		sums = blend.NewTwins(job.Shape(), job.HalfLife, job.Rule())
 	}
 	labels, err := sums.Become(job.Uploads, r.fetcher(job.Shard, job.Shape()))
 	if errors.Is(err, blend.ErrChanged) {
 		r.ReportBadMemory(job.Shard)
-		if wereKept {
-			return r.blendFrom(job, last, nil)
+		if from.sums != nil {
+			return nil, nil, err // no other blend gets their memory
 		}
 	}
 	if err != nil || !keepsSums {
@@ -153,6 +150,21 @@ func (r *reader) blendFrom(job *delegate.Job, last *sharedVersion, sums *blend.T
 		return labels, nil, err
 	}
 	return labels, sums, nil
+}
+
+// worthSums says whether to keep the sums of a list, of whose shard last is the version that was read before, or nil.
+func (p *Path) worthSums(job *delegate.Job, last *sharedVersion) bool {
+	switch receipts := len(job.Uploads); {
+	case p.divides(receipts):
+		return p.copies.IsBlender(job.Shard) && !p.isLate(job) || p.cache.mayFollow(cacheKey{})
+	case receipts >= p.lists.Followed:
+		return true
+	case receipts < fewestSummed:
+		return false
+	case last == nil: // nobody knows yet how much changes between two reads
+		return p.cache.mayFollow(cacheKey{})
+	}
+	return last.isNear(job.Uploads) && p.cache.wouldKeep(last)
 }
 
 // blendAnew keeps no sums.
