@@ -44,7 +44,7 @@ func (p Probe) BlendEarlier(config *exchange.Config, past *exchange.Past, number
 		}
 		return func() {}, nil
 	}}
-	_, err := blender.byNumber(p.Path.viewOf(config.ID), q, config, past, p.Path.state.Archive(), cacheKey{}, r)
+	_, err := blender.byNumber(p.Path.viewOf(config.ID), &sighting{query: q, config: config, past: past, archive: p.Path.state.Archive()}, r)
 	return err
 }
 

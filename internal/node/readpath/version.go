@@ -103,86 +103,111 @@ func (p *Path) Version(view View, q Query, participant func() *wire.Participant,
 	return nil, nil
 }
 
+// A sighting is what a read has found under the state's lock.
+type sighting struct {
+	query  Query
+	config *exchange.Config
+	// newest and newestClasses describe the shard's newest version.
+	newest        uint64
+	newestClasses int
+	archive       exchange.Archive
+
+	// Exactly one of the next four is set.
+
+	// had says that the caller has the version already.
+	had bool
+	// complete needs nothing more. If it has no list and one is wanted, the borrowed reading has it.
+	complete *sharedVersion
+	// cached has the newest version, or can be moved to it.
+	cached *cachedShard
+	// past can rebuild the list of a version that was asked for by its number.
+	past *exchange.Past
+
+	// key is set only for a read by number of the newest version, whose labels other readers may have been given.
+	key cacheKey
+}
+
 // version finds or makes the version that a query asks for, and lowers the query's Since to what it can serve.
 // If the caller has the version already, it gives only its number, and no shape.
 func (r *reader) version(view View, asked *Query, borrowed *loan) (*sharedVersion, wire.Shape, error) {
 	if err := r.takePermit(); err != nil {
 		return nil, wire.Shape{}, err
 	}
-	q := asked.withDefaults()
-	archive := r.archive()
-	var config *exchange.Config
-	var newest uint64
-	var newestClasses int
-	// Exactly one of these four is set under the state's lock.
-	var had bool
-	var past *exchange.Past
-	var cached *cachedShard
-	var v *sharedVersion
-	var key cacheKey // set only for a read by number of the newest version
-	err := view(func(e *exchange.Exchange) error {
-		refusal := e.CheckShard(q.Shard)
-		if refusal != nil {
-			return refusal
-		}
-		config = &e.Config
-		newest = e.NewestNumber(q.Shard)
-		newestClasses = e.NewestClasses(q.Shard)
-		q.Since = e.CommonBase(q.Shard, q.Since)
-		asked.Since = q.Since
-		wantsNewest := q.Number == 0 || q.Number == newest
-		switch {
-		case wantsNewest && newest != 0 && q.Has != nil && q.Has(newest):
-			had = true
-		case q.Number != 0 && (!wantsNewest || q.Labels != wire.NoLabels):
-			if err := q.Reserve(config.Shape(), e.MostReceipts(q.Shard, true)); err != nil {
-				return err
-			}
-			if e.MostReceipts(q.Shard, true) < r.lists.SentAsChanges {
-				past, refusal = e.Past(q.Shard)
-			} else {
-				shared := cachedArchive{archive, &r.pastRows, newestKey(e, q.Shard, forLabels)}
-				past, refusal = shared.rows.pastOf(e, shared.key, q.Number)
-				archive = shared
-			}
-			if wantsNewest {
-				key = newestKey(e, q.Shard, forLabels)
-			}
-		case newest != 0 && q.Labels != wire.NoLabels:
-			cached = r.cache.find(newestKey(e, q.Shard, forLabels))
-			// A read that lacks only its own copy of the list has nothing to share, and need not wait for the shard's turn.
-			if known := cached.version.Load(); q.List && r.lacksOnlyItsList(known, newest) {
-				cached = nil
-				v = known
-				return r.copyNewest(e, q, borrowed.reading())
-			}
-		case q.Number == 0 && e.MostReceipts(q.Shard, true) >= r.lists.Followed:
-			cached = r.cache.find(newestKey(e, q.Shard, forListAlone))
-		default:
-			err := r.copyNewest(e, q, borrowed.reading())
-			v = borrowed.reading().described()
-			return err
-		}
-		return asError(refusal)
-	})
-
+	s := &sighting{query: asked.withDefaults(), archive: r.archive()}
+	err := view(func(e *exchange.Exchange) error { return r.sight(e, s, borrowed) })
+	v := s.complete
 	switch {
 	case err != nil:
-		return nil, wire.Shape{}, err
-	case had:
-		return &sharedVersion{number: newest}, wire.Shape{}, nil
-	case past != nil:
-		v, err = r.byNumber(view, q, config, past, archive, key, borrowed.reading())
-	case cached != nil:
-		v, err = r.newest(view, q, cached, newest, borrowed)
+	case s.had:
+		return &sharedVersion{number: s.newest}, wire.Shape{}, nil
+	case s.cached != nil:
+		v, err = r.newest(view, s.query, s.cached, s.newest, borrowed)
+	case s.past != nil:
+		v, err = r.byNumber(view, s, borrowed.reading())
 	}
 	if err != nil {
 		return nil, wire.Shape{}, err
 	}
-	if v.classes != newestClasses { // it is later than the version for which the base was found
+	asked.Since = s.query.Since
+	if v.classes != s.newestClasses { // it is later than the version for which the base was found
 		asked.Since = 0
 	}
-	return v, config.ShapeWith(v.classes), nil
+	return v, s.config.ShapeWith(v.classes), nil
+}
+
+// sight finds out where the version of a sighting's query is to come from. It is called under the terms of State.View.
+func (p *Path) sight(e *exchange.Exchange, s *sighting, borrowed *loan) error {
+	q := &s.query
+	if refusal := e.CheckShard(q.Shard); refusal != nil {
+		return refusal
+	}
+	s.config = &e.Config
+	s.newest = e.NewestNumber(q.Shard)
+	s.newestClasses = e.NewestClasses(q.Shard)
+	q.Since = e.CommonBase(q.Shard, q.Since)
+	wantsNewest := q.Number == 0 || q.Number == s.newest
+	switch {
+	case wantsNewest && s.newest != 0 && q.Has != nil && q.Has(s.newest):
+		s.had = true
+	case q.Number != 0 && (!wantsNewest || q.Labels != wire.NoLabels):
+		if wantsNewest {
+			s.key = newestKey(e, q.Shard, forLabels)
+		}
+		return p.copySlots(e, s)
+	case s.newest != 0 && q.Labels != wire.NoLabels:
+		cached := p.cache.find(newestKey(e, q.Shard, forLabels))
+		// A read that lacks only its own copy of the list has nothing to share, and need not wait for the shard's turn.
+		if known := cached.version.Load(); q.List && p.lacksOnlyItsList(known, s.newest) {
+			s.complete = known
+			return p.copyNewest(e, *q, borrowed.reading())
+		}
+		s.cached = cached
+	case q.Number == 0 && e.MostReceipts(q.Shard, true) >= p.lists.Followed:
+		s.cached = p.cache.find(newestKey(e, q.Shard, forListAlone))
+	default:
+		err := p.copyNewest(e, *q, borrowed.reading())
+		s.complete = borrowed.reading().described()
+		return err
+	}
+	return nil
+}
+
+// copySlots gives a sighting its past, if the reader may have the memory. It is called under the terms of State.View.
+func (p *Path) copySlots(e *exchange.Exchange, s *sighting) error {
+	q := &s.query
+	most := e.MostReceipts(q.Shard, true)
+	if err := q.Reserve(s.config.Shape(), most); err != nil {
+		return err
+	}
+	var refusal *wire.Refusal
+	if most < p.lists.SentAsChanges {
+		s.past, refusal = e.Past(q.Shard)
+	} else {
+		key := newestKey(e, q.Shard, forLabels)
+		s.past, refusal = p.pastRows.pastOf(e, key, q.Number)
+		s.archive = cachedArchive{s.archive, &p.pastRows, key}
+	}
+	return asError(refusal)
 }
 
 // lacksOnlyItsList is true of a cached version that is the newest, and whose list is too short to be kept without sums.
@@ -196,8 +221,9 @@ func (r *reading) described() *sharedVersion {
 }
 
 // byNumber rebuilds a version's list in memory, and blends its labels if they are wanted.
-func (r *reader) byNumber(view View, q Query, config *exchange.Config, past *exchange.Past, archive exchange.Archive, key cacheKey, memory *reading) (*sharedVersion, error) {
-	rebuilt, err := past.Version(archive, q.Number)
+func (r *reader) byNumber(view View, s *sighting, memory *reading) (*sharedVersion, error) {
+	q := &s.query
+	rebuilt, err := s.past.Version(s.archive, q.Number)
 	if err != nil {
 		return nil, err
 	}
@@ -218,9 +244,9 @@ func (r *reader) byNumber(view View, q Query, config *exchange.Config, past *exc
 		return nil, wire.Refuse(wire.TooOld, "the labels of version %d are past the window, or need an upload that is lost or erased; its list can still be had", q.Number)
 	}
 	copied := versionLayout.Of(0, &memory.version)
-	job := memory.jobOf(config, &memory.version)
-	job.Options = delegate.NewOptions(v.rule, key != cacheKey{} || v.receipts >= r.lists.Followed)
-	v.labels, err = r.labelsOf(key, job)
+	job := memory.jobOf(s.config, &memory.version)
+	job.Options = delegate.NewOptions(v.rule, s.key != cacheKey{} || v.receipts >= r.lists.Followed)
+	v.labels, err = r.labelsOf(s.key, job)
 	if err == nil {
 		err = r.checkCopy(memory, &memory.version, copied)
 	}
