@@ -40,7 +40,6 @@ func (p *Path) blendAheadOnce(ctx context.Context) {
 		return
 	}
 	r := p.backgroundReader()
-	defer r.releasePermit()
 	if p.cold.on.Load() {
 		r.sweepIfDue(ctx)
 	}
@@ -48,7 +47,9 @@ func (p *Path) blendAheadOnce(ctx context.Context) {
 }
 
 // backgroundReader blends ahead of the readers. It counts as one of them, because they may be waiting for its shard.
-func (p *Path) backgroundReader() *reader { return p.patientReader(sched.Caller{Role: "ahead"}) }
+func (p *Path) backgroundReader() *reader {
+	return p.newReader(p.host.PatientPermit(sched.Caller{Role: "ahead"}))
+}
 
 // sweepIfDue adds up this node's usual shards that have no sums. Those of a node that is away, and those for which
 // others must be evicted, wait until readers ask for them.
@@ -106,7 +107,7 @@ func (r *reader) followAhead(ctx context.Context) {
 			mayMove = r.copies.Owner(s.shard) == nil && r.cache.mayFollow(s.newest)
 		}
 		if ctx.Err() == nil && mayMove {
-			if err := r.catchUp(s); err != nil {
+			if err := r.lease.runHeld(func() error { return r.catchUp(s) }); err != nil {
 				r.log.Debug("a shard was not blended ahead of its readers", "shard", s.shard, "error", err)
 			}
 		}
@@ -157,10 +158,6 @@ var errShortList = errors.New("most of the shard's uploads have expired")
 
 // catchUp moves a shard to its newest version, unless a reader is doing so.
 func (r *reader) catchUp(shard shardBehind) error {
-	if err := r.takePermit(); err != nil {
-		return err
-	}
-	defer r.releasePermit()
 	key := shard.newest
 	s := r.cache.find(key)
 	select {

@@ -166,8 +166,8 @@ func coldSumsBytes(total, process, mappings int64) int64 {
 }
 
 // awaitSumsOrDisk is for a long list of a cold store, for which the reader has no sums. It gives those of a sweep
-// if there are any. Otherwise it waits until the list may be blended from nothing, after which leave must be called.
-func (r *reader) awaitSumsOrDisk(job *delegate.Job) (sums *blend.Twins, leave func(), err error) {
+// if there are any. Otherwise it waits until the list may be blended from nothing, after which leaveDisk must be called.
+func (r *reader) awaitSumsOrDisk(job *delegate.Job) (*blend.Twins, error) {
 	key := shardKey{job.Exchange, job.Shard}
 	takeSums := func() *blend.Twins {
 		if r.isLate(job) {
@@ -176,28 +176,36 @@ func (r *reader) awaitSumsOrDisk(job *delegate.Job) (sums *blend.Twins, leave fu
 		return r.cache.takeSums(key.forGivenLists())
 	}
 	if sums := takeSums(); sums != nil {
-		return sums, func() {}, nil
+		return sums, nil
 	}
 	if r.copies.IsBlender(job.Shard) && !r.isLate(job) {
 		r.cold.noteMiss(key, len(job.Uploads))
 	}
-	r.releasePermit()
 	defer r.store.ExpectPreloads(len(job.Uploads) * job.Shape().ContentBytes())()
+	if err := r.lease.without(r.awaitDisk); err != nil {
+		r.leaveDisk()
+		return nil, err
+	}
+	return takeSums(), nil
+}
+
+// awaitDisk takes one of the tokens in coldness.blends.
+func (r *reader) awaitDisk() error {
 	ctx, cancel := r.waitContext()
 	defer cancel()
 	select {
 	case r.cold.blends <- struct{}{}:
+		r.fromNothing = true
+		return nil
 	case <-ctx.Done():
-		return nil, nil, fmt.Errorf("waiting while it reads the payloads of many shards from its disk: %w", ctx.Err())
+		return fmt.Errorf("waiting while it reads the payloads of many shards from its disk: %w", ctx.Err())
 	}
-	r.fromNothing = true
-	leave = func() {
+}
+
+// leaveDisk gives that token back, if the reader has one.
+func (r *reader) leaveDisk() {
+	if r.fromNothing {
 		r.fromNothing = false
 		<-r.cold.blends
 	}
-	if err := r.takePermit(); err != nil {
-		leave()
-		return nil, nil, err
-	}
-	return takeSums(), leave, nil
 }

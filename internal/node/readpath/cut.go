@@ -21,21 +21,22 @@ func (p *Path) CutOf(e *exchange.Exchange) Cut {
 // Labels passes use the labels of a version whose calibrations have been found. They are the very ones that readers were given,
 // if any were. It waits for as long as the node is in touch with a majority. After an error, what use was given is not to be trusted.
 func (c Cut) Labels(account sched.Caller, v *exchange.Version, use func(*blend.Labels)) error {
-	r := readings.Get().(*reading)
-	defer readings.Put(r)
+	memory := readings.Get().(*reading)
+	defer readings.Put(memory)
 	key := c.key
 	key.shard = v.Shard
 	copied := versionLayout.Of(0, v)
-	blender := c.path.patientReader(account)
-	blender.noDeadline = true
-	defer blender.releasePermit()
-	labels, err := blender.labelsOf(key, r.jobOf(c.config, v))
-	if err != nil {
-		return err
-	}
-	use(labels)
-	if !labels.Intact() {
-		return blend.ErrChanged
-	}
-	return c.path.checkCopy(r, v, copied)
+	r := c.path.newReader(c.path.host.PatientPermit(account))
+	r.noDeadline = true
+	return r.lease.run(func() error {
+		labels, err := r.labelsOf(key, memory.jobOf(c.config, v))
+		if err != nil {
+			return err
+		}
+		use(labels)
+		if !labels.Intact() {
+			return blend.ErrChanged
+		}
+		return r.checkCopy(memory, v, copied)
+	})
 }

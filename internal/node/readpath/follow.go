@@ -30,13 +30,14 @@ func (s *cachedShard) answering(q Query, number uint64) *sharedVersion {
 }
 
 // awaitTurn returns once the caller holds the shard's turn, which it must then end.
+// After a wait it holds no permit, so that one who finds the work done does not keep the turn while it queues for a processor.
 func (r *reader) awaitTurn(s *cachedShard) error {
 	select {
 	case s.turn <- struct{}{}:
 		return nil
 	default:
 	}
-	r.releasePermit()
+	r.lease.yield()
 	ctx, cancel := r.waitContext()
 	defer cancel()
 	select {
@@ -64,7 +65,7 @@ func (r *reader) newest(view View, q Query, s *cachedShard, number uint64, borro
 	if v := s.answering(q, number); v != nil {
 		return v, nil
 	}
-	if err := r.takePermit(); err != nil {
+	if err := r.lease.hold(); err != nil {
 		return nil, err
 	}
 	return r.move(view, q, s, borrowed.reading())

@@ -110,11 +110,11 @@ func (r *reader) blendGiven(job *delegate.Job) (*blend.Labels, error) {
 // It returns the sums that are worth keeping for the next read, if any are.
 func (r *reader) blendList(job *delegate.Job, from base) (*blend.Labels, *blend.Twins, error) {
 	if from.sums == nil && len(job.Uploads) >= fewestSwept && r.cold.on.Load() {
-		swept, leave, err := r.awaitSumsOrDisk(job)
+		swept, err := r.awaitSumsOrDisk(job)
 		if err != nil {
 			return nil, nil, err
 		}
-		defer leave()
+		defer r.leaveDisk()
 		from.sums = swept
 	}
 	// The shard's rule may have changed, or an override may have given the exchange's number to another.

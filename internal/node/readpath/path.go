@@ -119,9 +119,29 @@ func (p *Path) Run(ctx context.Context) {
 	wg.Wait()
 }
 
-// patientReader is never refused for overload.
-func (p *Path) patientReader(account sched.Caller) *reader {
-	return &reader{Path: p, permit: p.host.PatientPermit(account)}
+// A reader makes the versions for one request. It belongs to one goroutine, and works only inside its lease's run.
+type reader struct {
+	*Path
+	lease lease
+	// ended has the receipts of an earlier version that have ended since, whose payloads may be gone for good.
+	ended []exchange.Ended
+	// fromNothing is set while the reader has one of the tokens in coldness.blends.
+	fromNothing bool
+	// noDeadline is set for work that would lose too much by being told to ask again, such as an export.
+	noDeadline bool
+}
+
+// newReader takes nil for a reader that has no limit.
+func (p *Path) newReader(permit Permit) *reader {
+	return &reader{Path: p, lease: lease{permit: permit}}
+}
+
+// waitContext bounds a wait for other work of this node.
+func (r *reader) waitContext() (context.Context, context.CancelFunc) {
+	if r.noDeadline {
+		return context.WithCancel(r.host.Contact())
+	}
+	return context.WithTimeout(r.host.Contact(), r.timeout)
 }
 
 // A View runs f on one exchange, under the terms of State.View.

@@ -25,7 +25,7 @@ func (r *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 	return func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 		for first := 0; first < len(digests); first += each {
 			if first > 0 {
-				r.releasePermit()
+				r.lease.yield()
 				if err := r.host.Ready(); err != nil { // the permits can take longer than a node that is cut off may
 					return err
 				}
@@ -45,20 +45,19 @@ func (r *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.C
 	if err != nil {
 		return err
 	}
-	if err := r.takePermit(); err != nil {
+	if err := r.lease.hold(); err != nil {
 		return err
 	}
 	batch, lacking := r.store.ReadBatch(digests, preloaded)
 	defer batch.Release()
 	r.cold.noteReads(len(digests), preloaded.Seeks+batch.Seeks)
 	if len(lacking) > 0 {
-		r.releasePermit()
-		ctx, cancel := context.WithTimeout(r.host.Contact(), r.timeout)
-		defer cancel()
-		if err := r.copies.ViewFromPeers(ctx, ItemsOf(shard, digests), lacking, batch.Set); err != nil {
-			return err
-		}
-		if err := r.takePermit(); err != nil {
+		err := r.lease.without(func() error {
+			ctx, cancel := context.WithTimeout(r.host.Contact(), r.timeout)
+			defer cancel()
+			return r.copies.ViewFromPeers(ctx, ItemsOf(shard, digests), lacking, batch.Set)
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -75,7 +74,7 @@ func (r *reader) preload(digests []wire.Digest) (preloaded payload.Preloaded, er
 	}
 	ctx, cancel := r.waitContext()
 	defer cancel()
-	preloaded = r.store.Preload(ctx, digests, r.releasePermit)
+	preloaded = r.store.Preload(ctx, digests, r.lease.yield)
 	return preloaded, ctx.Err()
 }
 

@@ -81,24 +81,32 @@ func (p *Path) declines(job *delegate.Job) bool {
 		(p.cold.sweeping.Load() || p.copies.Owner(job.Shard) != nil)
 }
 
-func (r *reader) ask(ctx context.Context, peer *ledger.Member, job *delegate.Job) (*blend.Labels, error) {
-	r.releasePermit()
-	labels, err := r.delegates.Ask(ctx, peer.Name, peer.Peer, job)
-	if err := r.takePermit(); err != nil {
+// ask holds a permit afterwards even if the peer has failed, since the list may then be blended here.
+func (r *reader) ask(ctx context.Context, peer *ledger.Member, job *delegate.Job) (labels *blend.Labels, failure error) {
+	err := r.lease.without(func() error {
+		labels, failure = r.delegates.Ask(ctx, peer.Name, peer.Peer, job)
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	return labels, err
+	return labels, failure
 }
 
 // blendForPeer is for a node that lacks the shard's payloads or sums. That node has admitted the read.
-func (p *Path) blendForPeer(job *delegate.Job) (*blend.Labels, error) {
+// It never asks another node for labels.
+func (p *Path) blendForPeer(job *delegate.Job) (labels *blend.Labels, err error) {
 	if p.declines(job) {
 		return nil, delegate.ErrDeclined
 	}
-	r := &reader{Path: p}
+	var permit Permit
 	if p.divides(len(job.Uploads)) { // most of this node's blends are then for peers, and must leave the receipts their share
-		r = p.patientReader(sched.Caller{Exchange: job.Exchange, Role: "peers"})
+		permit = p.host.PatientPermit(sched.Caller{Exchange: job.Exchange, Role: "peers"})
 	}
-	defer r.releasePermit()
-	return r.blendGiven(job)
+	r := p.newReader(permit)
+	err = r.lease.run(func() (err error) {
+		labels, err = r.blendGiven(job)
+		return err
+	})
+	return labels, err
 }

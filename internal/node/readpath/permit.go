@@ -1,96 +1,99 @@
 package readpath
 
-import (
-	"context"
-
-	"github.com/lanternway/logitx/internal/exchange"
-)
-
 // A Permit waits until a read may use a processor, which it then may until it calls release. An error ends the read.
 //
-// A read has three stages: it copies the list, obtains the payloads, and blends them. It holds at most one permit, and
-// none while it waits for a peer or for another read of its shard. A long blend takes one for each batch of payloads.
+// A read holds at most one permit, and none while it waits for a peer or for another read of its shard.
+// A long blend takes one for each batch of payloads.
 // Every call after a read's first has again set. Other readers may be waiting for the shard by then, so that call
 // should go ahead of new reads.
 type Permit func(again bool) (release func(), err error)
 
-// A reader makes the versions for one request. It belongs to one goroutine.
-type reader struct {
-	*Path
-	// permit is nil for a read that has no limit.
+// A lease is one goroutine's use of a Permit. No other code calls a Permit, or keeps its release.
+//
+// All work runs inside run, which owns the permit. The stages only say when they compute (hold) and when they wait (yield,
+// or without). None of them has anything to undo, however it ends.
+type lease struct {
+	// permit is nil for work that has no limit.
 	permit   Permit
 	admitted bool
 	// release is nil unless a permit is held.
 	release func()
-	// ended has the receipts of an earlier version that have ended since, whose payloads may be gone for good.
-	ended []exchange.Ended
-	// fromNothing is set while the reader has one of the tokens in coldness.blends.
-	fromNothing bool
-	// noDeadline is set for work that would lose too much by being told to ask again, such as an export.
-	noDeadline bool
 }
 
-// waitContext bounds a wait for other work of this node.
-func (r *reader) waitContext() (context.Context, context.CancelFunc) {
-	if r.noDeadline {
-		return context.WithCancel(r.host.Contact())
-	}
-	return context.WithTimeout(r.host.Contact(), r.timeout)
+// run returns with no permit held, even if work panics. It takes none itself.
+func (l *lease) run(work func() error) error {
+	defer l.yield()
+	return work()
 }
 
-// takePermit does nothing if one is held.
-func (r *reader) takePermit() error {
-	if r.permit == nil || r.release != nil {
+// runHeld is run for work that computes from its start.
+func (l *lease) runHeld(work func() error) error {
+	return l.run(func() error {
+		if err := l.hold(); err != nil {
+			return err
+		}
+		return work()
+	})
+}
+
+// hold waits for a permit, unless one is held.
+func (l *lease) hold() error {
+	if l.permit == nil || l.release != nil {
 		return nil
 	}
-	release, err := r.permit(r.admitted)
+	release, err := l.permit(l.admitted)
 	if err != nil {
 		return err
 	}
-	r.release = release
-	r.admitted = true
+	l.release = release
+	l.admitted = true
 	return nil
 }
 
-// releasePermit does nothing unless one is held.
-func (r *reader) releasePermit() {
-	if r.release != nil {
-		r.release()
-		r.release = nil
+// yield lets other reads have the processor until the next hold.
+func (l *lease) yield() {
+	if l.release != nil {
+		l.release()
+		l.release = nil
 	}
 }
 
-// withPermit is for a reader that holds none.
-func (r *reader) withPermit(work func()) error {
-	if err := r.takePermit(); err != nil {
+// without runs a wait with no permit. Unless it fails, one is held afterwards.
+func (l *lease) without(wait func() error) error {
+	l.yield()
+	if err := wait(); err != nil {
 		return err
 	}
-	defer r.releasePermit()
-	work()
-	return nil
+	return l.hold()
 }
+
+// fork gives a lease for another goroutine of the same read, since a permit is charged only for the work of its own.
+func (l *lease) fork() *lease { return &lease{permit: l.permit, admitted: l.admitted} }
 
 // searchesPerPermit take about as long as one blend.
 const searchesPerPermit = 64
 
 // A Searcher shares the processors with reads, for a request that may search the archive thousands of times.
 type Searcher struct {
-	reader   reader
+	lease    lease
 	searches int
 }
 
 // Search gives work a Searcher, which lasts until work returns.
-func Search[T any](permit Permit, work func(*Searcher) (T, error)) (T, error) {
-	s := &Searcher{reader: reader{permit: permit}}
-	defer s.reader.releasePermit()
-	return work(s)
+func Search[T any](permit Permit, work func(*Searcher) (T, error)) (result T, err error) {
+	s := &Searcher{lease: lease{permit: permit}}
+	err = s.lease.run(func() (err error) {
+		result, err = work(s)
+		return err
+	})
+	return result, err
 }
 
 // Next waits until the next search may begin.
 func (s *Searcher) Next() error {
 	s.searches++
 	if s.searches%searchesPerPermit == 0 {
-		s.reader.releasePermit()
+		s.lease.yield()
 	}
-	return s.reader.takePermit()
+	return s.lease.hold()
 }

@@ -38,19 +38,19 @@ func (p Probe) BreakCache() {
 func (p Probe) BlendEarlier(config *exchange.Config, past *exchange.Past, number uint64, meanwhile func([]blend.Upload)) error {
 	r := new(reading)
 	q := Query{Number: number, Labels: wire.ExactLabels}
-	blender := &reader{Path: p.Path, permit: func(again bool) (func(), error) {
+	blender := p.Path.newReader(func(again bool) (func(), error) {
 		if !again {
 			meanwhile(r.uploads)
 		}
 		return func() {}, nil
-	}}
+	})
 	_, err := blender.byNumber(p.Path.viewOf(config.ID), &sighting{query: q, config: config, past: past, archive: p.Path.state.Archive()}, r)
 	return err
 }
 
 // Fetcher is how a blend reads the payloads of a shard.
 func (p Probe) Fetcher(shard uint32, shape wire.Shape) blend.Fetch {
-	return (&reader{Path: p.Path}).fetcher(shard, shape)
+	return p.Path.newReader(nil).fetcher(shard, shape)
 }
 
 // Sweep adds up this node's shards of an exchange.

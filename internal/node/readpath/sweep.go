@@ -92,3 +92,11 @@ func (r *reader) finish(b *waitingBlend) {
 	}
 	r.cache.offer(key.forGivenLists(), b.head.Number, b.uploads, b.sums)
 }
+
+// withPermit runs one piece of a sweep.
+func (r *reader) withPermit(work func()) error {
+	return r.lease.runHeld(func() error {
+		work()
+		return nil
+	})
+}

@@ -83,24 +83,27 @@ func (l *loan) giveBack() {
 
 // Version passes the version asked for to use, which must not keep it. It calls participant after view, for whom the list is meant.
 // If it fails, it gives the receipts of the version that have ended since, whose payloads may be gone for good.
-func (p *Path) Version(view View, q Query, participant func() *wire.Participant, use func(*wire.Version)) (ended []exchange.Ended, _ error) {
-	r := &reader{Path: p, permit: q.Permit}
-	defer r.releasePermit()
-	var memory loan
-	defer memory.giveBack()
-	v, shape, err := r.version(view, &q, &memory)
-	if err != nil {
-		return r.ended, err
-	}
-	if err := r.takePermit(); err != nil {
-		return nil, err
-	}
-	if shape == (wire.Shape{}) {
-		use(&wire.Version{Shard: q.Shard, Number: v.number})
-	} else {
-		use(r.answer(q, participant(), shape, v, memory.taken))
-	}
-	return nil, nil
+func (p *Path) Version(view View, q Query, participant func() *wire.Participant, use func(*wire.Version)) (ended []exchange.Ended, err error) {
+	r := p.newReader(q.Permit)
+	err = r.lease.runHeld(func() error {
+		var borrowed loan
+		defer borrowed.giveBack()
+		v, shape, err := r.version(view, &q, &borrowed)
+		if err != nil {
+			ended = r.ended
+			return err
+		}
+		if err := r.lease.hold(); err != nil {
+			return err
+		}
+		if shape == (wire.Shape{}) {
+			use(&wire.Version{Shard: q.Shard, Number: v.number})
+		} else {
+			use(r.answer(q, participant(), shape, v, borrowed.taken))
+		}
+		return nil
+	})
+	return ended, err
 }
 
 // A sighting is what a read has found under the state's lock.
@@ -130,10 +133,7 @@ type sighting struct {
 // version finds or makes the version that a query asks for, and lowers the query's Since to what it can serve.
 // If the caller has the version already, it gives only its number, and no shape.
 func (r *reader) version(view View, asked *Query, borrowed *loan) (*sharedVersion, wire.Shape, error) {
-	if err := r.takePermit(); err != nil {
-		return nil, wire.Shape{}, err
-	}
-	s := &sighting{query: asked.withDefaults(), archive: r.archive()}
+	s := &sighting{query: asked.withDefaults(), archive: r.archive(&r.lease)}
 	err := view(func(e *exchange.Exchange) error { return r.sight(e, s, borrowed) })
 	v := s.complete
 	switch {
