@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/logitx/internal/base/memory"
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/node/delegate"
 	"github.com/lanternway/logitx/internal/payload"
 )
 
@@ -107,7 +106,7 @@ func (c *coldness) takeDemand() (last shardKey, many bool) {
 // sweepIsAwaited says whether so many readers lack sums that a sweep under way will serve most of them sooner than their own reads.
 func (c *coldness) sweepIsAwaited() bool { return c.sweeping.Load() && len(c.blends) == cap(c.blends) }
 
-// divides says whether only one node is to keep the sums of a list of this length.
+// divides says whether only one node is to keep the sums of a list of this length. A read finds that in its task.
 func (p *Path) divides(receipts int) bool { return p.cold.on.Load() && p.mayDivide(receipts) }
 
 // mayDivide is false for a list that is too long to be sent to a peer for each read.
@@ -116,14 +115,14 @@ func (p *Path) mayDivide(receipts int) bool {
 }
 
 // isLate says whether it would take more reads to move a shard's sums back to a list, and on again, than to blend it from nothing.
-func (p *Path) isLate(job *delegate.Job) bool {
+func (p *Path) isLate(t task) bool {
 	const readsPerChange = 4
-	key := shardKey{job.Exchange, job.Shard}.forGivenLists()
-	if !p.divides(len(job.Uploads)) || !p.cache.hasSums(key) {
+	key := t.shardKey().forGivenLists()
+	if !t.divided || !p.cache.hasSums(key) {
 		return false
 	}
 	kept := p.cache.peek(key)
-	return kept != nil && kept.number > job.Number+uint64(len(job.Uploads)/readsPerChange)
+	return kept != nil && kept.number > t.Number+uint64(len(t.Uploads)/readsPerChange)
 }
 
 // isOutgrown estimates whether this node's live payloads of the lists that may be divided are more than the page cache holds.
@@ -167,10 +166,10 @@ func coldSumsBytes(total, process, mappings int64) int64 {
 
 // awaitSumsOrDisk is for a long list of a cold store, for which the reader has no sums. It gives those of a sweep
 // if there are any. Otherwise it waits until the list may be blended from nothing, after which leaveDisk must be called.
-func (r *reader) awaitSumsOrDisk(job *delegate.Job) (*blend.Twins, error) {
-	key := shardKey{job.Exchange, job.Shard}
+func (r *reader) awaitSumsOrDisk(t task) (*blend.Twins, error) {
+	key := t.shardKey()
 	takeSums := func() *blend.Twins {
-		if r.isLate(job) {
+		if r.isLate(t) {
 			return nil
 		}
 		return r.cache.takeSums(key.forGivenLists())
@@ -178,10 +177,10 @@ func (r *reader) awaitSumsOrDisk(job *delegate.Job) (*blend.Twins, error) {
 	if sums := takeSums(); sums != nil {
 		return sums, nil
 	}
-	if r.copies.IsBlender(job.Shard) && !r.isLate(job) {
-		r.cold.noteMiss(key, len(job.Uploads))
+	if r.copies.IsBlender(t.Shard) && !r.isLate(t) {
+		r.cold.noteMiss(key, len(t.Uploads))
 	}
-	defer r.store.ExpectPreloads(len(job.Uploads) * job.Shape().ContentBytes())()
+	defer r.store.ExpectPreloads(len(t.Uploads) * t.Shape().ContentBytes())()
 	if err := r.lease.without(r.awaitDisk); err != nil {
 		r.leaveDisk()
 		return nil, err

@@ -29,7 +29,7 @@ func (c Cut) Labels(account sched.Caller, v *exchange.Version, use func(*blend.L
 	r := c.path.newReader(c.path.host.PatientPermit(account))
 	r.noDeadline = true
 	return r.lease.run(func() error {
-		labels, err := r.labelsOf(key, memory.jobOf(c.config, v))
+		labels, err := r.labelsOfCopy(key, memory.jobOf(c.config, v))
 		if err != nil {
 			return err
 		}

@@ -171,15 +171,7 @@ func (r *reader) newestLabels(step *step, memory *reading) (*blend.Labels, *blen
 	if last != nil && last.number == v.Number && last.labels != nil { // the reader lacked only the list
 		return last.labels, sums, nil
 	}
-	job := memory.jobOf(step.config, v)
-	if labels, err := r.askPeer(job); labels != nil || err != nil {
-		return labels, nil, err
-	}
-	if r.divides(len(job.Uploads)) {
-		labels, err := r.blendGiven(job)
-		return labels, nil, err
-	}
-	return r.blendList(job, step.from)
+	return r.labelsOf(memory.jobOf(step.config, v), &step.from)
 }
 
 // worthAList says whether a list should be kept beside a shard's labels. Without sums it saves only its own copying.

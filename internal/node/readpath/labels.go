@@ -42,6 +42,18 @@ func (r *reading) jobOf(config *exchange.Config, v *exchange.Version) *delegate.
 	}}
 }
 
+// A task is a whole list that is to be blended.
+type task struct {
+	*delegate.Job
+	// divided says that the store is cold, and that one node keeps this shard's sums for all.
+	// It is decided once, so that every stage of a read acts on the same answer.
+	divided bool
+}
+
+func (p *Path) taskOf(job *delegate.Job) task { return task{job, p.divides(len(job.Uploads))} }
+
+func (t task) shardKey() shardKey { return shardKey{t.Exchange, t.Shard} }
+
 var versionLayout = checksum.LayoutOf[exchange.Version]()
 
 // Both blends share their list and their payloads, so neither shows a bit that flips in those. They are tested afterwards.
@@ -59,30 +71,42 @@ func (p *Path) checkCopy(memory *reading, v *exchange.Version, copied checksum.S
 	return nil
 }
 
-// labelsOf gives the labels of a list that has been copied whole, such as an earlier version's.
+// labelsOfCopy gives the labels of a list that was not taken under its shard's turn, such as an earlier version's.
 // If the cache has that version under the given key, which may be zero, they are the very labels that its readers got.
-func (r *reader) labelsOf(key cacheKey, job *delegate.Job) (*blend.Labels, error) {
+func (r *reader) labelsOfCopy(key cacheKey, job *delegate.Job) (*blend.Labels, error) {
 	if read := r.cache.peek(key); read != nil && read.number == job.Number && read.labels != nil && read.intact(withoutList) {
 		return read.labels, nil
 	}
-	if labels, err := r.askPeer(job); labels != nil || err != nil {
-		return labels, err
+	labels, _, err := r.labelsOf(job, nil)
+	return labels, err
+}
+
+// labelsOf is the way of every whole list to its labels: a peer makes them if it is better placed, and otherwise this node.
+// own is nil unless the caller has the turn of the shard's newest version. Only then may it be given sums to keep.
+func (r *reader) labelsOf(job *delegate.Job, own *base) (*blend.Labels, *blend.Twins, error) {
+	t := r.taskOf(job)
+	if labels, err := r.askPeer(t); labels != nil || err != nil {
+		return labels, nil, err
 	}
-	return r.blendGiven(job)
+	if own != nil && !t.divided {
+		return r.blendList(t, *own)
+	}
+	labels, err := r.blendGiven(t)
+	return labels, nil, err
 }
 
 // blendGiven blends a list here, whichever node's state it is from. It compares lists, never version numbers.
-func (r *reader) blendGiven(job *delegate.Job) (*blend.Labels, error) {
-	if !job.Cache() && !r.divides(len(job.Uploads)) {
-		return r.blendAnew(job)
+func (r *reader) blendGiven(t task) (*blend.Labels, error) {
+	if !t.Cache() && !t.divided {
+		return r.blendAnew(t)
 	}
-	given := job.Checksum()
-	inputs, err := blend.Inputs(job.Shape(), job.HalfLife, job.Rule(), job.Uploads)
+	given := t.Checksum()
+	inputs, err := blend.Inputs(t.Shape(), t.HalfLife, t.Rule(), t.Uploads)
 	if err != nil {
 		return nil, err
 	}
-	key := shardKey{job.Exchange, job.Shard}.forGivenLists()
-	if r.isLate(job) {
+	key := t.shardKey().forGivenLists()
+	if r.isLate(t) {
 		key.purpose = forLateLists
 	}
 	s := r.cache.find(key)
@@ -93,24 +117,24 @@ func (r *reader) blendGiven(job *delegate.Job) (*blend.Labels, error) {
 	if v := s.version.Load(); v != nil && v.inputs == inputs && v.intact(withoutList) {
 		return v.labels, nil
 	}
-	labels, sums, err := r.blendList(job, r.takeIntact(s, withoutList))
+	labels, sums, err := r.blendList(t, r.takeIntact(s, withoutList))
 	if err != nil {
 		return nil, err
 	}
-	if given != job.Checksum() { // the labels would be kept as those of the right list
-		r.ReportBadMemory(job.Shard)
+	if given != t.Checksum() { // the labels would be kept as those of the right list
+		r.ReportBadMemory(t.Shard)
 		return nil, blend.ErrChanged
 	}
-	made := &sharedVersion{number: job.Number, receipts: len(job.Uploads), labels: labels, inputs: inputs}
+	made := &sharedVersion{number: t.Number, receipts: len(t.Uploads), labels: labels, inputs: inputs}
 	r.cache.store(s, made.withChecksums(), sums)
 	return labels, nil
 }
 
 // blendList blends a whole list here, with the help of the sums of the version that was read last.
 // It returns the sums that are worth keeping for the next read, if any are.
-func (r *reader) blendList(job *delegate.Job, from base) (*blend.Labels, *blend.Twins, error) {
-	if from.sums == nil && len(job.Uploads) >= fewestSwept && r.cold.on.Load() {
-		swept, err := r.awaitSumsOrDisk(job)
+func (r *reader) blendList(t task, from base) (*blend.Labels, *blend.Twins, error) {
+	if from.sums == nil && len(t.Uploads) >= fewestSwept && r.cold.on.Load() {
+		swept, err := r.awaitSumsOrDisk(t)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -118,29 +142,29 @@ func (r *reader) blendList(job *delegate.Job, from base) (*blend.Labels, *blend.
 		from.sums = swept
 	}
 	// The shard's rule may have changed, or an override may have given the exchange's number to another.
-	if from.sums != nil && !from.sums.IsFor(job.Shape(), job.HalfLife, job.Rule()) {
+	if from.sums != nil && !from.sums.IsFor(t.Shape(), t.HalfLife, t.Rule()) {
 		from.sums = nil
 	}
-	labels, sums, err := r.blendFrom(job, from)
+	labels, sums, err := r.blendFrom(t, from)
 	if from.sums != nil && errors.Is(err, blend.ErrChanged) { // the bit may have flipped while the sums were kept
-		labels, sums, err = r.blendFrom(job, base{version: from.version})
+		labels, sums, err = r.blendFrom(t, base{version: from.version})
 	}
 	return labels, sums, err
 }
 
 // blendFrom is one attempt of blendList. The base's sums are used up, whatever the outcome.
-func (r *reader) blendFrom(job *delegate.Job, from base) (*blend.Labels, *blend.Twins, error) {
-	sums, keepsSums := from.sums, r.worthSums(job, from.version)
+func (r *reader) blendFrom(t task, from base) (*blend.Labels, *blend.Twins, error) {
+	sums, keepsSums := from.sums, r.worthSums(t, from.version)
 	if sums == nil && !keepsSums {
-		labels, err := r.blendAnew(job)
+		labels, err := r.blendAnew(t)
 		return labels, nil, err
 	}
 	if sums == nil {
-		sums = blend.NewTwins(job.Shape(), job.HalfLife, job.Rule())
+		sums = blend.NewTwins(t.Shape(), t.HalfLife, t.Rule())
 	}
-	labels, err := sums.Become(job.Uploads, r.fetcher(job.Shard, job.Shape()))
+	labels, err := sums.Become(t.Uploads, r.fetcher(t.Shard, t.Shape()))
 	if errors.Is(err, blend.ErrChanged) {
-		r.ReportBadMemory(job.Shard)
+		r.ReportBadMemory(t.Shard)
 		if from.sums != nil {
 			return nil, nil, err // no other blend gets their memory
 		}
@@ -153,10 +177,10 @@ func (r *reader) blendFrom(job *delegate.Job, from base) (*blend.Labels, *blend.
 }
 
 // worthSums says whether to keep the sums of a list, of whose shard last is the version that was read before, or nil.
-func (p *Path) worthSums(job *delegate.Job, last *sharedVersion) bool {
-	switch receipts := len(job.Uploads); {
-	case p.divides(receipts):
-		return p.copies.IsBlender(job.Shard) && !p.isLate(job) || p.cache.mayFollow(cacheKey{})
+func (p *Path) worthSums(t task, last *sharedVersion) bool {
+	switch receipts := len(t.Uploads); {
+	case t.divided:
+		return p.copies.IsBlender(t.Shard) && !p.isLate(t) || p.cache.mayFollow(cacheKey{})
 	case receipts >= p.lists.Followed:
 		return true
 	case receipts < fewestSummed:
@@ -164,14 +188,14 @@ func (p *Path) worthSums(job *delegate.Job, last *sharedVersion) bool {
 	case last == nil: // nobody knows yet how much changes between two reads
 		return p.cache.mayFollow(cacheKey{})
 	}
-	return last.isNear(job.Uploads) && p.cache.wouldKeep(last)
+	return last.isNear(t.Uploads) && p.cache.wouldKeep(last)
 }
 
 // blendAnew keeps no sums.
-func (r *reader) blendAnew(job *delegate.Job) (*blend.Labels, error) {
-	labels, err := blend.Twice(job.Shape(), job.HalfLife, job.Rule(), job.Uploads, r.fetcher(job.Shard, job.Shape()))
+func (r *reader) blendAnew(t task) (*blend.Labels, error) {
+	labels, err := blend.Twice(t.Shape(), t.HalfLife, t.Rule(), t.Uploads, r.fetcher(t.Shard, t.Shape()))
 	if errors.Is(err, blend.ErrChanged) {
-		r.ReportBadMemory(job.Shard)
+		r.ReportBadMemory(t.Shard)
 	}
 	return labels, err
 }

@@ -21,21 +21,21 @@ const (
 
 // askPeer has the labels made by the node that keeps the shard's sums, or by one that holds payloads which this node lacks.
 // It returns neither labels nor an error if they are to be made here.
-func (r *reader) askPeer(job *delegate.Job) (labels *blend.Labels, _ error) {
-	if r.divides(len(job.Uploads)) {
-		return r.askBlenders(job)
+func (r *reader) askPeer(t task) (labels *blend.Labels, _ error) {
+	if t.divided {
+		return r.askBlenders(t)
 	}
-	if owner := r.copies.Owner(job.Shard); owner != nil {
+	if owner := r.copies.Owner(t.Shard); owner != nil {
 		ctx, cancel := context.WithTimeout(r.host.Contact(), ownerTimeout)
 		defer cancel()
-		labels, _ = r.ask(ctx, owner, job) // the payloads can be fetched instead
+		labels, _ = r.ask(ctx, owner, t.Job) // the payloads can be fetched instead
 	}
 	return labels, nil
 }
 
 // askBlenders goes on to the next if one declines, fails or falls silent. It stops at this node.
-func (r *reader) askBlenders(job *delegate.Job) (*blend.Labels, error) {
-	if r.sparesLink(job) {
+func (r *reader) askBlenders(t task) (*blend.Labels, error) {
+	if r.sparesLink(t) {
 		return nil, nil
 	}
 	// If all disks are behind, reading the whole list here would only put them further behind.
@@ -45,15 +45,15 @@ func (r *reader) askBlenders(job *delegate.Job) (*blend.Labels, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.host.Contact(), timeout)
 	defer cancel()
-	for _, peer := range r.copies.Blenders(job.Shard) {
-		if peer == nil && r.declines(job) {
+	for _, peer := range r.copies.Blenders(t.Shard) {
+		if peer == nil && r.declines(t) {
 			continue
 		}
 		if peer == nil || ctx.Err() != nil {
 			break
 		}
 		asking, stop := r.copies.WhileMayBlend(ctx, peer)
-		labels, err := r.ask(asking, peer, job)
+		labels, err := r.ask(asking, peer, t.Job)
 		stop()
 		if err == nil {
 			return labels, nil
@@ -67,18 +67,18 @@ func (r *reader) askBlenders(job *delegate.Job) (*blend.Labels, error) {
 
 // sparesLink says whether to blend a divided shard here, which reads only its changes, rather than send its whole list.
 // A node begins that when its link has no room and its disk has. It goes on while the shard is read often, or the link would fill again.
-func (p *Path) sparesLink(job *delegate.Job) bool {
-	key := shardKey{job.Exchange, job.Shard}.forGivenLists()
+func (p *Path) sparesLink(t task) bool {
+	key := t.shardKey().forGivenLists()
 	kept := p.cache.peek(key)
 	readOften := kept != nil && kept.age() < readOftenWithin && p.cache.hasSums(key)
 	begins := p.host.LinkIsLimited() && !p.store.ReadersQueue() && p.cache.mayFollow(key)
-	return (begins || readOften) && !p.isLate(job) && p.copies.Owner(job.Shard) == nil
+	return (begins || readOften) && !p.isLate(t) && p.copies.Owner(t.Shard) == nil
 }
 
 // declines says whether another node should be tried first. The one that stood in while this node was away may have sums.
-func (p *Path) declines(job *delegate.Job) bool {
-	return p.divides(len(job.Uploads)) && !p.cache.hasSums(shardKey{job.Exchange, job.Shard}.forGivenLists()) &&
-		(p.cold.sweeping.Load() || p.copies.Owner(job.Shard) != nil)
+func (p *Path) declines(t task) bool {
+	return t.divided && !p.cache.hasSums(t.shardKey().forGivenLists()) &&
+		(p.cold.sweeping.Load() || p.copies.Owner(t.Shard) != nil)
 }
 
 // ask holds a permit afterwards even if the peer has failed, since the list may then be blended here.
@@ -96,16 +96,17 @@ func (r *reader) ask(ctx context.Context, peer *ledger.Member, job *delegate.Job
 // blendForPeer is for a node that lacks the shard's payloads or sums. That node has admitted the read.
 // It never asks another node for labels.
 func (p *Path) blendForPeer(job *delegate.Job) (labels *blend.Labels, err error) {
-	if p.declines(job) {
+	t := p.taskOf(job)
+	if p.declines(t) {
 		return nil, delegate.ErrDeclined
 	}
 	var permit Permit
-	if p.divides(len(job.Uploads)) { // most of this node's blends are then for peers, and must leave the receipts their share
+	if t.divided { // most of this node's blends are then for peers, and must leave the receipts their share
 		permit = p.host.PatientPermit(sched.Caller{Exchange: job.Exchange, Role: "peers"})
 	}
 	r := p.newReader(permit)
 	err = r.lease.run(func() (err error) {
-		labels, err = r.blendGiven(job)
+		labels, err = r.blendGiven(t)
 		return err
 	})
 	return labels, err

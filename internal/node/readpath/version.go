@@ -246,7 +246,7 @@ func (r *reader) byNumber(view View, s *sighting, memory *reading) (*sharedVersi
 	copied := versionLayout.Of(0, &memory.version)
 	job := memory.jobOf(s.config, &memory.version)
 	job.Options = delegate.NewOptions(v.rule, s.key != cacheKey{} || v.receipts >= r.lists.Followed)
-	v.labels, err = r.labelsOf(s.key, job)
+	v.labels, err = r.labelsOfCopy(s.key, job)
 	if err == nil {
 		err = r.checkCopy(memory, &memory.version, copied)
 	}
