@@ -57,10 +57,10 @@ func (r *reader) sweepIfDue(ctx context.Context) {
 	var shards []shardKey
 	if last, demanded := r.cold.takeDemand(); demanded {
 		shards = r.shardsWithoutSums(last)
-		if !r.cache.mayFollow(cacheKey{}) {
-			r.cache.evictDownTo(r.lists.FollowedBytes / 4)
+		if !r.cache.hasRoomForSums() {
+			r.cache.evictSumsDownTo(r.lists.FollowedBytes / 4)
 		}
-	} else if r.cache.mayFollow(cacheKey{}) {
+	} else if r.cache.hasRoomForSums() {
 		for _, key := range r.shardsBehind() {
 			if key.divided && !r.cache.hasSums(key.forGivenLists()) {
 				shards = append(shards, key.shardKey)
@@ -70,7 +70,7 @@ func (r *reader) sweepIfDue(ctx context.Context) {
 	if len(shards) == 0 {
 		return
 	}
-	began, spare := time.Now(), r.cache.spareBytes()
+	began, spare := time.Now(), r.cache.spareSumsBytes()
 	err := r.sweep(ctx, shards, spare-min(spare/4, payload.SweepBytes))
 	r.cold.takeDemand() // what readers have lacked meanwhile is no reason for another
 	if took := time.Since(began); took > time.Second {

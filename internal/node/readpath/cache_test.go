@@ -26,7 +26,7 @@ func TestTheCacheStaysBoundedUnderConcurrentReaders(t *testing.T) {
 		}
 		return sums
 	}
-	c := &shardCache{maxFollowedBytes: 2 * newSums().Bytes(), byKey: map[cacheKey]*cachedShard{}}
+	c := newCaches(2 * newSums().Bytes())
 	var readers sync.WaitGroup
 	for r := range 8 {
 		readers.Go(func() {
@@ -45,16 +45,16 @@ func TestTheCacheStaysBoundedUnderConcurrentReaders(t *testing.T) {
 	readers.Wait()
 
 	var labelBytes, sumBytes int64
-	for _, s := range c.byKey {
-		labelBytes += s.labelBytes
+	for _, s := range c.labels.byKey {
+		labelBytes += s.inLabels.bytes
 		if s.sums != nil {
 			sumBytes += s.sums.Bytes()
 		}
 	}
-	if len(c.byKey) == 0 || len(c.byKey) == shards || labelBytes != c.labelBytes || labelBytes > cachedLabelBytes {
-		t.Errorf("the labels of %d shards take %d bytes, and are counted as %d", len(c.byKey), labelBytes, c.labelBytes)
+	if len(c.labels.byKey) == 0 || len(c.labels.byKey) == shards || labelBytes != c.labels.bytes || labelBytes > cachedLabelBytes {
+		t.Errorf("the labels of %d shards take %d bytes, and are counted as %d", len(c.labels.byKey), labelBytes, c.labels.bytes)
 	}
-	if sumBytes == 0 || sumBytes != c.followedBytes || sumBytes > c.maxFollowedBytes {
-		t.Errorf("the sums take %d bytes and are counted as %d, of %d allowed", sumBytes, c.followedBytes, c.maxFollowedBytes)
+	if sumBytes == 0 || sumBytes != c.sums.bytes || sumBytes > c.sums.mostBytes {
+		t.Errorf("the sums take %d bytes and are counted as %d, of %d allowed", sumBytes, c.sums.bytes, c.sums.mostBytes)
 	}
 }

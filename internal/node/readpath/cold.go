@@ -152,9 +152,9 @@ func (p *Path) reviewColdness() {
 		// The mappings count in full, since readers may lock whatever a sweep brings into the page cache.
 		bytes := max(p.lists.FollowedBytes, coldSumsBytes(memory.Total(), memory.Needed(), payload.UsualMappedBytes()))
 		p.log.Info("the payloads are not all in memory, so this node keeps the sums of its share of the shards", "most_bytes", bytes)
-		p.cache.resize(bytes)
+		p.cache.resizeSums(bytes)
 	case was && !is:
-		p.cache.resize(p.lists.FollowedBytes)
+		p.cache.resizeSums(p.lists.FollowedBytes)
 	}
 }
 

@@ -180,13 +180,13 @@ func (r *reader) blendFrom(t task, from base) (*blend.Labels, *blend.Twins, erro
 func (p *Path) worthSums(t task, last *sharedVersion) bool {
 	switch receipts := len(t.Uploads); {
 	case t.divided:
-		return p.copies.IsBlender(t.Shard) && !p.isLate(t) || p.cache.mayFollow(cacheKey{})
+		return p.copies.IsBlender(t.Shard) && !p.isLate(t) || p.cache.hasRoomForSums()
 	case receipts >= p.lists.Followed:
 		return true
 	case receipts < fewestSummed:
 		return false
 	case last == nil: // nobody knows yet how much changes between two reads
-		return p.cache.mayFollow(cacheKey{})
+		return p.cache.hasRoomForSums()
 	}
 	return last.isNear(t.Uploads) && p.cache.wouldKeep(last)
 }

@@ -93,7 +93,7 @@ type Path struct {
 	log       *slog.Logger
 	panics    *panics.Catcher
 
-	cache    shardCache
+	cache    *caches
 	pastRows pastRows
 	cold     coldness
 }
@@ -104,8 +104,7 @@ func New(c Config) *Path {
 		self: c.Self, state: c.State, store: c.Store, copies: c.Copies, host: c.Host,
 		lists: c.Thresholds.withDefaults(), timeout: c.Timeout, log: c.Log, panics: c.Panics,
 	}
-	p.cache.maxFollowedBytes = p.lists.FollowedBytes
-	p.cache.byKey = map[cacheKey]*cachedShard{}
+	p.cache = newCaches(p.lists.FollowedBytes)
 	p.cold.blends = make(chan struct{}, coldBlendsAtOnce)
 	p.delegates = delegate.New(c.Network, c.Panics, p.blendForPeer)
 	return p

@@ -13,10 +13,10 @@ type Probe struct{ Path *Path }
 
 // EachKept passes visit a pointer to all that is kept for the readers of each shard's newest labels.
 func (p Probe) EachKept(visit func(kept any)) {
-	c := &p.Path.cache
+	c := p.Path.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for key, s := range c.byKey {
+	for key, s := range c.labels.byKey {
 		if key.purpose == forLabels {
 			visit(&struct {
 				version *sharedVersion
@@ -28,10 +28,10 @@ func (p Probe) EachKept(visit func(kept any)) {
 
 // BreakCache has every pass over the cache panic.
 func (p Probe) BreakCache() {
-	c := &p.Path.cache
+	c := p.Path.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.byKey[cacheKey{exchange: exchange.MaxShards}] = nil
+	c.labels.byKey[cacheKey{exchange: exchange.MaxShards}] = nil
 }
 
 // BlendEarlier reads a version of shard 0 by its number, and lets meanwhile change its list once the blend has begun.
@@ -74,7 +74,7 @@ func (p Probe) TakeStoreForCold() { p.Path.cold.review(true) }
 
 // LoseSumsAndSweep leaves the path as it is while it sweeps after a restart.
 func (p Probe) LoseSumsAndSweep() {
-	p.Path.cache.evictDownTo(0)
+	p.Path.cache.evictSumsDownTo(0)
 	p.Path.cold.sweeping.Store(true)
 }
 
