@@ -67,6 +67,12 @@ func (n *Node) IsWarm(name string, shard uint32) (warm bool) {
 	return warm
 }
 
+// TakeTurn keeps the node's own readers of a shard's newest labels waiting until end is called. It returns nil if one is at work.
+func (n *Node) TakeTurn(name string, shard uint32) (end func()) {
+	n.viewExchange(name, func(e *exchange.Exchange) { end = n.probe().TakeTurn(e, shard) })
+	return end
+}
+
 // ColdBlends counts those that read a whole list from the disk.
 func (n *Node) ColdBlends() int { return n.probe().ColdBlends() }
 

@@ -160,9 +160,7 @@ var errShortList = errors.New("most of the shard's uploads have expired")
 func (r *reader) catchUp(shard shardBehind) error {
 	key := shard.newest
 	s := r.cache.find(key)
-	select {
-	case s.turn <- struct{}{}:
-	default:
+	if !s.tryTurn() {
 		return nil
 	}
 	defer s.endTurn()

@@ -29,27 +29,6 @@ func (s *cachedShard) answering(q Query, number uint64) *sharedVersion {
 	return nil
 }
 
-// awaitTurn returns once the caller holds the shard's turn, which it must then end.
-// After a wait it holds no permit, so that one who finds the work done does not keep the turn while it queues for a processor.
-func (r *reader) awaitTurn(s *cachedShard) error {
-	select {
-	case s.turn <- struct{}{}:
-		return nil
-	default:
-	}
-	r.lease.yield()
-	ctx, cancel := r.waitContext()
-	defer cancel()
-	select {
-	case s.turn <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (s *cachedShard) endTurn() { <-s.turn }
-
 // newest returns a version no earlier than number, which was the newest at some moment after the reader's barrier.
 // A later one is as good an answer: it was the newest at a later moment, before the read was over.
 //

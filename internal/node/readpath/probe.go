@@ -66,6 +66,15 @@ func (p Probe) HasSums(e *exchange.Exchange, shard uint32) bool {
 	return p.Path.cache.hasSums(shardKey{e.ID, shard}.forGivenLists()) || p.Path.cache.hasSums(newestKey(e, shard, forLabels))
 }
 
+// TakeTurn stands for a read of a shard's newest labels that waits for a peer. It returns nil if another has the turn.
+// It is called under the terms of State.View.
+func (p Probe) TakeTurn(e *exchange.Exchange, shard uint32) (end func()) {
+	if s := p.Path.cache.find(newestKey(e, shard, forLabels)); s.tryTurn() {
+		return s.endTurn
+	}
+	return nil
+}
+
 // ColdBlends counts those that read a whole list from the disk.
 func (p Probe) ColdBlends() int { return len(p.Path.cold.blends) }
 
