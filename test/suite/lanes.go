@@ -26,13 +26,12 @@ type lane struct {
 
 // lanes start as far as cores are free, in this order, which packs 32 cores best.
 var lanes = []*lane{
-	// These time reads and receipts on bad links, one cluster at a time and with nodes at their real speed.
-	// Slow syncs use up their slack, so they come first, while no other lane has writes on their way to the disk.
-	{name: "narrow-links", cores: 7, alone: true, noRace: true, tests: regexp.MustCompile(
-		` (TestReceiptsGoOnThroughARebootBeside|TestANodeReturnsInTimeBeside|TestLabelsCanBeReadWhileEveryLinkIsNarrow|TestAFollowerWhoseLargePacketsMissTheLeader)`)},
+	// This times receipts beside a starved node, with the others at their real speed.
+	// Slow syncs use up its slack, so it comes first, while no other lane has writes on their way to the disk.
+	{name: "quiet-disk", cores: 7, alone: true, noRace: true, tests: regexp.MustCompile(` TestANodeReturnsInTimeBesideAStarvedOne`)},
 
 	// These show the open breaches of time limits, which the race detector would cause by itself.
-	{name: "open-stalls", cores: 11, parallel: 4, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStall|TestReceiptsResumeWithoutTheLeadersProcess)`)},
+	{name: "open-stalls", cores: 11, parallel: 3, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStall|TestReceiptsResumeWithoutTheLeadersProcess)`)},
 
 	// A flood and its nodes keep at most eight cores busy, so more would not make it stronger.
 	// The nodes are built without the race detector in any case, so it would only slow the floods down.
@@ -40,8 +39,11 @@ var lanes = []*lane{
 		`^cmd/logitx (TestNoCallerCanStopTheOthers|TestANodeWithAnEmptyDiskRefusesEverySite|TestALargeImportOnModestLinks)`)},
 
 	// Nothing else on the machine can disturb a test in virtual time, so these keep all their cores busy.
-	// They run at the load of a real node, at which the race detector would make each take minutes.
-	{name: "virtual", cores: 8, parallel: 8, noRace: true, tests: regexp.MustCompile(` TestVirtual|^test/lab/virtual `)},
+	{name: "virtual", cores: 4, processes: 2, parallel: 2, tests: regexp.MustCompile(
+		`^(cmd/\S+|internal/\S+|test/lab/host) TestVirtual|^test/lab/virtual `)},
+
+	// The same, at the full load of a schedule. The race detector would make each take many minutes.
+	{name: "virtual-torture", cores: 8, parallel: 8, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestVirtual`)},
 
 	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
 
@@ -69,13 +71,13 @@ var lanes = []*lane{
 
 	{name: "packages", cores: 6, processes: 5, parallel: 4},
 
-	// These overload their nodes' disks, and are timed like the other open stalls.
-	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStallOfAFailureUnderOverload|TestOverload)`)},
+	// This overloads its nodes, and is timed like the other open stalls.
+	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfAFailureUnderOverload`)},
 
 	// Each of these has a time limit that it would miss beside other tests.
 	{name: "held-up", cores: 8, tests: regexp.MustCompile(
 		` (TestNothingOfALongListOutlivesAStateThatIsReplaced|TestOneReaderOfEarlierVersions|` +
-			`TestARepairGoesOnAtThePaceOfSlowDisks|TestStatusDoesNotCountOnANodeThatCannotCreateFiles)`)},
+			`TestStatusDoesNotCountOnANodeThatCannotCreateFiles)`)},
 
 	// Under the race detector its nodes and 1,300 sites need ten cores, and with fewer its reads only queue.
 	{name: "long-lists", cores: 16, tests: regexp.MustCompile(`^test/lab/bench TestCrowdedShardsKeepTheirMeaning`)},
