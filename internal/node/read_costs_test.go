@@ -11,7 +11,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-var readsOfEachKind = flag.Int("reads", 3, "how often TestEachKindOfReadKeepsToItsPermits makes each read; with -v it prints their median costs")
+var readsOfEachKind = flag.Int("reads", 3, "how often TestEachKindOfReadKeepsToItsPermits makes each read; with -v it prints their costs")
 
 // countedPermits checks that one read keeps to the terms of node.Permit.
 type countedPermits struct {
@@ -105,12 +105,12 @@ func TestEachKindOfReadKeepsToItsPermits(t *testing.T) {
 				}
 				took, allocations, permits = append(took, elapsed), append(allocations, after.Mallocs-before.Mallocs), append(permits, counted.taken)
 			}
-			t.Logf("%-22s %d permits, %3d allocations, %v", k.name, median(permits), median(allocations), median(took))
+			t.Logf("%-22s %d permits, %3d allocations, %v", k.name, median(permits), slices.Min(allocations), median(took)) // the node's other work allocates too
 		}
 	}
 }
 
-func median[T int | uint64 | time.Duration](values []T) T {
+func median[T int | time.Duration](values []T) T {
 	slices.Sort(values)
 	return values[len(values)/2]
 }
