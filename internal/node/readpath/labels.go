@@ -42,110 +42,131 @@ func (r *reading) jobOf(config *exchange.Config, v *exchange.Version) *delegate.
 	}}
 }
 
+// A task is a whole list that is to be blended.
+type task struct {
+	*delegate.Job
+	// divided says that the store is cold, and that one node keeps this shard's sums for all.
+	// It is decided once, so that every stage of a read acts on the same answer.
+	divided bool
+}
+
+func (p *Path) taskOf(job *delegate.Job) task { return task{job, p.divides(len(job.Uploads))} }
+
+func (t task) shardKey() shardKey { return shardKey{t.Exchange, t.Shard} }
+
 var versionLayout = checksum.LayoutOf[exchange.Version]()
 
 // Both blends share their list and their payloads, so neither shows a bit that flips in those. They are tested afterwards.
 
 // checkCopy fails if a version, or the uploads that the reading has made of it, have changed since it had a checksum.
-func (n *Path) checkCopy(r *reading, v *exchange.Version, copied checksum.Sum) error {
+func (p *Path) checkCopy(memory *reading, v *exchange.Version, copied checksum.Sum) error {
 	intact := copied == versionLayout.Of(0, v)
-	for i := 0; intact && i < len(r.uploads); i++ {
-		intact = len(r.uploads) == len(v.List) && r.uploads[i].IsCopyOf(uploadOf(v, i))
+	for i := 0; intact && i < len(memory.uploads); i++ {
+		intact = len(memory.uploads) == len(v.List) && memory.uploads[i].IsCopyOf(uploadOf(v, i))
 	}
 	if !intact {
-		n.ReportBadMemory(v.Shard)
+		p.ReportBadMemory(v.Shard)
 		return blend.ErrChanged
 	}
 	return nil
 }
 
-// labelsOf gives the labels of a list that has been copied whole, such as an earlier version's.
+// labelsOfCopy gives the labels of a list that was not taken under its shard's turn, such as an earlier version's.
 // If the cache has that version under the given key, which may be zero, they are the very labels that its readers got.
-func (n *reader) labelsOf(key cacheKey, job *delegate.Job) (*blend.Labels, error) {
-	if read := n.cache.peek(key); read != nil && read.number == job.Number && read.labels != nil && read.intact(withoutList) {
+func (r *reader) labelsOfCopy(key cacheKey, job *delegate.Job) (*blend.Labels, error) {
+	if read := r.cache.peek(key); read != nil && read.number == job.Number && read.labels != nil && read.intact(withoutList) {
 		return read.labels, nil
 	}
-	if labels, err := n.askPeer(job); labels != nil || err != nil {
-		return labels, err
+	labels, _, err := r.labelsOf(job, nil)
+	return labels, err
+}
+
+// labelsOf is the way of every whole list to its labels: a peer makes them if it is better placed, and otherwise this node.
+// own is nil unless the caller has the turn of the shard's newest version. Only then may it be given sums to keep.
+func (r *reader) labelsOf(job *delegate.Job, own *base) (*blend.Labels, *blend.Twins, error) {
+	t := r.taskOf(job)
+	if labels, err := r.askPeer(t); labels != nil || err != nil {
+		return labels, nil, err
 	}
-	return n.blendGiven(job)
+	if own != nil && !t.divided {
+		return r.blendList(t, *own)
+	}
+	labels, err := r.blendGiven(t)
+	return labels, nil, err
 }
 
 // blendGiven blends a list here, whichever node's state it is from. It compares lists, never version numbers.
-func (n *reader) blendGiven(job *delegate.Job) (*blend.Labels, error) {
-	if !job.Cache() && !n.divides(len(job.Uploads)) {
-		return n.blendAnew(job)
+func (r *reader) blendGiven(t task) (*blend.Labels, error) {
+	if !t.Cache() && !t.divided {
+		return r.blendAnew(t)
 	}
-	given := job.Checksum()
-	inputs, err := blend.Inputs(job.Shape(), job.HalfLife, job.Rule(), job.Uploads)
+	given := t.Checksum()
+	inputs, err := blend.Inputs(t.Shape(), t.HalfLife, t.Rule(), t.Uploads)
 	if err != nil {
 		return nil, err
 	}
-	key := shardKey{job.Exchange, job.Shard}.forGivenLists()
-	if n.isLate(job) {
+	key := t.shardKey().forGivenLists()
+	if r.isLate(t) {
 		key.purpose = forLateLists
 	}
-	s := n.cache.find(key)
-	if err := n.awaitTurn(s); err != nil {
+	s := r.cache.find(key)
+	if err := r.awaitTurn(s); err != nil {
 		return nil, err
 	}
 	defer s.endTurn()
 	if v := s.version.Load(); v != nil && v.inputs == inputs && v.intact(withoutList) {
 		return v.labels, nil
 	}
-	last, sums := n.takeIntact(s, withoutList)
-	labels, sums, err := n.blendList(job, last, sums)
+	labels, sums, err := r.blendList(t, r.takeIntact(s, withoutList))
 	if err != nil {
 		return nil, err
 	}
-	if given != job.Checksum() { // the labels would be kept as those of the right list
-		n.ReportBadMemory(job.Shard)
+	if given != t.Checksum() { // the labels would be kept as those of the right list
+		r.ReportBadMemory(t.Shard)
 		return nil, blend.ErrChanged
 	}
-	made := &sharedVersion{number: job.Number, receipts: len(job.Uploads), labels: labels, inputs: inputs}
-	n.cache.store(s, made.withChecksums(), sums)
+	made := &sharedVersion{number: t.Number, receipts: len(t.Uploads), labels: labels, inputs: inputs}
+	r.cache.store(s, made.withChecksums(), sums)
 	return labels, nil
 }
 
-// blendList blends a whole list, with the help of the sums of the version that was read last.
+// blendList blends a whole list here, with the help of the sums of the version that was read last.
 // It returns the sums that are worth keeping for the next read, if any are.
-func (n *reader) blendList(job *delegate.Job, last *sharedVersion, sums *blend.Twins) (*blend.Labels, *blend.Twins, error) {
-	if sums == nil && len(job.Uploads) >= fewestSwept && n.cold.on.Load() {
-		swept, leave, err := n.awaitSumsOrDisk(job)
+func (r *reader) blendList(t task, from base) (*blend.Labels, *blend.Twins, error) {
+	if from.sums == nil && len(t.Uploads) >= fewestSwept && r.cold.on.Load() {
+		swept, err := r.awaitSumsOrDisk(t)
 		if err != nil {
 			return nil, nil, err
 		}
-		defer leave()
-		sums = swept
+		defer r.leaveDisk()
+		from.sums = swept
 	}
-	return n.blendFrom(job, last, sums)
+	// The shard's rule may have changed, or an override may have given the exchange's number to another.
+	if from.sums != nil && !from.sums.IsFor(t.Shape(), t.HalfLife, t.Rule()) {
+		from.sums = nil
+	}
+	labels, sums, err := r.blendFrom(t, from)
+	if from.sums != nil && errors.Is(err, blend.ErrChanged) { // the bit may have flipped while the sums were kept
+		labels, sums, err = r.blendFrom(t, base{version: from.version})
+	}
+	return labels, sums, err
 }
 
-func (n *reader) blendFrom(job *delegate.Job, last *sharedVersion, sums *blend.Twins) (*blend.Labels, *blend.Twins, error) {
-	// The shard's rule may have changed, or an override may have given the exchange's number to another.
-	if sums != nil && !sums.IsFor(job.Shape(), job.HalfLife, job.Rule()) {
-		sums = nil
-	}
-	// Sums are of no use where most uploads change between two reads.
-	// At a first read nobody knows, so they are kept while there is room to spare.
-	changedLittle := last != nil && last.isNear(job.Uploads) && n.cache.wouldKeep(last) || last == nil && n.cache.mayFollow(cacheKey{})
-	keepsSums := len(job.Uploads) >= n.lists.Followed || len(job.Uploads) >= fewestSummed && changedLittle
-	if n.divides(len(job.Uploads)) {
-		keepsSums = n.copies.IsBlender(job.Shard) && !n.isLate(job) || n.cache.mayFollow(cacheKey{})
-	}
+// blendFrom is one attempt of blendList. The base's sums are used up, whatever the outcome.
+func (r *reader) blendFrom(t task, from base) (*blend.Labels, *blend.Twins, error) {
+	sums, keepsSums := from.sums, r.worthSums(t, from.version)
 	if sums == nil && !keepsSums {
-		labels, err := n.blendAnew(job)
+		labels, err := r.blendAnew(t)
 		return labels, nil, err
 	}
-	wereKept := sums != nil
-	if !wereKept {
-		sums = blend.NewTwins(job.Shape(), job.HalfLife, job.Rule())
+	if sums == nil {
+		sums = blend.NewTwins(t.Shape(), t.HalfLife, t.Rule())
 	}
-	labels, err := sums.Become(job.Uploads, n.fetcher(job.Shard, job.Shape()))
+	labels, err := sums.Become(t.Uploads, r.fetcher(t.Shard, t.Shape()))
 	if errors.Is(err, blend.ErrChanged) {
-		n.ReportBadMemory(job.Shard)
-		if wereKept {
-			return n.blendFrom(job, last, nil)
+		r.ReportBadMemory(t.Shard)
+		if from.sums != nil {
+			return nil, nil, err // no other blend gets their memory
 		}
 	}
 	if err != nil || !keepsSums {
@@ -155,11 +176,26 @@ func (n *reader) blendFrom(job *delegate.Job, last *sharedVersion, sums *blend.T
 	return labels, sums, nil
 }
 
+// worthSums says whether to keep the sums of a list, of whose shard last is the version that was read before, or nil.
+func (p *Path) worthSums(t task, last *sharedVersion) bool {
+	switch receipts := len(t.Uploads); {
+	case t.divided:
+		return p.copies.IsBlender(t.Shard) && !p.isLate(t) || p.cache.hasRoomForSums()
+	case receipts >= p.lists.Followed:
+		return true
+	case receipts < fewestSummed:
+		return false
+	case last == nil: // nobody knows yet how much changes between two reads
+		return p.cache.hasRoomForSums()
+	}
+	return last.isNear(t.Uploads) && p.cache.wouldKeep(last)
+}
+
 // blendAnew keeps no sums.
-func (n *reader) blendAnew(job *delegate.Job) (*blend.Labels, error) {
-	labels, err := blend.Twice(job.Shape(), job.HalfLife, job.Rule(), job.Uploads, n.fetcher(job.Shard, job.Shape()))
+func (r *reader) blendAnew(t task) (*blend.Labels, error) {
+	labels, err := blend.Twice(t.Shape(), t.HalfLife, t.Rule(), t.Uploads, r.fetcher(t.Shard, t.Shape()))
 	if errors.Is(err, blend.ErrChanged) {
-		n.ReportBadMemory(job.Shard)
+		r.ReportBadMemory(t.Shard)
 	}
 	return labels, err
 }

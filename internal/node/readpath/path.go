@@ -93,7 +93,7 @@ type Path struct {
 	log       *slog.Logger
 	panics    *panics.Catcher
 
-	cache    shardCache
+	cache    *caches
 	pastRows pastRows
 	cold     coldness
 }
@@ -104,34 +104,53 @@ func New(c Config) *Path {
 		self: c.Self, state: c.State, store: c.Store, copies: c.Copies, host: c.Host,
 		lists: c.Thresholds.withDefaults(), timeout: c.Timeout, log: c.Log, panics: c.Panics,
 	}
-	p.cache.maxFollowedBytes = p.lists.FollowedBytes
-	p.cache.byKey = map[cacheKey]*cachedShard{}
+	p.cache = newCaches(p.lists.FollowedBytes)
 	p.cold.blends = make(chan struct{}, coldBlendsAtOnce)
 	p.delegates = delegate.New(c.Network, c.Panics, p.blendForPeer)
 	return p
 }
 
 // Run does the background work until ctx ends.
-func (n *Path) Run(ctx context.Context) {
+func (p *Path) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	wg.Go(func() { n.tidyCache(ctx) })
-	wg.Go(func() { n.blendAhead(ctx) })
+	wg.Go(func() { p.tidyCache(ctx) })
+	wg.Go(func() { p.blendAhead(ctx) })
 	wg.Wait()
 }
 
-// patientReader is never refused for overload.
-func (n *Path) patientReader(account sched.Caller) *reader {
-	return &reader{Path: n, permit: n.host.PatientPermit(account)}
+// A reader makes the versions for one request. It belongs to one goroutine, and works only inside its lease's run.
+type reader struct {
+	*Path
+	lease lease
+	// ended has the receipts of an earlier version that have ended since, whose payloads may be gone for good.
+	ended []exchange.Ended
+	// fromNothing is set while the reader has one of the tokens in coldness.blends.
+	fromNothing bool
+	// noDeadline is set for work that would lose too much by being told to ask again, such as an export.
+	noDeadline bool
+}
+
+// newReader takes nil for a reader that has no limit.
+func (p *Path) newReader(permit Permit) *reader {
+	return &reader{Path: p, lease: lease{permit: permit}}
+}
+
+// waitContext bounds a wait for other work of this node.
+func (r *reader) waitContext() (context.Context, context.CancelFunc) {
+	if r.noDeadline {
+		return context.WithCancel(r.host.Contact())
+	}
+	return context.WithTimeout(r.host.Contact(), r.timeout)
 }
 
 // A View runs f on one exchange, under the terms of State.View.
 type View func(f func(*exchange.Exchange) error) error
 
 // viewOf is for work that answers nobody, and so needs no barrier.
-func (n *Path) viewOf(id uint32) View {
+func (p *Path) viewOf(id uint32) View {
 	return func(f func(*exchange.Exchange) error) error {
 		err := fsm.ErrReset
-		n.state.View(func(s *exchange.State) {
+		p.state.View(func(s *exchange.State) {
 			if int(id) < len(s.Exchanges) && !s.Exchanges[id].Deleted {
 				err = f(s.Exchanges[id])
 			}
@@ -144,8 +163,8 @@ func (n *Path) viewOf(id uint32) View {
 }
 
 // ReportBadMemory logs that a check has found a flipped bit.
-func (n *Path) ReportBadMemory(shard uint32) {
-	n.log.Error("what this node had kept of a shard has changed in its memory, and is made again; test its memory", "shard", shard)
+func (p *Path) ReportBadMemory(shard uint32) {
+	p.log.Error("what this node had kept of a shard has changed in its memory, and is made again; test its memory", "shard", shard)
 }
 
 // asError keeps a nil refusal from becoming a non-nil error.

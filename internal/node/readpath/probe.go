@@ -13,10 +13,10 @@ type Probe struct{ Path *Path }
 
 // EachKept passes visit a pointer to all that is kept for the readers of each shard's newest labels.
 func (p Probe) EachKept(visit func(kept any)) {
-	c := &p.Path.cache
+	c := p.Path.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for key, s := range c.byKey {
+	for key, s := range c.labels.byKey {
 		if key.purpose == forLabels {
 			visit(&struct {
 				version *sharedVersion
@@ -28,29 +28,29 @@ func (p Probe) EachKept(visit func(kept any)) {
 
 // BreakCache has every pass over the cache panic.
 func (p Probe) BreakCache() {
-	c := &p.Path.cache
+	c := p.Path.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.byKey[cacheKey{exchange: exchange.MaxShards}] = nil
+	c.labels.byKey[cacheKey{exchange: exchange.MaxShards}] = nil
 }
 
 // BlendEarlier reads a version of shard 0 by its number, and lets meanwhile change its list once the blend has begun.
 func (p Probe) BlendEarlier(config *exchange.Config, past *exchange.Past, number uint64, meanwhile func([]blend.Upload)) error {
 	r := new(reading)
 	q := Query{Number: number, Labels: wire.ExactLabels}
-	blender := &reader{Path: p.Path, permit: func(again bool) (func(), error) {
+	blender := p.Path.newReader(func(again bool) (func(), error) {
 		if !again {
 			meanwhile(r.uploads)
 		}
 		return func() {}, nil
-	}}
-	_, err := blender.byNumber(p.Path.viewOf(config.ID), q, config, past, p.Path.state.Archive(), cacheKey{}, r)
+	})
+	_, err := blender.byNumber(p.Path.viewOf(config.ID), &sighting{query: q, config: config, past: past, archive: p.Path.state.Archive()}, r)
 	return err
 }
 
 // Fetcher is how a blend reads the payloads of a shard.
 func (p Probe) Fetcher(shard uint32, shape wire.Shape) blend.Fetch {
-	return (&reader{Path: p.Path}).fetcher(shard, shape)
+	return p.Path.newReader(nil).fetcher(shard, shape)
 }
 
 // Sweep adds up this node's shards of an exchange.
@@ -66,6 +66,15 @@ func (p Probe) HasSums(e *exchange.Exchange, shard uint32) bool {
 	return p.Path.cache.hasSums(shardKey{e.ID, shard}.forGivenLists()) || p.Path.cache.hasSums(newestKey(e, shard, forLabels))
 }
 
+// TakeTurn stands for a read of a shard's newest labels that waits for a peer. It returns nil if another has the turn.
+// It is called under the terms of State.View.
+func (p Probe) TakeTurn(e *exchange.Exchange, shard uint32) (end func()) {
+	if s := p.Path.cache.find(newestKey(e, shard, forLabels)); s.tryTurn() {
+		return s.endTurn
+	}
+	return nil
+}
+
 // ColdBlends counts those that read a whole list from the disk.
 func (p Probe) ColdBlends() int { return len(p.Path.cold.blends) }
 
@@ -74,7 +83,7 @@ func (p Probe) TakeStoreForCold() { p.Path.cold.review(true) }
 
 // LoseSumsAndSweep leaves the path as it is while it sweeps after a restart.
 func (p Probe) LoseSumsAndSweep() {
-	p.Path.cache.evictDownTo(0)
+	p.Path.cache.evictSumsDownTo(0)
 	p.Path.cold.sweeping.Store(true)
 }
 
