@@ -68,7 +68,6 @@ func (a *API) overview(w http.ResponseWriter, r *http.Request, c node.Caller) er
 	var from overview.Sources
 	from.Quality, from.Coverage, err = a.readQuality(c, func(e *exchange.Exchange, s exchange.Stretch) {
 		from.GenerationPeriod, from.StalenessBound = time.Duration(e.GenerationPeriod), *e.StalenessBound
-		from.MayHaveEarlierNodes = e.Level() < wire.Level2
 		from.Sites = appendSites(from.Sites, e, s)
 	})
 	if err != nil {
@@ -164,6 +163,7 @@ func (a *API) deleteExchange(w http.ResponseWriter, _ *http.Request, c node.Call
 func (a *API) sites(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
 	sites := []wire.Site{}
 	err := a.node.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) { sites = appendSites(sites, e, s) })
+	a.node.AddKnowledgeOfAddresses(c.Of, sites)
 	return reply(w, wire.Sites{Sites: sites}, err)
 }
 

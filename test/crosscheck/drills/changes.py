@@ -107,7 +107,7 @@ class Recorder:
 
     def act(self, what, value, *words):
         began = time.time()
-        if self.rig.command(*words, "--timeout", "90s", check=what != "level").returncode:
+        if self.rig.command(*words, "--timeout", "90s", check=what != "finalized").returncode:
             self.rig.await_health()  # finalizing needs every node
             self.rig.command(*words)
         self.record["acts"].append({"what": what, "value": value, "began": began, "ended": time.time()})
@@ -324,7 +324,7 @@ def upgrade(rig, recorder):
     refused = rig.command("upgrade", "finalize", "--timeout", "3s", check=False).returncode
     rig.expect(refused, "E1 an upgrade is not finalized while a node has gone back")
     install(0, rig.newest)
-    beside(rig, "power", recorder.act, "level", 1, "upgrade", "finalize")
+    beside(rig, "power", recorder.act, "finalized", 1, "upgrade", "finalize")
 
 
 def changes(rig):
@@ -334,8 +334,7 @@ def changes(rig):
     rig.releases = dict.fromkeys(rig.nodes, rig.binary)
     sites.start()
     agent = box.start("run")
-    if rig.binary == rig.newest:
-        record["acts"].append({"what": "level", "value": 1, "began": 0, "ended": 0})
+    record["acts"].append({"what": "level", "value": 1, "began": 0, "ended": 0})  # the rule of every served level
     with recorder.running():
         time.sleep(3)
         if rig.binary != rig.newest:

@@ -8,15 +8,16 @@ import (
 	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/lab/bench"
 	"github.com/lanternway/logitx/test/lab/load"
+	"github.com/lanternway/logitx/test/lab/virtual"
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
-// These tests show the open waits in overload. Their modelled disks are so slow that they set the pace on any machine,
-// and leave its processors nearly idle.
+// These tests show the open waits in overload. Their modelled disks are so slow that they set the pace, and processors would
+// be nearly idle. So virtual time shows all that matters.
 
 // runOverloaded plays eight seconds of a workload. However long the waits, no promise of safety may break, and receipts must go on.
 func runOverloaded(t *testing.T, file string, scale float64, change func(*workload.Workload)) *bench.Result {
-	const leastPerS = 50 // a tenth of what the slowest of these disks takes
+	const leastPerS = 400 // about half of what the slowest of these disks takes
 	w, err := workload.Load(filepath.Join("..", "..", "..", "workloads", file))
 	if err != nil {
 		t.Fatal(err)
@@ -48,45 +49,56 @@ func floodSlowDisks(w *workload.Workload) {
 
 var killOfTheLeader = []workload.Event{{At: 3 * time.Second, For: 3 * time.Second, Do: workload.Kill, Target: workload.Leader}}
 
-func TestOverloadHoldsUpNoLightSite(t *testing.T) {
+func TestVirtualOverloadHoldsUpNoLightSite(t *testing.T) {
 	skipIfShort(t)
-	if knownbug.Expect(t, "L-31", "light sites waited") {
+	t.Parallel()
+	if knownbug.Expect(t, "L-31", asKnown) {
 		return
 	}
-	r := runOverloaded(t, "overload.toml", 0.05, floodSlowDisks)
-	if p99 := r.Groups["light"].P99Ms; p99 > bench.Figure(load.Target.Milliseconds()) {
-		t.Errorf("light sites waited for a p99 of %.0f ms", p99)
-	}
+	virtual.Test(t, func(t *testing.T) {
+		r := runOverloaded(t, "overload.toml", 0.05, floodSlowDisks)
+		judgeWait(t, "the p99 of light sites", r.Groups["light"].P99Ms/1000, load.Target, 9*time.Second)
+	})
 }
 
-func TestOverloadAndAKillHoldUpNoSite(t *testing.T) {
+func TestVirtualOverloadAndAKillHoldUpNoSite(t *testing.T) {
 	skipIfShort(t)
-	if knownbug.Expect(t, "KNOWN-A10", "waited for a receipt") {
+	t.Parallel()
+	if knownbug.Expect(t, "KNOWN-A10", asKnown) {
 		return
 	}
-	r := runOverloaded(t, "overload.toml", 0.05, func(w *workload.Workload) {
-		floodSlowDisks(w)
-		w.Events = killOfTheLeader
+	virtual.Test(t, func(t *testing.T) {
+		r := runOverloaded(t, "overload.toml", 0.05, func(w *workload.Workload) {
+			floodSlowDisks(w)
+			w.Events = killOfTheLeader
+		})
+		judgeWait(t, "the longest wait for a receipt", r.LongestGapS, gapLimit, 11500*time.Millisecond)
 	})
-	if float64(r.LongestGapS) > gapLimit.Seconds() {
-		t.Errorf("%s waited for a receipt for %.2f s", r.LongestGapSite, r.LongestGapS)
-	}
 }
 
-func TestOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader(t *testing.T) {
+func TestVirtualOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader(t *testing.T) {
 	skipIfShort(t)
-	if knownbug.Expect(t, "L-32", "readers waited") {
+	t.Parallel()
+	if knownbug.Expect(t, "L-32", asKnown) {
 		return
 	}
-	r := runOverloaded(t, "small-full.toml", 0.2, func(w *workload.Workload) {
-		w.Cluster.DiskMBPerS, w.Cluster.DiskOperationsPerS = 26, 600
-		w.Exchange.Shards, w.Cluster.CacheMB = 8, 10
-		w.Exchange.ValidationItems = 0
-		w.Readers = w.Readers[:1]
-		w.Readers[0].Rate = 25
-		w.Events = killOfTheLeader
+	virtual.Test(t, func(t *testing.T) {
+		r := runOverloaded(t, "small-full.toml", 0.2, func(w *workload.Workload) {
+			w.Cluster.DiskMBPerS, w.Cluster.DiskOperationsPerS = 26, 600
+			w.Exchange.Shards, w.Cluster.CacheMB = 8, 10
+			w.Exchange.ValidationItems = 0
+			w.Readers = w.Readers[:1]
+			w.Readers[0].Rate = 25
+			w.Events = killOfTheLeader
+		})
+		t.Logf("the rate of reads was %.1f a second", r.ReadsPerS)
+		if r.ReadP99Ms > bench.Figure(load.Target.Milliseconds()) {
+			t.Errorf("%s: readers waited for a p99 of %.0f ms", asKnown, r.ReadP99Ms)
+		}
+		// Over a hundredth of the reads get no answer before the end, so their p99 can have no ceiling. These stand in for one.
+		const leastReadsPerS, longestGapS = 2, 9
+		if r.ReadsPerS < leastReadsPerS || r.LongestGapS > longestGapS {
+			t.Errorf("there are fewer than %d reads a second, or a site has waited over %d s", leastReadsPerS, longestGapS)
+		}
 	})
-	if r.ReadP99Ms > bench.Figure(load.Target.Milliseconds()) {
-		t.Errorf("readers waited for a p99 of %.0f ms", r.ReadP99Ms)
-	}
 }
