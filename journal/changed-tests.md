@@ -954,3 +954,60 @@ A test that passed at e5761b12 has not become an expected failure. In the spool'
 | test | change | verdict |
 | --- | --- | --- |
 | `TestAnAuditMutesALiarAndAllOfItOutlastsARestartAndARestore` | It failed once, with right labels said to fit nobody. In 1,500 simulated draws of its items that happens 21 times, and other mutes than the liar's 3 times, at e5761b12 and since. It now labels the first items of each shard, as many as were drawn there; no other choice was tried. It requires the drawn ones to differ. | Every assertion is kept. It no longer loads the very items that were drawn, which `test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers` does. An independent reading finds the assertions the same, and the items fixed at 67 of each shard. It no longer meets an unlucky draw, which CORE-51's expected failure now shows. |
+
+## An independent check of the changes from 80eb5a67 to c37bd340
+
+The check read the diff of every test that was changed, moved or deleted, and of the lab, the crosscheck and the lanes. It ran only the tests that it mended.
+It found no raised time limit, no replaced seed and no changed workload file. No test that passed has become an expected failure.
+
+### Still weaker
+
+| test | how it is weaker | why it stays so |
+| --- | --- | --- |
+| `TestWhatAllSitesLoseAlikeMutesNoneOfThem`, with half of a table a row off | It wanted nobody muted. `TestATableOfWhichHalfIsARowOff...` allows four sound sites of eight in a class. | [Check rows](check-rows.md) have replaced the leader's verdict, and such a table passes them. |
+| The audit's tests with wrong tables, such as `TestAuditLabelsOfOtherItemsMuteNobodyAndProtectNothing` | The assertions are the same, but the slip also befalls the check rows, so the wrong labels no longer reach the ledger. | The same. Nothing protects sound sites from a slip that spares those rows, or from a table that is loaded with `--unchecked`. |
+| `TestAVerdictAgainstTheLabelsSheltersNoCrudeLiar`, `TestAChangeOfTheVerdictFreesNoCrudeLiar` | A crude liar was muted even by a wrong column. Their successors want that only of a right one. | A column that is left out mutes nobody. |
+| `TestAShiftExcusesNoNoiseInARareClassWhereNobodyIsScored` | An honest, shifted model is now muted beside the liar. | The rule has changed. |
+| `TestTheLackOfAScoreExcusesNoLie` | An unscored constant is no longer muted. It must have no weight. | The rule has changed. |
+| `test_a_kept_head_is_tested_again_on_other_patients` | Its successor shows only that a clearly worse head stays out. | The agent [no longer keeps the names of cases](contest-of-heads.md). |
+| Four tests of a wrong clock at a restore or an override | They wanted a refusal, and now want a warning. | The numbers must still rise, on the same clocks. |
+| The tests of clients and mixed clusters of releases 0.1 and 0.2 | They are deleted, or run against 0.3. | Those releases are no longer served. `outdated_test.go` runs their real programs, and wants a refusal with no upload lost. |
+| The tests that moved into virtual time | Computing takes no time, and a sync takes 1 ms. The reboots and the read of labels beside narrow links are no longer held to their limits on real processes. | They would time the host. `LOGITX_REAL_TIME=1` still runs them that way. |
+
+### Weaker without need, and mended
+
+| test | what had been lost | now |
+| --- | --- | --- |
+| Four tests of holds in `test_agent_holds.py` | Their students had `upload = false`, which is not the default and rules out a contest. | They run both ways. With a contest, the model must be good again after a bad first round, and must not take a later one. |
+| Two tests in the deleted `test_level_0.py` | Nothing restored a backup from before an upgrade from 0.1, with sites that had seen later generations. That can still happen. | `TestTheGenerationReturnsToABackupFromBeforeTheUpgrade` has both scenes, on the rules alone. |
+| `TestABoxWhoseClockIsAheadHasItsModelsPutInOrder` | It had moved from level 2, which is still served, to level 3. | It runs at both. |
+| `TestAnUpgradedClusterOfThreeGrowsIntoZonesWhileSitesUpload` | Its sites had this release's client in place of an earlier one. | They have that of 0.3. |
+| `TestATokenEndsAlthoughItsHolderOvertakesEveryTry` | The thief now asks once and ignores a refusal, so the test could pass with a thief that never moved. | The thief must have got a new token during each of the three commands that end a stolen one. |
+| The crosscheck's `exactBalance` | It passed if a site's line was missing. | It wants both lines. |
+
+### As strict, or stricter
+
+| tests | verdict |
+| --- | --- |
+| The schedules, seeds, workloads and limits of the tests that moved into virtual time | The same. None of those tests starves a node. Every kind of fault that torture draws still meets real processes under load, and so do narrow links, black holes and starvation. |
+| The two tests of a leader that is paused again and again, and that of a narrow link that has healed | Stricter: 3 s, where 5 s and 25 s were tolerated. |
+| The three tests of overload | Stricter: 400 receipts a second in place of 50, and the waits have ceilings. |
+| Stored data in `test/compat` | As strict. Disks, logs, backups, exports and spools of 0.1, 0.2 and 0.3 are read, and so is the backup from before levels. The fixtures of level 2 are now those of release 0.3, in place of an earlier commit's. |
+| The rolling upgrade's checker | Stricter: it no longer excuses a final `unknown_shard`. |
+| Tests and drills that run `logitx open` after a restore or an override | As strict. Torture opens as early as it can, so its sites still meet a cluster that is recovering. |
+| The two tests of full disks, the drill `full` and the probe `exactBound` | As strict. The absent site uploads once, so generation 2 is held in place of 1. |
+| Expected failures that now assert a limit | As strict as they were, since each demanded its symptom. Most now also bound the harm. **None of them shows a fix.** `TestANodeThatHearsFromNobodyShowsAnEndedTokenNothing` is deleted, and the test before it asserts its limit. |
+| Expected failures that now pass on the same scene | Stricter. |
+| Expected failures that now pass on another scene | Not comparable. The restore's tests repeat the undone acts before they open. That of OPS-62 has three sites' proofs in place of one, that of OPS-70 no longer runs a node, and that of AGENT-77 lists its weights. The audit's tests of L-13 have check rows, and that of CORE-30 is reversed. |
+| `TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce` | As strict. `restore` now refuses the list of another branch, one step earlier. |
+| The tests that moved to `internal/node/readpath`, and the parser that moved to `test/rerun` | The same. |
+
+### The five that had been loosened since 14aac4f5
+
+| what was still weaker | now |
+| --- | --- |
+| `TestAConsortiumRunsByTheGuide` did not bound the time of answers. | **Mended.** `TestVirtualSitesAreAnsweredInTimeWhileAConsortiumRunsByTheGuide` has the same load and checks with the old drain of one second. Its operator uses the API, and no site joins by a code. |
+| Two poor hospitals could replace two good ones. | **Mended** by the contest: `test_two_poor_hospitals_do_not_replace_two_good_ones` passes with real agents. With no contest it is still a limit. |
+| The crowd has a ceiling of 30 s on fewer than six cores. | **Still weaker there.** CI gives it 16 cores and 10 s. One run in virtual time had no gap over 0.03 s, but took five minutes of processor time and 12 GB, which is no help to a small machine. |
+| Reads were held under 10% while uploads were late. | **Still weaker.** The system fails the old limit by design, since reads have a share of 35%. |
+| Timed tests meet less noise in their own lanes. | **Still so** for those on real processes, which would otherwise fail by chance. |

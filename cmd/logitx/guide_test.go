@@ -9,12 +9,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/check"
+	"github.com/lanternway/logitx/test/lab/cluster"
 	"github.com/lanternway/logitx/test/lab/history"
 	"github.com/lanternway/logitx/test/lab/load"
+	"github.com/lanternway/logitx/test/lab/virtual"
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
@@ -24,7 +27,6 @@ const workingSites = `
 name = "guide"
 seed = 1
 duration = "8s"
-drain = "2m"
 
 [exchange]
 shards = 12
@@ -65,7 +67,8 @@ func TestAConsortiumRunsByTheGuide(t *testing.T) {
 	first := old.upload(leaver, 0, 0, 1)
 
 	const asJob = " --credentials nightly.json"
-	old.whileSitesUpload(func() {
+	// A busy machine can hold up any answer, so the next test is the one that times them.
+	whileSitesUpload(t, old.client("admin.json"), 2*time.Minute, func() {
 		old.run("user add clinical-lead --role viewer --out lead.json")
 		old.run("user add nightly --role backup --out nightly.json")
 		old.run("site list --exchange x --credentials lead.json", "leaver")
@@ -121,6 +124,28 @@ func TestAConsortiumRunsByTheGuide(t *testing.T) {
 	d.run("verify x.export")
 }
 
+// The operator makes the same kinds of change as above, through the API.
+func TestVirtualSitesAreAnsweredInTimeWhileAConsortiumRunsByTheGuide(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		ctx, c := t.Context(), cluster.StartTest(t, cluster.Options{Nodes: 3})
+		admin := must(c.Operator())
+		defer admin.Close()
+		must(admin.CreateExchange(ctx, wire.NewExchange{Settings: wire.Settings{Name: "x", Classes: []string{"a", "b"}, Shards: 2, ItemsPerShard: 4}}))
+		whileSitesUpload(t, admin, load.Target, func() {
+			ensure(admin.AddUser(ctx, wire.NewUser{Name: "nightly", Role: wire.RoleBackup, TokenHash: wire.HashToken("nightly")}))
+			for _, change := range []wire.ExchangeChange{{StalenessBound: new(uint32(56))}, {AddClasses: []string{"fracture"}}, {Shards: 3}} {
+				time.Sleep(time.Second)
+				must(admin.ChangeExchange(ctx, "x", change))
+			}
+			must(admin.EnrolSites(ctx, "x", []wire.Enrolment{{Name: "leaver", TokenHash: wire.HashToken("leaver")}}))
+			time.Sleep(4 * time.Second) // so that the rest meets the last uploads
+			must(backup.Save(ctx, admin, filepath.Join(t.TempDir(), "backup"), time.Minute, false))
+			ensure(admin.AmendSite(ctx, "x", "leaver", wire.Amendment{Revoke: true}))
+		})
+	})
+}
+
 func (d desk) join(code, words string) {
 	d.Helper()
 	cmd := exec.Command(must(filepath.Abs(siteProgram)), "join", code)
@@ -131,39 +156,42 @@ func (d desk) join(code, words string) {
 }
 
 // whileSitesUpload checks the record of the clients of a further exchange, which gets a new bound, class and shards meanwhile.
-func (d desk) whileSitesUpload(operate func()) {
+// Each upload must have its answer within drain of the end.
+func whileSitesUpload(t *testing.T, admin *client.Client, drain time.Duration, operate func()) {
 	changes := []load.Change{
 		{At: time.Second, ExchangeChange: wire.ExchangeChange{StalenessBound: new(uint32(56))}},
 		{At: 2 * time.Second, ExchangeChange: wire.ExchangeChange{AddClasses: []string{"fracture"}}},
 		{At: 3 * time.Second, ExchangeChange: wire.ExchangeChange{Shards: 20}},
 	}
-	l := must(load.New(d.Context(), must(workload.Parse(workingSites)), d.client("admin.json"), load.Options{Exchange: "recorded", Changes: changes}))
+	w := must(workload.Parse(workingSites))
+	w.Drain = drain
+	l := must(load.New(t.Context(), w, admin, load.Options{Exchange: "recorded", Changes: changes}))
 	defer l.Close()
-	ensure(l.Prefill(d.Context()))
+	ensure(l.Prefill(t.Context()))
 	started, ended := make(chan struct{}), make(chan error, 1)
-	go func() { ended <- l.Run(d.Context(), func(context.Context, time.Time) { close(started) }) }()
+	go func() { ended <- l.Run(t.Context(), func(context.Context, time.Time) { close(started) }) }()
 	<-started
 	operate()
 	ensure(<-ended)
-	ensure(l.Sweep(d.Context()))
+	ensure(l.Sweep(t.Context()))
 
 	record := l.Recorder().Record()
 	verdict := check.Check(record)
-	d.Logf("%d changes, %d receipts, and %d versions recomputed", len(record.Changes), verdict.Receipts, verdict.VersionsChecked)
+	t.Logf("%d changes, %d receipts, and %d versions recomputed", len(record.Changes), verdict.Receipts, verdict.VersionsChecked)
 	if len(verdict.Violations)+len(verdict.Missed) > 0 || verdict.VersionsChecked == 0 || len(record.Changes) != len(changes) {
-		d.Errorf("%d uploads got no answer, and the checker has found: %v", len(verdict.Missed), verdict.Violations)
+		t.Errorf("%d uploads got no answer, and the checker has found: %v", len(verdict.Missed), verdict.Violations)
 	}
 	for _, change := range record.Changes {
 		if change.Outcome != history.OK {
-			d.Errorf("a change ended as %v", change.Outcome)
+			t.Errorf("a change ended as %v", change.Outcome)
 		}
 	}
 	for _, group := range l.Measure(nil).Groups {
 		if group.Missed > 0 { // which counts those that were never sent
-			d.Errorf("%d uploads were missed", group.Missed)
+			t.Errorf("%d uploads were missed", group.Missed)
 		}
 	}
 	if appended := record.Shards[len(record.Shards)-1]; len(appended.Entries) == 0 {
-		d.Error("no list of an appended shard has a receipt")
+		t.Error("no list of an appended shard has a receipt")
 	}
 }

@@ -109,6 +109,9 @@ func TestATokenEndsAlthoughItsHolderOvertakesEveryTry(t *testing.T) {
 		if !thief.isLockedOut() {
 			t.Errorf("the thief still has a token after %s", c.command)
 		}
+		if thief.credentials.Token == stolen.Token {
+			t.Errorf("the thief has not overtaken %s even once, so this shows nothing", c.command)
+		}
 	}
 
 	stolen := d.client("admin.json").Credentials()

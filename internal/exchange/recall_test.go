@@ -143,3 +143,26 @@ func TestLevel0HasNoProofsAndAnUpgradeBringsThem(t *testing.T) {
 		t.Errorf("after the upgrade: %+v", x)
 	}
 }
+
+// A cluster of release 0.1 is backed up, upgraded and then lost. Its proofs hold unless its administrator's token had changed in between.
+func TestTheGenerationReturnsToABackupFromBeforeTheUpgrade(t *testing.T) {
+	for _, rotated := range []bool{false, true} {
+		lost := newCluster(t, wire.Level0)
+		backup := lost.backup()
+		if rotated {
+			lost.must("", exchange.AdminOp{AdminTokenHash: new(wire.HashToken("rotated"))})
+		}
+		lost.raise(wire.Level3)
+		lost.pass(8)
+		c := lost.restore(backup, nil)
+		c.call("site-0", lost.proof())
+		if isBack := c.x().Generation == 9; isBack == rotated {
+			t.Errorf("with another token: %t; after one site's proof the generation is %d", rotated, c.x().Generation)
+		}
+		for _, site := range c.x().Sites { // a client whose proof has not held claims the generation
+			c.call(site.Name, wire.Seen{Generation: 9})
+		}
+		c.send("site-1", 0, 1, 1, wire.Stale)
+		c.send("site-0", 0, 1, 9, "")
+	}
+}

@@ -11,12 +11,15 @@ import (
 
 // secondDiskWins has a site send a model, and then one that another of its disks made so much later.
 // The site's clock is always ahead by siteAhead. The first model goes through a node that is ahead by nodeAhead, and the second through a right one.
-func secondDiskWins(t *testing.T, siteAhead, nodeAhead, later time.Duration) bool {
+func secondDiskWins(t *testing.T, level wire.Level, siteAhead, nodeAhead, later time.Duration) bool {
 	n := newNumberer(t)
-	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level3}})
+	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: level}})
 	send := func(m wire.Model, madeAt, sentAt, nodeAhead time.Duration) bool {
 		ms := func(d time.Duration) int64 { return 1_800_000_000_000 + d.Milliseconds() }
-		asked := wire.Models{AboveIsParent: true, Models: []wire.Model{m}, AskedAtMs: ms(sentAt + nodeAhead), SiteClockMs: ms(sentAt + siteAhead)}
+		asked := wire.Models{AboveIsParent: true, Models: []wire.Model{m}, AskedAtMs: ms(sentAt + nodeAhead)}
+		if level >= wire.Level3 {
+			asked.SiteClockMs = ms(sentAt + siteAhead)
+		}
 		asked.Made, _ = wire.ParseMade(fmt.Sprint("0-", ms(madeAt+siteAhead)), fmt.Sprint(ms(sentAt+siteAhead)), asked.AskedAtMs)
 		revision := n.apply(exchange.Command{RegisterModels: &exchange.RegisterModels{By: n.site, Models: asked}}).Numbered[0].Revision
 		verdict, _ := n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: revision, Generation: 1, Positives: []byte{1}})
@@ -31,8 +34,10 @@ func secondDiskWins(t *testing.T, siteAhead, nodeAhead, later time.Duration) boo
 func TestABoxWhoseClockIsAheadHasItsModelsPutInOrder(t *testing.T) {
 	for _, ahead := range []time.Duration{0, time.Hour} {
 		for _, later := range []time.Duration{time.Minute, -time.Minute} {
-			if wins := secondDiskWins(t, ahead, 0, later); wins != (later > 0) {
-				t.Errorf("the box is %v ahead; a model that is %v later counts: %v", ahead, later, wins)
+			for _, level := range []wire.Level{wire.Level2, wire.Level3} {
+				if wins := secondDiskWins(t, level, ahead, 0, later); wins != (later > 0) {
+					t.Errorf("at level %d the box is %v ahead; a model that is %v later counts: %v", level, ahead, later, wins)
+				}
 			}
 		}
 	}
@@ -41,7 +46,7 @@ func TestABoxWhoseClockIsAheadHasItsModelsPutInOrder(t *testing.T) {
 // This is a limit (OPS-64). Such a node sees just what a right one does of a box whose clock was behind, and has been set since.
 func TestANodeWhoseClockIsAheadCostsANewModelARefusal(t *testing.T) {
 	for _, later := range []time.Duration{time.Minute, -time.Minute} {
-		if secondDiskWins(t, 0, time.Hour, later) {
+		if secondDiskWins(t, wire.Level3, 0, time.Hour, later) {
 			t.Errorf("a model that is %v later counts, although the two clocks do not agree that it is the later", later)
 		}
 	}
@@ -49,7 +54,7 @@ func TestANodeWhoseClockIsAheadCostsANewModelARefusal(t *testing.T) {
 
 func TestANodeWhoseClockIsBehindLetsNoOldModelIn(t *testing.T) {
 	for _, later := range []time.Duration{time.Minute, -time.Minute} {
-		if wins := secondDiskWins(t, 0, -time.Hour, later); wins != (later > 0) {
+		if wins := secondDiskWins(t, wire.Level3, 0, -time.Hour, later); wins != (later > 0) {
 			t.Errorf("a model that is %v later counts: %v", later, wins)
 		}
 	}

@@ -189,11 +189,12 @@ def status_after_a_turn(folder: Path) -> str:
     return status.describe(x, status.gather(x, just_ran=True), just_ran=True)
 
 
+@pytest.mark.parametrize("upload", [False, True])
 @pytest.mark.parametrize("teachers", [HOSPITALS, CLINICS[:4]])
 def test_a_class_is_held_while_its_teachers_have_lost_their_skill(
-    cluster: Cluster, tmp_path: Path, teachers: list[str]
+    cluster: Cluster, tmp_path: Path, teachers: list[str], upload: bool
 ) -> None:
-    network = student_of(cluster, tmp_path)
+    network = student_of(cluster, tmp_path, upload=upload)
     network.teach(teachers[:1], confusion=2)
     network.teach(teachers[1:])
     turn_with_a_cut(tmp_path)
@@ -231,21 +232,23 @@ def test_a_fault_that_all_the_hospitals_have_mended_is_not_held(cluster: Cluster
     assert "tell the items apart less" in status_after_a_turn(tmp_path)
 
 
+@pytest.mark.parametrize("upload", [False, True])
 @pytest.mark.parametrize("is_first", [False, True])
 def test_a_bad_round_is_not_kept_unawares_when_its_culprit_stays_away(
-    cluster: Cluster, tmp_path: Path, is_first: bool
+    cluster: Cluster, tmp_path: Path, is_first: bool, upload: bool
 ) -> None:
-    network = student_of(cluster, tmp_path)
+    network = student_of(cluster, tmp_path, upload=upload)
     network.teach(HOSPITALS[:2], confusion=1.5)
     if not is_first:
         turn_with_a_cut(tmp_path)
     for scale in (30, 40):
         network.teach(HOSPITALS[:1], fault=lambda _: scale * network.reference[:, 6:9])  # noqa: B023
         turn_with_a_cut(tmp_path)
-    assert network.aurocs()[2] < 0.8
+    assert (network.aurocs()[2] < 0.8) == (is_first or not upload)  # a contest keeps the round out if it has a rival
     network.teach(HOSPITALS[:1], away=True)
-    assert ("labels that contradict it" in status_after_a_turn(tmp_path)) == is_first
-    assert is_first or network.aurocs()[2] > 0.85
+    is_kept = is_first and not upload
+    assert ("labels that contradict it" in status_after_a_turn(tmp_path)) == is_kept
+    assert is_kept or network.aurocs()[2] > 0.85
 
 
 @pytest.mark.parametrize("validated", [False, True])
@@ -263,9 +266,10 @@ def test_an_expert_who_came_and_went_is_not_taken_for_a_bad_round(
     assert network.aurocs()[1:].min() > 0.95
 
 
-def test_a_hospital_that_stays_and_goes_wrong_ends_no_hold(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("upload", [False, True])
+def test_a_hospital_that_stays_and_goes_wrong_ends_no_hold(cluster: Cluster, tmp_path: Path, upload: bool) -> None:
     """It has had the same fault before."""
-    network = student_of(cluster, tmp_path)
+    network = student_of(cluster, tmp_path, upload=upload)
     for scale in (0, 60, 0):
         network.teach(HOSPITALS[:2], fault=lambda x: x + scale * network.reference[:, 6:9])  # noqa: B023
         turn_with_a_cut(tmp_path)
@@ -453,9 +457,11 @@ def test_a_hold_against_poor_teachers_outlasts_a_fall_of_their_mean(tmp_path: Pa
     assert lasted, "the hold has leaked"
 
 
-@pytest.mark.parametrize("has_cases", [False, True])
-def test_a_hold_outlasts_poor_hospitals_that_retrain(cluster: Cluster, tmp_path: Path, has_cases: bool) -> None:
-    network = Network(cluster, tmp_path, validated=True) if has_cases else student_of(cluster, tmp_path)
+@pytest.mark.parametrize(("has_cases", "upload"), [(False, False), (False, True), (True, True)])
+def test_a_hold_outlasts_poor_hospitals_that_retrain(
+    cluster: Cluster, tmp_path: Path, has_cases: bool, upload: bool
+) -> None:
+    network = Network(cluster, tmp_path, validated=True) if has_cases else student_of(cluster, tmp_path, upload=upload)
     network.teach(HOSPITALS)
     turn_with_a_cut(tmp_path)
     for shift in (0, 0, 2):  # only by their second models do they all count as skilled

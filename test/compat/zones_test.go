@@ -13,7 +13,7 @@ import (
 
 // The sites keep the credentials that they had before, which name only the first three nodes.
 func TestAnUpgradedClusterOfThreeGrowsIntoZonesWhileSitesUpload(t *testing.T) {
-	r := needReleases(t, level0)
+	r, oldestServed := needReleases(t, level0), needReleases(t, level2).oldPython
 	t.Parallel()
 	c := newCluster(t, r, 6)
 	c.found(3, c.old, []string{"init"}, c.old)
@@ -37,7 +37,7 @@ func TestAnUpgradedClusterOfThreeGrowsIntoZonesWhileSitesUpload(t *testing.T) {
 	c.whileSitesUpload(func() {
 		c.stop(1, crash) // it misses the change, and the uploads on both sides of it
 		c.run(c.new, setZones...)
-		c.expectReceipts("")
+		c.expectReceipts(oldestServed)
 		c.awaitStatus(func(s wire.Status) bool { return s.Serving && s.Survives == 0 && s.Nodes[0].Zone == "north" })
 		for i, zone := range []string{"north", "east", "south"} {
 			c.run(c.new, "node", "add", fmt.Sprint("node", 4+i), c.hosts[3+i]+"@"+zone, "--dir", ".", "--data-dir", c.dataDirs(), "--timeout", "90s")
@@ -52,13 +52,13 @@ func TestAnUpgradedClusterOfThreeGrowsIntoZonesWhileSitesUpload(t *testing.T) {
 
 		c.stop(3, crash)
 		c.stop(6, crash)
-		c.expectReceipts("")
+		c.expectReceipts(oldestServed)
 		c.run(c.new, "verify", "--exchange", "xray", "--timeout", "90s")
 		c.start(3, c.new)
 		c.start(6, c.new)
 		c.awaitHealth()
 	})
-	c.expectReceipts("")
+	c.expectReceipts(oldestServed)
 	c.expectAgreement()
 }
 

@@ -101,8 +101,9 @@ func exactBalance(t *trial) {
 	f.Values = []byte{byte(wrong), 0, 0, 0, 0, byte(wrong - 1), 0, 0, 0, 0, 0, 0, 0, 0, 0}
 	t.send(t.a, f)
 	t.await("the mute", func() bool { return t.newest(0).Number > 2 })
+	positives := map[string][]byte{}
 	for _, line := range t.newest(0).List {
-		want := map[string][]byte{"a": {0, 4, 4}, "b": {1, 4, 4}}[line.Site]
-		t.want("the positives of "+line.Site, line.Positives, want)
+		positives[line.Site] = line.Positives
 	}
+	t.want("the positives", positives, map[string][]byte{"a": {0, 4, 4}, "b": {1, 4, 4}})
 }
