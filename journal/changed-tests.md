@@ -971,7 +971,7 @@ It found no raised time limit, no replaced seed and no changed workload file. No
 | `TestTheLackOfAScoreExcusesNoLie` | An unscored constant is no longer muted. It must have no weight. | The rule has changed. |
 | `test_a_kept_head_is_tested_again_on_other_patients` | Its successor shows only that a clearly worse head stays out. | The agent [no longer keeps the names of cases](contest-of-heads.md). |
 | Four tests of a wrong clock at a restore or an override | They wanted a refusal, and now want a warning. | The numbers must still rise, on the same clocks. |
-| The tests of clients and mixed clusters of releases 0.1 and 0.2 | They are deleted, or run against 0.3. | Those releases are no longer served. `outdated_test.go` runs their real programs, and wants a refusal with no upload lost. |
+| The tests of clients and mixed clusters of releases 0.1 and 0.2 | They are deleted, or run against 0.3. | Those releases are [no longer served](old-programs.md). `outdated_test.go` runs their real programs, and wants a refusal with no upload lost. |
 | The tests that moved into virtual time | Computing takes no time, and a sync takes 1 ms. The reboots and the read of labels beside narrow links are no longer held to their limits on real processes. | They would time the host. `LOGITX_REAL_TIME=1` still runs them that way. |
 
 ### Weaker without need, and mended
