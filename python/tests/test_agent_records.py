@@ -134,6 +134,17 @@ def test_a_record_that_would_be_mostly_zeros_is_refused_unless_that_is_meant(tmp
         assert items.load(path, Preprocess(size=(5000,), fit="pad")).mean() == 0.25
 
 
+@pytest.mark.parametrize(("samples", "valid"), [(5000, [5000, 1250, 1250, 1250]), (3500, [2100] * 4)])
+def test_invalid_samples_count_over_all_leads_and_beside_the_filling(
+    tmp_path: Path, samples: int, valid: list[int]
+) -> None:
+    """The first is a digitised printout, in which only the rhythm strip is whole."""
+    signal = np.where(np.arange(samples)[:, None] < valid, 1.0, np.nan)
+    path = write_record(tmp_path / "a.hea", signal, hz=500, leads="II V1 V2 V3", units="mV mV mV mV")
+    with pytest.raises(UnreadableError, match='fit = "pad"'):
+        items.load(path, Preprocess(size=(5000,), rate_hz=500))
+
+
 @pytest.mark.parametrize(
     ("seconds", "fit", "note"),
     [(9.5, "stretch", ""), (7.3, "stretch", "filled with 0"), (30, "stretch", "its beginning"), (20, "crop", "")],

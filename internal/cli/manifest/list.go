@@ -54,7 +54,7 @@ func ListFolder(root, pattern string) (found Listing, err error) {
 		return Listing{}, fmt.Errorf("listing %s: %w", root, err)
 	}
 	slices.Sort(found.Items)
-	items, thumbnails := withoutThumbnails(found.Items)
+	items, thumbnails := withoutThumbnails(root, found.Items)
 	found.Items = withoutPartsOfRecords(root, items)
 	found.Litter = append(found.Litter, thumbnails...)
 	return found, nil

@@ -49,12 +49,17 @@ func TestATableMayListASnapshotOnPurpose(t *testing.T) {
 }
 
 func TestThumbnailsAreToldFromThumbsAndLinksAreNamed(t *testing.T) {
-	root := folder(t, "a.png", "a_thumb.png", "Previews/a.png.jpg", "Previews/gone.jpg", "Thumbnails/3fa8.jpg", "thumbs/b.png", "left_thumb.png", "Trash/c.png")
+	root := folder(t, "a.png", "a_thumb.png", "Previews/a.png.jpg", "Previews/gone.jpg", "Thumbnails/3fa8.jpg", "thumbs/b.png", "left_thumb.png", "Trash/c.png", "thumb/a.png")
+	for _, full := range []string{"a.png", "thumb/a.png"} { // the second is an X-ray of a thumb
+		if err := os.WriteFile(filepath.Join(root, full), make([]byte, 1000), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
 	if err := os.Symlink(folder(t, "d.png"), filepath.Join(root, "more")); err != nil {
 		t.Fatal(err)
 	}
 	found, err := ListFolder(root, "*g")
-	if err != nil || !slices.Equal(found.Items, []string{"a.png", "left_thumb.png", "thumbs/b.png"}) ||
+	if err != nil || !slices.Equal(found.Items, []string{"a.png", "left_thumb.png", "thumb/a.png", "thumbs/b.png"}) ||
 		!slices.Equal(found.Litter, []string{"Trash", "Previews", "Thumbnails", "a_thumb.png"}) || !slices.Equal(found.Links, []string{"more"}) {
 		t.Errorf("%q, %v", found, err)
 	}

@@ -1,7 +1,10 @@
 package manifest
 
 import (
+	"cmp"
+	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -29,13 +32,13 @@ var (
 	thumbnailMark   = regexp.MustCompile(`(?i)^(thumb(nail)?|tn)[-_.]|[-_. ](thumb(nail)?|preview)$`)
 )
 
-// withoutThumbnails leaves out those that are named after another item, with all else in a folder of such thumbnails.
+// withoutThumbnails leaves out those that are named after another item and are under half its size, with all else in a folder of such thumbnails.
 // The whole word "thumbnail" needs no such proof, unless the set has nothing else.
-func withoutThumbnails(items []string) (kept, leftOut []string) {
-	originals := map[string]bool{}
+func withoutThumbnails(root string, items []string) (kept, leftOut []string) {
+	originals := map[string]string{}
 	for _, item := range items {
 		if !thumbnailFolder.MatchString(item) && !thumbnailMark.MatchString(stem(item)) {
-			originals[stem(item)] = true
+			originals[stem(item)] = item
 		}
 	}
 	isLeftOut := map[string]bool{}
@@ -43,12 +46,22 @@ func withoutThumbnails(items []string) (kept, leftOut []string) {
 		name := thumbnailMark.ReplaceAllString(stem(item), "")
 		place := placeOfThumbnail(item)
 		isPlainly := len(originals) > 0 && strings.Contains(strings.ToLower(path.Base(place)), "thumbnail")
-		if place != "" && (isPlainly || originals[name] || originals[stem(name)]) && !isLeftOut[place] {
+		if place != "" && !isLeftOut[place] && (isPlainly || isFarSmaller(root, item, cmp.Or(originals[name], originals[stem(name)]))) {
 			isLeftOut[place] = true
 			leftOut = append(leftOut, place)
 		}
 	}
 	return slices.DeleteFunc(items, func(item string) bool { return isLeftOut[placeOfThumbnail(item)] }), leftOut
+}
+
+// isFarSmaller is false if there is no original. A file that cannot be read is reported when it is hashed.
+func isFarSmaller(root, item, original string) bool {
+	if original == "" {
+		return false
+	}
+	small, err := os.Stat(filepath.Join(root, item))
+	large, otherErr := os.Stat(filepath.Join(root, original))
+	return err == nil && otherErr == nil && 2*small.Size() < large.Size()
 }
 
 // placeOfThumbnail gives the folder, or else the item itself, that has the name of a thumbnail. It is empty if neither has.

@@ -18,6 +18,8 @@ const (
 	// The cases must lie in at most tellingShareOfRuns of the runs that a shuffled order has, and a shuffle must do so less often than tellingChance.
 	tellingShareOfRuns = 0.2
 	tellingChance      = 1e-5
+	// Fewer cases than this can all be one patient's.
+	fewestInRuns = 10
 )
 
 // CheckOrder refuses validation labels, which are class-major, that the order of their items predicts. Every site knows that order.
@@ -55,7 +57,7 @@ func runsTell(labels []byte, cases int) bool {
 	runs := bytes.Count(labels, []byte{0, 1}) + int(labels[0])
 	gaps := len(labels) - cases + 1
 	expected := float64(cases) * float64(gaps) / float64(len(labels))
-	if float64(runs-1) > tellingShareOfRuns*(expected-1) {
+	if cases < fewestInRuns || float64(runs-1) > tellingShareOfRuns*(expected-1) {
 		return false
 	}
 	var chance float64

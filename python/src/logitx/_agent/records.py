@@ -92,8 +92,6 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
             raise ValueError(f"its lead {names[i] or i + 1} has no valid sample")
         own_hz = record.fs * (1 if per_frame == 1 else record.samps_per_frame[i])
         rows.append((lead, own_hz))
-    if min(np.isnan(lead).mean() for lead, _ in rows) >= _MOST_ZEROS and preprocess.fit != "pad":
-        raise ValueError(f"half of its samples or more are invalid, and would be 0. {_SAY_PAD}")
     # A lead that came off for a moment is NaN.
     alike = [_resampled(np.nan_to_num(lead)[None], rate_hz / own_hz) for lead, own_hz in rows]
     length = min(lead.shape[1] for lead in alike)
@@ -102,6 +100,10 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
         samples = preprocess.size[-1]
         _check_length(path, length, rate_hz, samples, preprocess)
         signal = np.pad(signal[:, :samples], ((0, 0), (0, max(0, samples - length))))
+    invalid = np.mean([np.isnan(lead).mean() for lead, _ in rows])
+    filled = min(1, length / signal.shape[1])
+    if invalid and (1 - invalid) * filled <= 1 - _MOST_ZEROS and preprocess.fit != "pad":
+        raise ValueError(f"half of its samples or more are invalid or missing, and would be 0. {_SAY_PAD}")
     return np.asarray(signal, np.float32)
 
 
