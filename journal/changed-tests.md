@@ -9,7 +9,7 @@ by reading every commit that took lines out of a test, the lab, the checker or a
 A script listed the declarations of 14aac4f5 that differ at 35931321, apart from moves and renamed words: 353 in test files, of which 22 are tests whose name is gone, and 188 in the lab and the checkers.
 Someone who changed none of them read those differences, the longest only in part, and ran no test. Tests added since, including the successors of deleted ones, were not read.
 
-**Verdict.** It found no raised time limit, no replaced seed, and no passing test that is now expected to fail. These are weaker or easier, and the sections below have the details:
+**Verdict.** It found no time limit of 80eb5a67 raised, no replaced seed, and no passing test that is now expected to fail. These are weaker or easier, and the sections below have the details:
 
 - The generator's sites that never rest begin with a standby connection, which flatters an early failover. This has since been undone.
 - A crowded shard's reads may take 35% while uploads are late, not 10%.
@@ -955,10 +955,10 @@ A test that passed at e5761b12 has not become an expected failure. In the spool'
 | --- | --- | --- |
 | `TestAnAuditMutesALiarAndAllOfItOutlastsARestartAndARestore` | It failed once, with right labels said to fit nobody. In 1,500 simulated draws of its items that happens 21 times, and other mutes than the liar's 3 times, at e5761b12 and since. It now labels the first items of each shard, as many as were drawn there; no other choice was tried. It requires the drawn ones to differ. | Every assertion is kept. It no longer loads the very items that were drawn, which `test_a_class_is_renewed_once_the_audit_has_muted_one_of_its_two_teachers` does. An independent reading finds the assertions the same, and the items fixed at 67 of each shard. It no longer meets an unlucky draw, which CORE-51's expected failure now shows. |
 
-## An independent check of the changes from 80eb5a67 to c37bd340
+## An independent check of the changes from 80eb5a67 to 2fa0fc5f
 
 The check read the diff of every test that was changed, moved or deleted, and of the lab, the crosscheck and the lanes. It ran only the tests that it mended.
-It found no raised time limit, no replaced seed and no changed workload file. No test that passed has become an expected failure.
+It found no time limit of 80eb5a67 raised, no replaced seed and no changed workload file. No test that passed has become an expected failure.
 
 ### Still weaker
 
@@ -991,7 +991,7 @@ It found no raised time limit, no replaced seed and no changed workload file. No
 | --- | --- |
 | The schedules, seeds, workloads and limits of the tests that moved into virtual time | The same. None of those tests starves a node. Every kind of fault that torture draws still meets real processes under load, and so do narrow links, black holes and starvation. |
 | The two tests of a leader that is paused again and again, and that of a narrow link that has healed | Stricter: 3 s, where 5 s and 25 s were tolerated. |
-| The three tests of overload | Stricter: 400 receipts a second in place of 50, and the waits have ceilings. |
+| The three tests of overload | Stricter: 400 receipts a second in place of 50, and the waits have ceilings. **One new ceiling was raised again,** from 9 s to 11 s for light sites, and 1877d893 gives no reason. Five runs gave 4.0 to 6.3 s, and real processes have given 12 s, so it was left. |
 | Stored data in `test/compat` | As strict. Disks, logs, backups, exports and spools of 0.1, 0.2 and 0.3 are read, and so is the backup from before levels. The fixtures of level 2 are now those of release 0.3, in place of an earlier commit's. |
 | The rolling upgrade's checker | Stricter: it no longer excuses a final `unknown_shard`. |
 | Tests and drills that run `logitx open` after a restore or an override | As strict. Torture opens as early as it can, so its sites still meet a cluster that is recovering. |
@@ -1000,6 +1000,7 @@ It found no raised time limit, no replaced seed and no changed workload file. No
 | Expected failures that now pass on the same scene | Stricter. |
 | Expected failures that now pass on another scene | Not comparable. The restore's tests repeat the undone acts before they open. That of OPS-62 has three sites' proofs in place of one, that of OPS-70 no longer runs a node, and that of AGENT-77 lists its weights. The audit's tests of L-13 have check rows, and that of CORE-30 is reversed. |
 | `TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce` | As strict. `restore` now refuses the list of another branch, one step earlier. |
+| `TestMoreConnectionsGainATokenNoMoreOfALinkForSmallAnswers` | It must now pass, with the same bound. Its modelled socket reports what has been delivered. |
 | The tests that moved to `internal/node/readpath`, and the parser that moved to `test/rerun` | The same. |
 
 ### The five that had been loosened since 14aac4f5
