@@ -10,6 +10,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Engine](engine.md): We use etcd's Raft unmodified, because it does no I/O and so can be simulated.
 - [Payloads beside the log](payloads-beside-the-log.md): Raft orders only small records, and the predictions are synced on a majority first.
 - [Generations](generations.md): Staleness is measured on the ledger's own clock, and not by versions or wall clocks.
+- [Who holds a generation](who-holds-a-generation.md): A generation waits for the sites that it would age, and not for all that are enrolled.
 - [Zones](zones.md): Larger clusters divide the payloads, and keep one ledger.
 - [One ledger](one-ledger.md): One Raft group is enough for the national target.
 - [State layout](state-layout.md): The archive is kept in volumes, so that new rows never fall among old ones.
@@ -17,6 +18,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Archive after the snapshot](archive-after-the-snapshot.md): A node keeps the rows that it has, and fetches the rest while it serves.
 - [Changing an exchange](changing-an-exchange.md): A version keeps the classes that the exchange had at its shard's last upload.
 - [Upgrades](upgrades.md): Every changed rule depends on a level in the ledger.
+- [Old programs](old-programs.md): Clients of 0.1 and 0.2 are refused, and a cluster below level 2 serves no site.
 
 ## Faults
 
@@ -34,6 +36,9 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Refusing](refusing.md): A cut-off node leaves refused bodies unread, so that they do not crowd out its refusals.
 - [Waking up](waking-up.md): Clients' handshakes take turns on half of the cores.
 - [Generations after a restore](generations-after-a-restore.md): Sites prove the generation that they have seen, and a restored exchange returns to it.
+- [Log backup](log-backup.md): We back up the log, and restore by replaying it.
+- [Closed after a restore](closed-after-a-restore.md): No restore is trusted to be complete, so the operator opens the cluster.
+- [Clocks and backups](clocks-and-backups.md): No wall clock orders or refuses a backup.
 - [A panic in work that only reads](panics-in-readers.md): It ends the job and not the node.
 
 ## Load and speed
@@ -52,10 +57,12 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Reclaiming space](reclaiming-space.md): Compaction waits, because uploads that arrive together expire together.
 - [Blend](blend.md): Sums are exact integers, so an upload can be taken out of them again.
 - [Read path](read-path.md): Reads test payloads by CRC, and add them up where they lie in locked memory.
+- [One-way reads](one-way-reads.md): A read takes the list, obtains the payloads, and blends them.
 - [Reading changes](reading-changes.md): A node and its readers both handle only the receipts that came and went.
 - [Crowds](crowds.md): Checksums and other work that still grew with a list now go by its blocks and changes.
 - [Store larger than memory](store-larger-than-memory.md): The nodes divide the sums, and a storm is slowed to what the disks can seek.
 - [Full size](full-size.md): Slots and the payload table are packed, so that 2.5 million uploads fit in 2 GB.
+- [Work under the lock](work-under-the-lock.md): What each command and read costs under the state's lock, at 634 sites and 4,000 shards.
 
 ## The consensus
 
@@ -68,7 +75,8 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Scheduling](scheduling.md): Each site is advised a stable set of shards, towards eight hospitals on each.
 - [Nightly training](nightly-training.md): The default staleness bound stays at eight hours, and the agent learns every two.
 - [Withheld lists](withheld-lists.md): Participants get the same form of list, with the other sites' weights left at zero.
-- [Judging the audit's labels](judging-audit-labels.md): How wrong labels are told from liars.
+- [Judging the audit's labels](judging-audit-labels.md): How release 0.3 told wrong labels from liars.
+- [Check rows](check-rows.md): The audit's table is tested when it is loaded, on rows whose answers are known.
 
 ## Sites
 
@@ -77,8 +85,10 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Reference set](reference-set.md): The ledger pins one digest, and the manifest travels with the images.
 - [Site agent](site-agent.md): A clinic learns a linear head on a fixed backbone, and held-out cases decide how far it trusts the consensus.
 - [Weaker labels](weaker-labels.md): The agent holds a class back while its teachers are away.
+- [The contest of heads](contest-of-heads.md): The agent's old and new heads compete on the validation set.
 - [Student](student.md): The student and clinics with no cases distil the same labels, so no weights pass through the cluster.
 - [Misread inputs](misread-inputs.md): The agent refuses a file that it would have to guess about.
+- [Reading records](reading-records.md): How the agent finds the order and the length of a record's leads.
 - [Ordinary surroundings](ordinary-surroundings.md): Common proxies, authorities and forms of DICOM work as they are.
 - [Agent costs](agent-costs.md): Each thread takes an image from start to end, and a slow link carries only the labels that differ.
 - [What users call](what-users-call.md): The client gathers larger requests, and keeps its sync for each upload.
@@ -91,6 +101,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Status](status.md): It gives three numbers from what each node can show, and torture tests them.
 - [Dashboard](dashboard.md): The page opens with three plain answers, and the nodes keep copies of each other's counts.
 - [Paging](paging.md): Silence is judged from the ledger's times, so a restart does not forget it.
+- [How long ago](how-long-ago.md): The time since a receipt includes outages, although the ledger's clock stops.
 - [Backups and exports](backups-and-exports.md): A node streams one instant, and pins the payloads that it still needs.
 - [Revocations after a backup](revocations-after-a-backup.md): A small file of everyone's present access keeps a restore from reviving a token.
 - [Operators' files](operators-files.md): Commands guess nothing about a table, and join labels by name.
@@ -114,6 +125,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Checking the vote](checking-the-vote.md): A receipt must have the fit of a score that can have been due to it.
 - [Fault injection](fault-injection.md): The lab wraps a node's file system, network and clock, and needs no privileges.
 - [Torture](torture.md): Seeded faults fall on real processes, to find what lies between the parts.
+- [Virtual time](virtual-time.md): Whole nodes and their clients run on a simulated clock.
 - [Planted bugs](planted-bugs.md): Each safeguard has a deliberate bug that a test must catch.
 - [Suite](suite.md): Tests run in lanes with cores of their own, and an expected failure must have its exact symptom.
 
@@ -129,4 +141,4 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - Learning: [the study](learning-study.md), [real models](real-predictions.md), and [attacks](attacks.md).
 - Independent checks: [the promises](promise-list.md), and then [the first checks](independent-check.md), [the fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md) and [tenth](tenth-check.md).
 - Independent readings: of [the ledger](reading-ledger.md), [the payloads](reading-payloads.md) and [the consensus](reading-consensus.md).
-- Records: [every bug](bugs/README.md), [the tests that were changed](changed-tests.md), [the new tests on the old code](tests-on-the-old-code.md), and [what became of each admitted gap](inventory.md).
+- Records: [every bug](bugs/README.md), [the wrong answers by family](wrong-answers-by-family.md), [the tests that were changed](changed-tests.md), [the new tests on the old code](tests-on-the-old-code.md), and [what became of each admitted gap](inventory.md).
