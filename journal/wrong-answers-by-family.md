@@ -162,6 +162,6 @@ Release 0.4 tried no new fix for these, and moved many of their tests into [virt
 | LEDGER-20 | Two fixes left only the node that can make no directory in memory. |
 | STORE-6 | Each sample is now written once. No run has failed since, so there was nothing to trace. |
 | STALL-33 | Probes are dialled again sooner. Nothing has been tried for the rest. |
-| LOAD-3 | No fix has been tried. One of its waits now has a scene that fails in every run. |
+| LOAD-3 | Dropping the log's second sync would lose receipts, and another build still broke the limit. The waits that were seen once have not been traced. |
 | L-54, L-60 | No fix has been tried, since neither has been reproduced. |
 | L-30, OUT-11 | The likely causes are fixed, and neither has been seen since. |
