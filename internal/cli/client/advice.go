@@ -11,19 +11,21 @@ import (
 // adviceLasts is how long a client believes a node that has said that it is slow, unless it hears otherwise.
 const adviceLasts = 4 * time.Second
 
-// noteAdvice takes what a node's answer says of its speed, and returns whether that is slow.
-func (c *Client) noteAdvice(node int, header http.Header) (slow bool) {
+// NoteAdvice takes what a node's answer says of its speed, and returns whether that is slow.
+func (c *Client) NoteAdvice(node int, header http.Header) (slow bool) {
 	if header.Get(wire.SlowHeader) == "" {
 		c.slowUntil[node].Store(nil)
 		return false
 	}
-	c.noteSlow(node)
+	c.NoteSlow(node)
 	return true
 }
 
-func (c *Client) noteSlow(node int) { c.slowUntil[node].Store(new(time.Now().Add(adviceLasts))) }
+// NoteSlow takes a node's word that it is slow.
+func (c *Client) NoteSlow(node int) { c.slowUntil[node].Store(new(time.Now().Add(adviceLasts))) }
 
-func (c *Client) saidSlow(node int) bool {
+// SaidSlow is true while the client believes such a word.
+func (c *Client) SaidSlow(node int) bool {
 	until := c.slowUntil[node].Load()
 	return until != nil && time.Now().Before(*until)
 }
@@ -51,7 +53,7 @@ func (r *readTime) overdueAfter() time.Duration {
 func (r *readTime) hedgeAfter(usual time.Duration) time.Duration {
 	const least = 100 * time.Millisecond
 	after := r.overdueAfter()
-	if after == 0 || after > silenceTimeout { // on a slow link, a second answer would only hold up the first
+	if after == 0 || after > SilenceTimeout { // on a slow link, a second answer would only hold up the first
 		return usual
 	}
 	return min(max(after, least), usual)

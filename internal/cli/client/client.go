@@ -1,4 +1,4 @@
-// Package client is the Go client of a cluster: for the logitx command, and for the load that tests it.
+// Package client is the Go client of a cluster, for the logitx command. The lab builds its uploader on it.
 package client
 
 import (
@@ -51,7 +51,7 @@ type Client struct {
 	seen        atomic.Pointer[wire.Seen]
 	tickets     []ticket // by node
 	dial        func(ctx context.Context, network, addr string) (net.Conn, error)
-	layout      atomic.Pointer[layout]
+	layout      atomic.Pointer[Layout]
 	preferred   atomic.Int32                // the node that answered last
 	shunned     []atomic.Pointer[time.Time] // by node: nil, or when to try again one that has failed
 	slowUntil   []atomic.Pointer[time.Time] // by node: nil, or until when its word that it is slow is believed
@@ -102,7 +102,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 	for range c.Nodes() {
 		c.reading = append(c.reading, make(chan struct{}, conns))
 	}
-	c.layout.Store(new(layout))
+	c.layout.Store(new(Layout))
 	c.preferred.Store(rand.Int32N(int32(c.Nodes())))
 	return c, nil
 }
@@ -185,17 +185,17 @@ func (c *Client) NewRequest(ctx context.Context, node int, method, path string, 
 func (c *Client) Send(r *http.Request) (*http.Response, error) {
 	resp, err := c.http.Do(r)
 	if node, known := r.Context().Value(nodeKey{}).(int); known && err == nil {
-		c.noteAdvice(node, resp.Header)
+		c.NoteAdvice(node, resp.Header)
 		c.unsaved.note(c, resp.Header)
 	}
 	if err != nil || resp.StatusCode/100 == 2 || resp.StatusCode == http.StatusNotModified {
 		return resp, err
 	}
-	return nil, refusalIn(resp, r.URL.Host)
+	return nil, RefusalIn(resp, r.URL.Host)
 }
 
-// refusalIn reads and closes a response that is not a success.
-func refusalIn(resp *http.Response, host string) error {
+// RefusalIn reads and closes a response that is not a success.
+func RefusalIn(resp *http.Response, host string) error {
 	defer resp.Body.Close()
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10)) // a cut body fails to parse below
 	var refusal wire.Refusal

@@ -81,7 +81,7 @@ func (c *Client) Download(ctx context.Context, path string, idleTimeout time.Dur
 		if began {
 			breaks, deadline = breaks+1, time.Now().Add(idleTimeout)
 		}
-		wait := waitAfter(err)
+		wait := WaitAfter(err)
 		if breaks > maxBreaks || time.Until(deadline) < wait {
 			return err
 		}
@@ -97,7 +97,7 @@ func (c *Client) findServing(ctx context.Context, probe string) (int, error) {
 	first, err := AtAnyNode(ctx, c, func(ctx context.Context, node int) (int, error) {
 		return node, c.CallAt(ctx, node, http.MethodGet, probe, nil, nil)
 	})
-	if err != nil || !c.saidSlow(first) {
+	if err != nil || !c.SaidSlow(first) {
 		return first, err
 	}
 	for i := 1; i < c.Nodes(); i++ {
@@ -105,7 +105,7 @@ func (c *Client) findServing(ctx context.Context, probe string) (int, error) {
 		asking, cancel := context.WithTimeout(ctx, otherNodeWait)
 		err := c.CallAt(asking, node, http.MethodGet, probe, nil, nil)
 		cancel()
-		if err == nil && !c.saidSlow(node) {
+		if err == nil && !c.SaidSlow(node) {
 			return node, nil
 		}
 	}

@@ -44,7 +44,7 @@ func (h *hedges) add(reads int64) int64 {
 func (c *Client) queuedUntil(running []bool, began time.Time) (until time.Time) {
 	for node, asked := range running {
 		at := c.hedges.readAt[node].Load()
-		if asked && at != nil && !c.saidSlow(node) && at.Add(c.hedgeAfter).After(until) {
+		if asked && at != nil && !c.SaidSlow(node) && at.Add(c.hedgeAfter).After(until) {
 			until = at.Add(c.hedgeAfter)
 		}
 	}

@@ -23,7 +23,7 @@ func (c *Client) sendRead(r *http.Request) (resp *http.Response, done func(), er
 		resp *http.Response
 		err  error
 	}
-	try, silentAt := r.Context(), time.Now().Add(min(c.hedgeAfter, silenceTimeout))
+	try, silentAt := r.Context(), time.Now().Add(min(c.hedgeAfter, SilenceTimeout))
 	request, cancel := context.WithCancel(context.WithoutCancel(try))
 	answered := make(chan answer)
 	go func() {

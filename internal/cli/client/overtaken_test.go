@@ -31,7 +31,7 @@ func (n *lateNode) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent(t *testing.T) {
-	for after, kept := range map[time.Duration]bool{silenceTimeout / 2: true, 2 * silenceTimeout: false} {
+	for after, kept := range map[time.Duration]bool{SilenceTimeout / 2: true, 2 * SilenceTimeout: false} {
 		synctest.Test(t, func(t *testing.T) {
 			c, err := New(wire.Credentials{Role: wire.RoleReader, Addresses: []string{"https://node1", "https://node2"}}, Options{})
 			if err != nil {
@@ -41,7 +41,7 @@ func TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent(t *testing.T) {
 			c.http.Transport = first
 			const hedgeAfter = 100 * time.Millisecond
 			route, began := c.Route(0, NoNode), time.Now()
-			route.firstWaits = []time.Duration{hedgeAfter}
+			route.FirstWaits = []time.Duration{hedgeAfter}
 			_, err = Along(t.Context(), c, route, func(ctx context.Context, node int) (*wire.Version, error) {
 				if node == 1 {
 					return nil, nil
@@ -51,7 +51,7 @@ func TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent(t *testing.T) {
 			if took := time.Since(began); err != nil || took != hedgeAfter {
 				t.Errorf("the read gave %v after %v", err, took)
 			}
-			time.Sleep(3 * silenceTimeout)
+			time.Sleep(3 * SilenceTimeout)
 			if first.answered.Load() != kept || first.givenUp.Load() == kept {
 				t.Errorf("an answer after %v came: %v; was given up: %v", after, first.answered.Load(), first.givenUp.Load())
 			}

@@ -18,9 +18,11 @@ type Garbled struct{ What string }
 
 func (e *Garbled) Error() string { return "a garbled answer: " + e.What }
 
-func garbled(format string, args ...any) error { return &Garbled{fmt.Sprintf(format, args...)} }
+// Garbledf makes a *Garbled.
+func Garbledf(format string, args ...any) error { return &Garbled{fmt.Sprintf(format, args...)} }
 
-func isGarbled(err error) bool {
+// IsGarbled is true of an error that is or wraps a *Garbled.
+func IsGarbled(err error) bool {
 	_, is := errors.AsType[*Garbled](err)
 	return is
 }
@@ -66,7 +68,7 @@ func (c *Client) VersionAt(ctx context.Context, node int, exchange string, q Que
 	read.held = q.Lists.latest(q.Shard)
 	v, err := c.fetchVersion(ctx, node, exchange, q, read, buf)
 	if err != nil {
-		if isGarbled(err) {
+		if IsGarbled(err) {
 			q.Lists.forget(q.Shard) // it may be the cause, and the next try can do without it
 		}
 		return nil, err
@@ -112,10 +114,10 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 	c.readTime.note(time.Since(began))
 	v, err := wire.ParseVersion(buf.Bytes())
 	if err != nil {
-		return nil, garbled("%s: %v", path, err)
+		return nil, Garbledf("%s: %v", path, err)
 	}
 	if v.Form != q.Labels || v.HasList != q.List {
-		return nil, garbled("%s gave labels=%s and list=%t", path, v.Form, v.HasList)
+		return nil, Garbledf("%s gave labels=%s and list=%t", path, v.Form, v.HasList)
 	}
 	if q.Arrived != nil {
 		lines := len(v.List)
@@ -128,11 +130,11 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 		return v, nil
 	}
 	if read == nil {
-		return nil, garbled("%s gave changes", path)
+		return nil, Garbledf("%s gave changes", path)
 	}
 	v.Shared, err = read.held.RebuildBeside(q.Lists.latest(q.Shard), v)
 	if err != nil {
-		return nil, garbled("%s: %v", path, err)
+		return nil, Garbledf("%s: %v", path, err)
 	}
 	return v, nil
 }
@@ -158,7 +160,7 @@ func (c *Client) Lost(ctx context.Context, exchange string) ([]wire.ReceiptStatu
 func getAt[T any](ctx context.Context, c *Client, node int, path string) (out T, err error) {
 	answer, err := c.callAt(ctx, node, http.MethodGet, path, nil)
 	if err == nil && json.Unmarshal(answer, &out) != nil {
-		err = garbled("%s gave %.200q", path, answer)
+		err = Garbledf("%s gave %.200q", path, answer)
 	}
 	return out, err
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -14,8 +13,11 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// redialWait is how long a node is left alone after an error that names no wait of its own.
-const redialWait = 200 * time.Millisecond
+// SilenceTimeout is how long a node may say nothing, beyond what the link explains, before others are asked.
+const SilenceTimeout = time.Second
+
+// RedialWait is how long a node is left alone after an error that names no wait of its own.
+const RedialWait = 200 * time.Millisecond
 
 // NoAnswer says that no node gave a final answer in time, so what was asked may or may not have been done.
 type NoAnswer struct {
@@ -42,7 +44,7 @@ func AtAnyNode[T any](ctx context.Context, c *Client, try func(ctx context.Conte
 }
 
 // Along calls try until it succeeds, is finally refused or set aside, or ctx ends with a *NoAnswer.
-// It moves on at once after a failure, and after the route's hedgeAfter if a node is silent, but then
+// It moves on at once after a failure, and after the route's HedgeAfter if a node is silent, but then
 // leaves that call running: a slow link needs it, and a paused node costs nothing more.
 // So try may be running at several nodes, though never twice at one, and never after Along has returned.
 func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx context.Context, node int) (T, error)) (T, error) {
@@ -66,12 +68,12 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 		moveOn    time.Time
 		began     = time.Now()
 	)
-	copy(notBefore, route.notBefore)
+	copy(notBefore, route.NotBefore)
 	for {
 		// The node to ask is the next in turn of those that are free soonest.
 		node, turn, now := NoNode, 0, time.Now()
-		for i := range route.nodes {
-			n := route.nodes[(next+i)%len(route.nodes)]
+		for i := range route.Nodes {
+			n := route.Nodes[(next+i)%len(route.Nodes)]
 			if !running[n] && (node == NoNode || notBefore[node].After(now) && notBefore[n].Before(notBefore[node])) {
 				node, turn = n, next+i
 			}
@@ -89,8 +91,8 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 			}
 			return none, failed
 		case <-due:
-			if tried == 1 && route.firstOverdueAt != nil && slices.Contains(running, true) {
-				moveOn = route.firstOverdueAt()
+			if tried == 1 && route.FirstOverdueAt != nil && slices.Contains(running, true) {
+				moveOn = route.FirstOverdueAt()
 				if time.Now().Before(moveOn) {
 					continue
 				}
@@ -104,7 +106,7 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 			}
 			for n, silent := range running {
 				if silent {
-					c.shunned[n].Store(c.shunEnd())
+					c.Shun(n, c.hedgeAfter)
 				}
 			}
 			running[node] = true
@@ -130,9 +132,9 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 			if !slices.ContainsFunc(failed.Errors, mayPass) {
 				return none, failed
 			}
-			moveOn, notBefore[o.node] = time.Time{}, time.Now().Add(waitAfter(o.err))
-			if nodeAtFault(o.err) {
-				c.shunned[o.node].Store(c.shunEnd())
+			moveOn, notBefore[o.node] = time.Time{}, time.Now().Add(WaitAfter(o.err))
+			if NodeAtFault(o.err) {
+				c.Shun(o.node, c.hedgeAfter)
 			} else {
 				moveOn = notBefore[o.node]
 			}
@@ -142,8 +144,8 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 
 // noteAnswer makes a node the first to be asked next time, unless it has said that it is slow.
 func (c *Client) noteAnswer(node int) {
-	if c.saidSlow(node) {
-		c.shunned[node].Store(c.shunEnd())
+	if c.SaidSlow(node) {
+		c.Shun(node, c.hedgeAfter)
 		return
 	}
 	c.preferred.Store(int32(node))
@@ -164,19 +166,16 @@ func after(d time.Duration) <-chan time.Time {
 	return time.After(d)
 }
 
-// waitAfter is how long to leave a node alone after an error.
-func waitAfter(err error) time.Duration {
+// WaitAfter is how long to leave a node alone after an error.
+func WaitAfter(err error) time.Duration {
 	if refusal := wire.AsRefusal(err); refusal != nil {
 		return time.Duration(refusal.RetryAfterMs) * time.Millisecond
 	}
-	return redialWait
+	return RedialWait
 }
 
-// jittered lengthens a wait at random, so that sites that failed together do not return together.
-func jittered(wait time.Duration) time.Duration { return wait + rand.N(wait/4+time.Millisecond) }
-
-// nodeAtFault is true of an error that another node may not give; any other wait is the whole cluster's.
-func nodeAtFault(err error) bool {
+// NodeAtFault is true of an error that another node may not give; any other wait is the whole cluster's.
+func NodeAtFault(err error) bool {
 	refusal := wire.AsRefusal(err)
 	return refusal == nil || refusal.Status == http.StatusServiceUnavailable
 }

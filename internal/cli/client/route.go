@@ -7,24 +7,25 @@ import (
 
 // A Route says which nodes a call may ask, and in what order.
 type Route struct {
-	nodes      []int
-	hedgeAfter time.Duration
-	// firstWaits replace hedgeAfter after each of the first few tries.
-	firstWaits []time.Duration
-	// firstOverdueAt, if not nil, may put off the end of the first wait, each time that it is reached.
-	firstOverdueAt func() time.Time
-	// notBefore, if not nil, holds by node the waits that earlier refusals asked for.
-	notBefore []time.Time
+	Nodes []int
+	// HedgeAfter is how long a node may be silent before the next is asked too.
+	HedgeAfter time.Duration
+	// FirstWaits replace HedgeAfter after each of the first few tries.
+	FirstWaits []time.Duration
+	// FirstOverdueAt, if not nil, may put off the end of the first wait, each time that it is reached.
+	FirstOverdueAt func() time.Time
+	// NotBefore, if not nil, holds by node the waits that earlier refusals asked for.
+	NotBefore []time.Time
 	// hedges, if not nil, pays for each try that begins beside another.
 	hedges *hedges
 }
 
 // waitAfterTry is how long the try with this index has before the next node is asked too.
 func (r Route) waitAfterTry(index int) time.Duration {
-	if index < len(r.firstWaits) {
-		return r.firstWaits[index]
+	if index < len(r.FirstWaits) {
+		return r.FirstWaits[index]
 	}
-	return r.hedgeAfter
+	return r.HedgeAfter
 }
 
 // NoNode stands for no node at all.
@@ -32,10 +33,10 @@ const NoNode = -1
 
 // Route goes through the nodes in turn from first, leaving out except unless it is the only one.
 // Nodes that have lately failed, or said that they are slow, come last, so that only one call in a while pays for finding them still so.
-func (c *Client) Route(first, except int) Route { return c.route(nil, first, except) }
+func (c *Client) Route(first, except int) Route { return c.RouteThrough(nil, first, except) }
 
-// route is Route with some nodes put before the rest.
-func (c *Client) route(nodes []int, first, except int) Route {
+// RouteThrough is Route with some nodes put before the rest.
+func (c *Client) RouteThrough(nodes []int, first, except int) Route {
 	before := len(nodes)
 	for i := range c.Nodes() {
 		if node := (first + i) % c.Nodes(); !slices.Contains(nodes[:before], node) {
@@ -52,13 +53,18 @@ func (c *Client) route(nodes []int, first, except int) Route {
 			shunned = append(shunned, node)
 		}
 	}
-	return Route{nodes: append(fit, shunned...), hedgeAfter: c.hedgeAfter}
+	return Route{Nodes: append(fit, shunned...), HedgeAfter: c.hedgeAfter}
 }
 
-// isShunned says whether a call has lately found the node silent or failing.
-func (c *Client) isShunned(node int) bool {
+// IsShunned says whether a call has lately found the node silent or failing.
+func (c *Client) IsShunned(node int) bool {
 	until := c.shunned[node].Load()
 	return until != nil && time.Now().Before(*until)
 }
 
 func (c *Client) shunEnd() *time.Time { return new(time.Now().Add(c.hedgeAfter)) }
+
+// Shun puts a node last in every Route for a time.
+func (c *Client) Shun(node int, lasts time.Duration) {
+	c.shunned[node].Store(new(time.Now().Add(lasts)))
+}

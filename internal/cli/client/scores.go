@@ -28,7 +28,7 @@ func (c *Client) Score(ctx context.Context, exchange, set string, f wire.Frame, 
 		r.Header.Set("Content-Type", wire.MediaUploads)
 		answer, err := c.answerTo(r)
 		if err == nil && json.Unmarshal(answer, &siteStatus) != nil {
-			err = garbled("%s gave %.200q", path, answer)
+			err = Garbledf("%s gave %.200q", path, answer)
 		}
 		return siteStatus, err
 	})
@@ -134,7 +134,7 @@ func (c *Client) CalibrationsAt(ctx context.Context, node int, exchange string, 
 	}
 	calibrations, err := wire.ParseCalibrations(answer)
 	if err != nil {
-		return nil, garbled("the calibrations of %s: %v", exchange, err)
+		return nil, Garbledf("the calibrations of %s: %v", exchange, err)
 	}
 	return calibrations, nil
 }

@@ -11,19 +11,20 @@ import (
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/cluster"
+	"github.com/lanternway/logitx/test/lab/uploader"
 	"github.com/lanternway/logitx/test/lab/virtual"
 )
 
 type oneUpload struct {
 	frame wire.Frame
-	last  chan client.Attempt
+	last  chan uploader.Attempt
 }
 
 func (b *oneUpload) AppendFrame(dst []byte) []byte {
 	return wire.AppendFrame(dst, b.frame, 1, wire.Plain)
 }
 func (b *oneUpload) Digest() wire.Digest { return b.frame.Content.Digest() }
-func (b *oneUpload) Tried(a client.Attempt) {
+func (b *oneUpload) Tried(a uploader.Attempt) {
 	if a.Last {
 		b.last <- a
 	}
@@ -61,8 +62,8 @@ func uploadThroughAFollowerWhoseLargePacketsMissTheLeader(t *testing.T) {
 	must(t, err)
 	time.Sleep(3 * time.Second) // as long as status may take to notice
 
-	uploader := site.NewUploader(client.UploaderOptions{Exchange: x.Name, FrameBytes: 64, Home: follower - 1})
-	last := make(chan client.Attempt, 1)
+	sender := uploader.New(site, uploader.Options{Exchange: x.Name, FrameBytes: 64, Home: follower - 1})
+	last := make(chan uploader.Attempt, 1)
 	// A model's score is one large proposal, and so is this. All that the follower proposes then waits behind it.
 	var others []wire.Enrolment
 	for i := range 100 {
@@ -74,9 +75,9 @@ func uploadThroughAFollowerWhoseLargePacketsMissTheLeader(t *testing.T) {
 	})
 	time.Sleep(200 * time.Millisecond)
 	frame := wire.Frame{Revision: 1, Content: wire.NewContent(1, []byte{1}, make([]byte, 8))}
-	uploader.Submit(&client.Upload{Revision: 1, Generation: 1, Body: &oneUpload{frame, last}})
+	sender.Submit(&uploader.Upload{Revision: 1, Generation: 1, Body: &oneUpload{frame, last}})
 	began := time.Now()
-	running.Go(func() { _ = uploader.Run(ctx, nil) })
+	running.Go(func() { _ = sender.Run(ctx, nil) })
 	select {
 	case a := <-last:
 		if took := time.Since(began); a.Answer.Receipt == nil || took > limit {

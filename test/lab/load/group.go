@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/test/lab/uploader"
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
@@ -15,7 +15,7 @@ type group struct {
 	workload.Sites
 	sites   []*site
 	curve   curve
-	path    client.Path
+	path    uploader.Path
 	stripes int
 	events  []workload.Event
 	// memory is the longest that a rollback of these sites goes back.
@@ -32,7 +32,7 @@ type group struct {
 func (l *Load) newGroup(spec workload.Sites) *group {
 	g := &group{
 		Sites: spec, curve: newCurve(spec.Pick, len(l.ranks)),
-		path: client.Path{BytesPerS: spec.Link.Kbit * 1000 / 8, RTT: spec.Link.RTT + spec.Link.Jitter},
+		path: uploader.Path{BytesPerS: spec.Link.Kbit * 1000 / 8, RTT: spec.Link.RTT + spec.Link.Jitter},
 	}
 	g.scoreBytes = l.header.ValidationShape().Values()
 	if g.stripes = 1; spec.Backlog > 0 || spec.Rate*float64(l.frameBytes()) > g.path.BytesPerS/2 {

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/history"
+	"github.com/lanternway/logitx/test/lab/uploader"
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
@@ -121,7 +122,7 @@ func (s *site) sendUntimed(ctx context.Context, uploads []history.Upload, node i
 
 	var mu sync.Mutex
 	answers, left := make([]*wire.Answer, len(uploads)), len(uploads)
-	uploader := c.NewUploader(client.UploaderOptions{Exchange: s.l.Exchange, FrameBytes: s.l.frameBytes(), Home: node})
+	sender := uploader.New(c, uploader.Options{Exchange: s.l.Exchange, FrameBytes: s.l.frameBytes(), Home: node})
 	for i, u := range uploads {
 		(&upload{Upload: u, site: s, untimed: func(a *wire.Answer) {
 			mu.Lock()
@@ -130,9 +131,9 @@ func (s *site) sendUntimed(ctx context.Context, uploads []history.Upload, node i
 			if answers[i], left = a, left-1; left == 0 {
 				end(nil)
 			}
-		}}).submit(uploader)
+		}}).submit(sender)
 	}
-	if err := uploader.Run(ctx, nil); err != nil || left == 0 {
+	if err := sender.Run(ctx, nil); err != nil || left == 0 {
 		return answers, err
 	}
 	return nil, context.Cause(ctx)

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/link"
+	"github.com/lanternway/logitx/test/lab/uploader"
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
@@ -26,8 +27,8 @@ type site struct {
 	// frugal is set if this process has too few sockets for the site to keep any when idle.
 	frugal bool
 	// uploader sends new uploads, and repeater those that are sent again, to a node of its own.
-	uploader client.Stripes
-	repeater *client.Uploader
+	uploader uploader.Stripes
+	repeater *uploader.Uploader
 	reader   *reader
 	absences []Span
 	losses   lossLog
@@ -64,17 +65,17 @@ func (l *Load) newSite(g *group, index int, credentials wire.Credentials, frugal
 	s.caller = l.newCaller(c, siteListBytes)
 	s.limited = g.limited()
 	s.home = index / l.Parts % c.Nodes()
-	o := client.UploaderOptions{Exchange: l.Exchange, FrameBytes: l.frameBytes(), Path: g.path, Home: s.home, NoStandby: !standby}
+	o := uploader.Options{Exchange: l.Exchange, FrameBytes: l.frameBytes(), Path: g.path, Home: s.home, NoStandby: !standby}
 	if frugal {
 		o.Linger = frugalLinger
 	}
-	s.uploader = c.NewStripes(o, g.stripes)
+	s.uploader = uploader.NewStripes(c, o, g.stripes)
 	o.Home += 1 + index/l.Parts/c.Nodes()
 	o.NoStandby = true
 	if !l.keepsRepeaters {
 		o.Linger = frugalLinger
 	}
-	s.repeater = c.NewUploader(o)
+	s.repeater = uploader.New(c, o)
 
 	s.assigned.Store(new([]uint32))
 	s.picker = picker{order: g.Pick.Order, curve: g.curve, ranks: l.ranks, random: s.random, assigned: &s.assigned}

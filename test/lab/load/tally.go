@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/history"
+	"github.com/lanternway/logitx/test/lab/uploader"
 )
 
 // tally is what became of one site's uploads.
@@ -55,7 +55,7 @@ func (t *tally) opened(u *upload, n int) {
 }
 
 // inVain counts an attempt that did not settle an upload.
-func (t *tally) inVain(u *upload, a client.Attempt) {
+func (t *tally) inVain(u *upload, a uploader.Attempt) {
 	if a.Lookup {
 		return
 	}

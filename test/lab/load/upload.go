@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/history"
+	"github.com/lanternway/logitx/test/lab/uploader"
 )
 
 // upload is the load's side of one upload. Its content is derived anew whenever it is needed.
@@ -25,7 +25,7 @@ type upload struct {
 
 	// firstSent is when it first went out, if that was in vain. The site's tally guards it.
 	firstSent time.Duration
-	sending   client.Upload
+	sending   uploader.Upload
 }
 
 // damage is how a malformed upload is malformed.
@@ -43,8 +43,8 @@ const (
 // frameBytes is the size of one upload on the wire, if it is not packed.
 func (l *Load) frameBytes() int { return l.shape.ContentBytes() + 28 }
 
-func (u *upload) submit(to interface{ Submit(*client.Upload) }) {
-	u.sending = client.Upload{Shard: u.Shard, Revision: u.Revision, Generation: u.Generation, Verbatim: u.Flaw == history.Malformed, Body: u}
+func (u *upload) submit(to interface{ Submit(*uploader.Upload) }) {
+	u.sending = uploader.Upload{Shard: u.Shard, Revision: u.Revision, Generation: u.Generation, Verbatim: u.Flaw == history.Malformed, Body: u}
 	to.Submit(&u.sending)
 }
 
@@ -57,7 +57,7 @@ func (u *upload) withContent(use func(wire.Content)) {
 	scratch.Put(c)
 }
 
-// AppendFrame implements client.Body. Only realistic values are packed, since the others would not shrink.
+// AppendFrame implements uploader.Body. Only realistic values are packed, since the others would not shrink.
 func (u *upload) AppendFrame(dst []byte) []byte {
 	classes := u.site.l.header.ShapeOf(u.Site).Classes
 	encoding := wire.Plain
@@ -79,14 +79,14 @@ func (u *upload) AppendFrame(dst []byte) []byte {
 	return dst
 }
 
-// Digest implements client.Body.
+// Digest implements uploader.Body.
 func (u *upload) Digest() (d wire.Digest) {
 	u.withContent(func(c wire.Content) { d = c.Digest() })
 	return d
 }
 
-// Tried implements client.Body.
-func (u *upload) Tried(a client.Attempt) {
+// Tried implements uploader.Body.
+func (u *upload) Tried(a uploader.Attempt) {
 	s, l := u.site, u.site.l
 	call := s.call(a.Node, a.Sent, a.Done, a.Err)
 	if a.Lookup {
@@ -111,7 +111,7 @@ func (u *upload) Tried(a client.Attempt) {
 }
 
 // answered takes the final answer to the first sending.
-func (u *upload) answered(a client.Attempt) {
+func (u *upload) answered(a uploader.Attempt) {
 	s, l := u.site, u.site.l
 	at := a.Done.Sub(l.start)
 	s.tally.answered(u, a.Answer, at)

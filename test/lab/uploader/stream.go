@@ -1,4 +1,4 @@
-package client
+package uploader
 
 import (
 	"bufio"
@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -69,10 +70,10 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	s := &stream{Uploader: u, conn: n, warned: make(chan struct{}, 1), heard: time.Now()}
 	s.keptUpAt = s.heard
 	s.upkeepAt = nextUpkeep()
-	s.look = time.NewTimer(min(silenceTimeout, u.Linger))
+	s.look = time.NewTimer(min(client.SilenceTimeout, u.Linger))
 	defer s.look.Stop()
 	s.lastResort = n.node == u.advisedToLeave
-	u.advisedToLeave = NoNode
+	u.advisedToLeave = client.NoNode
 	ctx, end := context.WithCancelCause(ctx)
 	var halves sync.WaitGroup
 	halves.Go(func() { s.send(ctx) })
@@ -89,7 +90,7 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 			err = fmt.Errorf("the stream ended: %v", cause) //nolint:errorlint // the refusal was not of this upload
 		}
 		f.up.Body.Tried(Attempt{Node: n.node, Sent: f.sent, Done: done, Err: err})
-		if _, once := errors.AsType[*Garbled](cause); once {
+		if _, once := errors.AsType[*client.Garbled](cause); once {
 			cause = errLeft
 		}
 	}
@@ -100,23 +101,23 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	}
 	if s.advised {
 		u.advisedToLeave = n.node
-		u.node = u.route(n.node, 0).nodes[1]
+		u.node = u.route(n.node, 0).Nodes[1]
 	}
 	// Asking idles the link for a round trip. If answers were flowing up to a cut, less than that has arrived unanswered.
 	u.ask = !s.flowing || wire.AsRefusal(cause) != nil || done.Sub(s.heard) > u.Path.RTT/2+u.Path.Time(u.FrameBytes)
 	switch refusal := wire.AsRefusal(cause); {
 	case refusal != nil && refusal.Final && next == nil:
 		return nil, refusal
-	case !nodeAtFault(cause):
+	case !client.NodeAtFault(cause):
 		u.holdOff(cause)
 	case refusal != nil:
-		u.notBefore[n.node] = done.Add(jittered(waitAfter(cause)))
+		u.notBefore[n.node] = done.Add(jittered(client.WaitAfter(cause)))
 		// A lookup shows that the next node has a majority, but not that it can store anything.
 		if refusal.Reason != wire.NoQuorum && refusal.Reason != wire.CatchingUp {
 			u.window = firstWindow
 		}
 	case !errors.Is(cause, errLeft):
-		u.notBefore[n.node] = done.Add(jittered(waitAfter(cause)))
+		u.notBefore[n.node] = done.Add(jittered(client.WaitAfter(cause)))
 	}
 	return next, nil
 }
@@ -129,7 +130,7 @@ var batches = sync.Pool{New: func() any { return new([]byte) }}
 // send writes frames as the window allows. It leaves failures to receive, which may know a better reason.
 func (s *stream) send(ctx context.Context) {
 	head := fmt.Sprintf("POST %s/uploads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n%s: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
-		ExchangePath(s.Exchange), s.conn.host, s.c.credentials.Token, wire.MediaUploads, wire.PulseHeader)
+		client.ExchangePath(s.Exchange), s.conn.host, s.c.Credentials().Token, wire.MediaUploads, wire.PulseHeader)
 	if _, err := io.WriteString(s.conn.tls, head); err != nil {
 		return
 	}
@@ -236,7 +237,7 @@ func (s *stream) recentAnswers(now time.Time) float64 {
 // doubtIfShunned spares a site a second wait for the same node. A model's uploads follow its score, so if the score had
 // to wait out a silent node, the two waits would add up.
 func (s *stream) doubtIfShunned() {
-	if s.c.isShunned(s.conn.node) {
+	if s.c.IsShunned(s.conn.node) {
 		s.doubt()
 	}
 }
@@ -248,11 +249,11 @@ func (s *stream) receive() error {
 		return err
 	}
 	if resp.StatusCode != http.StatusOK {
-		return refusalIn(resp, s.conn.host)
+		return client.RefusalIn(resp, s.conn.host)
 	}
 	s.mu.Lock()
 	s.getsPulses = resp.Header.Get(wire.PulseHeader) != ""
-	s.hearAdvice(s.c.noteAdvice(s.conn.node, resp.Header))
+	s.hearAdvice(s.c.NoteAdvice(s.conn.node, resp.Header))
 	s.mu.Unlock()
 	lines := bufio.NewReaderSize(resp.Body, 4<<10) // far more than the longest answer
 	for index := 0; ; index++ {
@@ -262,7 +263,7 @@ func (s *stream) receive() error {
 		}
 		answer, err := parseAnswer(line)
 		if err != nil {
-			return garbled("answer %d is %.200q", index, line)
+			return client.Garbledf("answer %d is %.200q", index, line)
 		}
 		if err := s.land(answer, index); err != nil {
 			return err
@@ -275,7 +276,7 @@ func (s *stream) hearAdvice(slow bool) {
 	began := slow && !s.slow
 	s.slow = slow && !s.lastResort
 	if began {
-		s.c.noteSlow(s.conn.node)
+		s.c.NoteSlow(s.conn.node)
 		select {
 		case s.warned <- struct{}{}:
 		default:
@@ -286,7 +287,7 @@ func (s *stream) hearAdvice(slow bool) {
 // takeAdvice leaves a node that says that it is slow and has just proved it, unless all the others have said so too.
 // A site that is served in time stays, so a slow node keeps as many sites as it can serve. The caller holds s.mu.
 func (s *stream) takeAdvice() {
-	s.c.noteSlow(s.conn.node)
+	s.c.NoteSlow(s.conn.node)
 	if s.anotherIsWell() {
 		s.leaving = true
 		s.advised = true
@@ -300,7 +301,7 @@ func (s *stream) anotherIsWell() bool {
 		return false
 	}
 	for node := range s.c.Nodes() {
-		if node != s.conn.node && !s.c.saidSlow(node) {
+		if node != s.conn.node && !s.c.SaidSlow(node) {
 			return true
 		}
 	}
@@ -313,7 +314,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	s.mu.Lock()
 	if len(s.flight) == 0 {
 		s.mu.Unlock()
-		return garbled("answer %d came before its frame was sent: %+v", index, answer)
+		return client.Garbledf("answer %d came before its frame was sent: %+v", index, answer)
 	}
 	f, now := s.flight[0], time.Now()
 	if err := checkAnswer(answer, index, f.up); err != nil {
@@ -329,7 +330,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	if len(s.flight) == 0 {
 		s.planLook(now)
 	}
-	s.stalled = s.stalled && now.Sub(f.sent) > silenceTimeout
+	s.stalled = s.stalled && now.Sub(f.sent) > client.SilenceTimeout
 	if answer.Receipt != nil {
 		s.hearAdvice(answer.Slow)
 	}
@@ -337,7 +338,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 		s.takeAdvice()
 	}
 	last := f.up.Verbatim || isLast(answer)
-	leave := answer.Refusal != nil && nodeAtFault(answer.Refusal)
+	leave := answer.Refusal != nil && client.NodeAtFault(answer.Refusal)
 	if last {
 		s.pace(now.Sub(f.sent), len(s.flight)+1)
 		const meanOf = 8

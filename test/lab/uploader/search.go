@@ -1,9 +1,8 @@
-package client
+package uploader
 
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -12,12 +11,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -40,31 +39,12 @@ type lookup struct {
 	Attempt
 }
 
-// ticket is one node's TLS session. The usual cache goes by host name, which nodes may share.
-type ticket struct {
-	session atomic.Pointer[tls.ClientSessionState]
-}
-
-func (t *ticket) Put(_ string, s *tls.ClientSessionState) { t.session.Store(s) }
-
-func (t *ticket) Get(string) (*tls.ClientSessionState, bool) {
-	s := t.session.Load()
-	return s, s != nil
-}
-
-func (c *Client) connect(ctx context.Context, node int) (*conn, error) {
-	address, err := url.Parse(c.credentials.Addresses[node])
+func connect(ctx context.Context, c *client.Client, node int) (*conn, error) {
+	secured, host, err := c.Dial(ctx, node)
 	if err != nil {
 		return nil, err
 	}
-	raw, err := c.dial(ctx, "tcp", net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), "443")))
-	if err != nil {
-		return nil, err
-	}
-	config := c.tls.Clone()
-	config.ServerName, config.NextProtos, config.DynamicRecordSizingDisabled = address.Hostname(), []string{"http/1.1"}, true
-	config.ClientSessionCache = &c.tickets[node]
-	n := &conn{node: node, host: address.Host, raw: raw, tls: tls.Client(raw, config)}
+	n := &conn{node: node, host: host, raw: secured.NetConn(), tls: secured}
 	n.in = bufio.NewReaderSize(n.tls, 1024)
 	if err := n.tls.HandshakeContext(ctx); err != nil {
 		n.discard()
@@ -103,7 +83,7 @@ func (n *conn) reportLookups() {
 }
 
 // call makes one JSON call, whose out may be nil. After any error but a refusal the connection is useless.
-func (n *conn) call(ctx context.Context, c *Client, method, path string, body []byte, out any) error {
+func (n *conn) call(ctx context.Context, c *client.Client, method, path string, body []byte, out any) error {
 	defer context.AfterFunc(ctx, func() { _ = n.raw.Close() })()
 	r, err := c.NewRequest(ctx, n.node, method, path, bytes.NewReader(body))
 	if err != nil {
@@ -119,14 +99,14 @@ func (n *conn) call(ctx context.Context, c *Client, method, path string, body []
 	if err != nil {
 		return err
 	}
-	c.noteAdvice(n.node, resp.Header)
+	c.NoteAdvice(n.node, resp.Header)
 	if resp.StatusCode != http.StatusOK {
-		return refusalIn(resp, n.host)
+		return client.RefusalIn(resp, n.host)
 	}
 	defer resp.Body.Close()
 	answer, err := io.ReadAll(resp.Body)
 	if err == nil && out != nil && json.Unmarshal(answer, out) != nil {
-		return garbled("%s gave %.200q", path, answer)
+		return client.Garbledf("%s gave %.200q", path, answer)
 	}
 	return err
 }
@@ -134,29 +114,29 @@ func (n *conn) call(ctx context.Context, c *Client, method, path string, body []
 // route is from first to the other nodes in random order, so that the sites of a failed node spread over all the rest.
 // Those that hold the same shards come before those that would have to pass every upload on.
 // Next are those to which a connection is open, and slow ones come last.
-func (u *Uploader) route(first, lookups int) Route {
-	r := Route{nodes: []int{first}, notBefore: u.notBefore}
+func (u *Uploader) route(first, lookups int) client.Route {
+	r := client.Route{Nodes: []int{first}, NotBefore: u.notBefore}
 	var spares, slow []int
 	for _, i := range rand.Perm(len(u.spares)) {
 		spares = append(spares, u.spares[i])
 	}
 	for _, node := range slices.Concat(spares, u.idle.nodes(), rand.Perm(u.c.Nodes())) {
 		switch {
-		case slices.Contains(r.nodes, node) || slices.Contains(slow, node):
-		case u.c.saidSlow(node):
+		case slices.Contains(r.Nodes, node) || slices.Contains(slow, node):
+		case u.c.SaidSlow(node):
 			slow = append(slow, node)
 		default:
-			r.nodes = append(r.nodes, node)
+			r.Nodes = append(r.Nodes, node)
 		}
 	}
-	r.nodes = append(r.nodes, slow...)
+	r.Nodes = append(r.Nodes, slow...)
 	// Uploads that are held up cannot wait long for each node. A mere handshake can: when thousands of sites
 	// return at once all handshakes are slow, and more of them would not help.
-	if r.hedgeAfter = u.askingTime(lookups); lookups == 0 {
-		r.hedgeAfter += silenceTimeout
+	if r.HedgeAfter = u.askingTime(lookups); lookups == 0 {
+		r.HedgeAfter += client.SilenceTimeout
 	}
 	if u.Path.isLong() {
-		r.firstWaits = u.overlappingTries(lookups)
+		r.FirstWaits = u.overlappingTries(lookups)
 	}
 	return r
 }
@@ -167,7 +147,7 @@ func (u *Uploader) overlappingTries(lookups int) (waits []time.Duration) {
 	headStart := nodeTime + u.Path.Time(handshakeBytes)
 	waits = []time.Duration{headStart}
 	if lookups == 0 {
-		waits[0] = silenceTimeout + 2*u.Path.RTT + u.Path.Time(handshakeBytes)
+		waits[0] = client.SilenceTimeout + 2*u.Path.RTT + u.Path.Time(handshakeBytes)
 	}
 	if twoMayFail := u.c.Nodes() >= 5; twoMayFail {
 		waits = append(waits, headStart)
@@ -190,7 +170,7 @@ var errSlow = errors.New("the node says that it is slow")
 
 // search connects to the first node on a route that can say what became of the doubtful uploads.
 // So nothing is sent twice while the whole cluster is stalled, nor to a node that would only refuse it.
-func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) (*conn, error) {
+func (u *Uploader) search(ctx context.Context, route client.Route, doubtful []*Upload) (*conn, error) {
 	var asked wire.Lookups
 	for _, up := range doubtful {
 		asked.Uploads = append(asked.Uploads, wire.Lookup{Shard: up.Shard, Revision: up.Revision, Generation: up.Generation, Digest: up.Body.Digest()})
@@ -202,7 +182,7 @@ func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) 
 	conns := make([]*conn, u.c.Nodes())
 	// A node that says that it is slow is taken only once the others have had their time.
 	lastResortAt := make([]time.Time, u.c.Nodes())
-	found, err := Along(ctx, u.c, route, func(ctx context.Context, node int) (n *conn, err error) {
+	found, err := client.Along(ctx, u.c, route, func(ctx context.Context, node int) (n *conn, err error) {
 		if at := lastResortAt[node]; !at.IsZero() {
 			pace.Sleep(ctx, time.Until(at))
 			return conns[node], ctx.Err()
@@ -213,11 +193,11 @@ func (u *Uploader) search(ctx context.Context, route Route, doubtful []*Upload) 
 			n, err = u.reach(ctx, node, nil)
 		}
 		conns[node] = n
-		if err == nil && u.c.saidSlow(node) && len(route.nodes) > 1 {
-			lastResortAt[node] = time.Now().Add(route.hedgeAfter)
+		if err == nil && u.c.SaidSlow(node) && len(route.Nodes) > 1 {
+			lastResortAt[node] = time.Now().Add(route.HedgeAfter)
 			// A slow leader still answers while the others, who are about to replace it, cannot.
-			if len(doubtful) > 0 && slices.ContainsFunc(route.nodes, func(other int) bool { return !u.c.saidSlow(other) }) {
-				lastResortAt[node] = lastResortAt[node].Add(silenceTimeout)
+			if len(doubtful) > 0 && slices.ContainsFunc(route.Nodes, func(other int) bool { return !u.c.SaidSlow(other) }) {
+				lastResortAt[node] = lastResortAt[node].Add(client.SilenceTimeout)
 			}
 			return nil, errSlow
 		}
@@ -243,9 +223,9 @@ func (u *Uploader) lookUp(ctx context.Context, node int, ups []*Upload, body []b
 	var sent atomic.Pointer[time.Time]
 	n, err := u.reach(ctx, node, func(ctx context.Context, n *conn) error {
 		sent.Store(new(time.Now()))
-		err := n.call(ctx, u.c, http.MethodPost, ExchangePath(u.Exchange)+"/lookups", body, &reply)
+		err := n.call(ctx, u.c, http.MethodPost, client.ExchangePath(u.Exchange)+"/lookups", body, &reply)
 		if err == nil && len(reply.Answers) != len(ups) {
-			err = garbled("%d answers to %d lookups", len(reply.Answers), len(ups))
+			err = client.Garbledf("%d answers to %d lookups", len(reply.Answers), len(ups))
 		}
 		for i := 0; i < len(ups) && err == nil; i++ {
 			err = checkAnswer(&reply.Answers[i], i, ups[i])
@@ -273,7 +253,7 @@ func (u *Uploader) tryHome(ctx context.Context) *conn {
 	ctx, cancel := context.WithTimeout(ctx, u.askingTime(0))
 	defer cancel()
 	n, err := u.reach(ctx, u.Home, u.askGeneration)
-	if err == nil && u.c.saidSlow(u.Home) {
+	if err == nil && u.c.SaidSlow(u.Home) {
 		u.keep(n)
 		return nil
 	}

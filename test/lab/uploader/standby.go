@@ -1,4 +1,4 @@
-package client
+package uploader
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -133,7 +134,7 @@ func (p *idlePlace) putBack(n *conn) {
 type question func(context.Context, *conn) error
 
 func (u *Uploader) askGeneration(ctx context.Context, n *conn) error {
-	return n.call(ctx, u.c, http.MethodGet, ExchangePath(u.Exchange)+"/generation", nil, new(wire.Generation))
+	return n.call(ctx, u.c, http.MethodGet, client.ExchangePath(u.Exchange)+"/generation", nil, new(wire.Generation))
 }
 
 // reach returns a connection on which a node has just answered a question. If ask is nil, a new handshake does for that.
@@ -144,7 +145,7 @@ func (u *Uploader) reach(ctx context.Context, node int, ask question) (*conn, er
 
 func (u *Uploader) reachAt(ctx context.Context, p *idlePlace, node int, ask question) (*conn, error) {
 	// A router may have forgotten a kept connection, so nobody waits long for one, whoever has asked on it.
-	defer time.AfterFunc(silenceTimeout+u.askingTime(u.maxWindow), func() {
+	defer time.AfterFunc(client.SilenceTimeout+u.askingTime(u.maxWindow), func() {
 		if cancel := p.cancelKept.Load(); cancel != nil {
 			(*cancel)()
 		}
@@ -203,16 +204,16 @@ func (u *Uploader) connectAndAsk(ctx context.Context, p *idlePlace, node int, ke
 		asking, cancel := context.WithCancel(ctx)
 		defer cancel()
 		p.cancelKept.Store(&cancel)
-		if n, err := kept.ask(asking, askKept); n != nil || ctx.Err() != nil || isGarbled(err) {
+		if n, err := kept.ask(asking, askKept); n != nil || ctx.Err() != nil || client.IsGarbled(err) {
 			return n, err
 		}
 	}
 	if p.backoff > 0 && !pace.Sleep(ctx, rand.N(p.backoff)) {
 		return nil, ctx.Err()
 	}
-	n, err := u.c.connect(ctx, node)
+	n, err := connect(ctx, u.c, node)
 	if _, cut := errors.AsType[handshakeError](err); cut && ctx.Err() == nil {
-		p.backoff = min(2*p.backoff+redialWait/2, longestBackoff)
+		p.backoff = min(2*p.backoff+client.RedialWait/2, longestBackoff)
 	}
 	if err != nil {
 		return nil, err
@@ -253,9 +254,9 @@ func (u *Uploader) refresh(p *idlePlace, node int) {
 // one zone, and a standby for each would double the connections of a national network.
 func (u *Uploader) standbyFor(node int) int {
 	if u.NoStandby || u.c.Nodes() == 1 || len(u.spares) > 0 {
-		return NoNode
+		return client.NoNode
 	}
-	return u.route(node, 0).nodes[1]
+	return u.route(node, 0).Nodes[1]
 }
 
 // nextUpkeep is soon enough to keep a standby alive, and is random so that sites which began together do not dial together.
@@ -277,7 +278,7 @@ func (s *stream) keepUp() {
 		return
 	}
 	s.idle.closeStale()
-	if node := s.standbyFor(s.conn.node); node != NoNode {
+	if node := s.standbyFor(s.conn.node); node != client.NoNode {
 		if p := s.idle.place(node); s.wantsStandby(p.isFresh()) {
 			go s.refresh(p, node)
 		}

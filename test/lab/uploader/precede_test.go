@@ -1,4 +1,4 @@
-package client
+package uploader
 
 import (
 	"context"
@@ -29,9 +29,9 @@ func TestAScoreAndItsUploadsLeaveAFrozenNodeWhateverThePatience(t *testing.T) {
 				}
 				return nil
 			}}
+			cluster.options.HedgeAfter = time.Hour
 			c := cluster.start(t)
-			c.hedgeAfter = time.Hour
-			site := c.NewStripes(UploaderOptions{Exchange: "x", FrameBytes: 134, Home: home, Path: Path{RTT: 100 * time.Millisecond}}, 1)
+			site := NewStripes(c, Options{Exchange: "x", FrameBytes: 134, Home: home, Path: Path{RTT: 100 * time.Millisecond}}, 1)
 			var running sync.WaitGroup
 			t.Cleanup(running.Wait)
 			var connected func()
@@ -72,9 +72,9 @@ func TestAScoreLeavesTwoFrozenNodesOfFiveWhateverThePatience(t *testing.T) {
 		}
 		return nil
 	}}
+	cluster.options.HedgeAfter = time.Hour
 	c := cluster.start(t)
-	c.hedgeAfter = time.Hour
-	site := c.NewStripes(UploaderOptions{Exchange: "x", FrameBytes: 134, Home: 1, Path: Path{RTT: 100 * time.Millisecond}}, 1)
+	site := NewStripes(c, Options{Exchange: "x", FrameBytes: 134, Home: 1, Path: Path{RTT: 100 * time.Millisecond}}, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	if err := site.Precede(ctx, 1000, func(ctx context.Context, node int) error {
@@ -87,7 +87,7 @@ func TestAScoreLeavesTwoFrozenNodesOfFiveWhateverThePatience(t *testing.T) {
 // No window holds scores back. Those of a site with a backlog would take a narrow link from the uploads that it is waiting for.
 func TestAScoreWaitsWhileEarlierUploadsHaveYetToBeSent(t *testing.T) {
 	t.Parallel()
-	site := new(fakeCluster).start(t).NewStripes(UploaderOptions{Exchange: "x", FrameBytes: 134}, 1)
+	site := NewStripes(new(fakeCluster).start(t), Options{Exchange: "x", FrameBytes: 134}, 1)
 	site.Submit(&Upload{Revision: 1, Generation: 1, Body: &testBody{1, make(chan Attempt, 1)}})
 	var scored atomic.Bool
 	score := func(context.Context, int) error {

@@ -1,4 +1,4 @@
-package client
+package uploader
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -55,7 +56,7 @@ func (w lossyWriter) Write(b []byte) (int, error) {
 	return w.Writer.Write(b)
 }
 
-func (r *router) start(t *testing.T) *Client {
+func (r *router) start(t *testing.T) *client.Client {
 	cluster := &fakeCluster{receipts: map[uint64]*wire.Receipt{}}
 	credentials := wire.Credentials{Token: "token"}
 	dial := map[string]func() net.Conn{}
@@ -85,7 +86,7 @@ func (r *router) start(t *testing.T) *Client {
 			return atSite
 		}
 	}
-	c, err := New(credentials, Options{Dial: func(_ context.Context, _, address string) (net.Conn, error) { return dial[address](), nil }})
+	c, err := client.New(credentials, client.Options{Dial: func(_ context.Context, _, address string) (net.Conn, error) { return dial[address](), nil }})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -95,12 +96,12 @@ func (r *router) start(t *testing.T) *Client {
 
 func TestASiteResumesInTimeWhenARouterForgetsItsConnections(t *testing.T) {
 	for _, kept := range [][]int{nil, {1}, {1, 2}, {0, 1, 2}} {
-		for _, paused := range []int{NoNode, 0, 1, 2} {
+		for _, paused := range []int{client.NoNode, 0, 1, 2} {
 			t.Run(fmt.Sprintf("kept %v, paused %d", kept, paused), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					r := new(router)
 					s := &testSite{t: t, last: make(chan Attempt, 2)}
-					s.Uploader = r.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+					s.Uploader = New(r.start(t), Options{Exchange: "x", FrameBytes: 134})
 					go func() { _ = s.Run(t.Context(), nil) }() // if it fails, an upload has no answer
 					s.upload(1)
 					for _, node := range kept {
@@ -110,12 +111,12 @@ func TestASiteResumesInTimeWhenARouterForgetsItsConnections(t *testing.T) {
 						t.Fatalf("connections are kept to %v", open)
 					}
 					r.epoch.Add(1)
-					if paused != NoNode {
+					if paused != client.NoNode {
 						r.paused[paused].Store(true)
 					}
 					began := time.Now()
 					s.upload(1)
-					if took := time.Since(began); took < silenceTimeout || took > timing.Resume {
+					if took := time.Since(began); took < client.SilenceTimeout || took > timing.Resume {
 						t.Errorf("the upload took %v", took)
 					}
 				})

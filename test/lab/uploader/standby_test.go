@@ -1,4 +1,4 @@
-package client
+package uploader
 
 import (
 	"context"
@@ -9,13 +9,17 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// countDials counts the connections that a client opens from now on.
-func countDials(c *Client) *atomic.Int32 {
-	dials, dial := new(atomic.Int32), c.dial
-	c.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+// countDials counts the connections that a client with these options opens.
+func countDials(o *client.Options) *atomic.Int32 {
+	dials, dial := new(atomic.Int32), o.Dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	o.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		dials.Add(1)
 		return dial(ctx, network, address)
 	}
@@ -25,13 +29,14 @@ func countDials(c *Client) *atomic.Int32 {
 func TestSearchesThatAreGivenUpShareOneHandshake(t *testing.T) {
 	t.Parallel()
 	asked, answer := make(chan struct{}), make(chan struct{})
-	c := (&fakeCluster{onRequest: func(int, *http.Request) *wire.Refusal {
+	cluster := &fakeCluster{onRequest: func(int, *http.Request) *wire.Refusal {
 		asked <- struct{}{}
 		<-answer
 		return nil
-	}}).start(t)
-	dials := countDials(c)
-	u := c.NewUploader(UploaderOptions{Exchange: "x", Path: Path{RTT: time.Hour}}) // so that no question times out
+	}}
+	dials := countDials(&cluster.options)
+	c := cluster.start(t)
+	u := New(c, Options{Exchange: "x", Path: Path{RTT: time.Hour}}) // so that no question times out
 	defer u.idle.closeAll()
 	for range 5 {
 		ctx, giveUp := context.WithCancel(t.Context())
@@ -51,14 +56,15 @@ func TestSearchesThatAreGivenUpShareOneHandshake(t *testing.T) {
 
 func TestAStandbyIsAskedFirstAndReplacedIfItHasDied(t *testing.T) {
 	t.Parallel()
-	c := (&fakeCluster{moreNodes: 2}).start(t)
-	dials := countDials(c)
-	u := c.NewUploader(UploaderOptions{Exchange: "x", Path: Path{RTT: time.Hour}})
+	cluster := &fakeCluster{moreNodes: 2}
+	dials := countDials(&cluster.options)
+	c := cluster.start(t)
+	u := New(c, Options{Exchange: "x", Path: Path{RTT: time.Hour}})
 	defer u.idle.closeAll()
 	u.refresh(u.idle.place(3), 3)
 	for want := range int32(2) {
-		if route := u.route(0, 1); route.nodes[1] != 3 {
-			t.Fatalf("the route is %v", route.nodes)
+		if route := u.route(0, 1); route.Nodes[1] != 3 {
+			t.Fatalf("the route is %v", route.Nodes)
 		}
 		n, err := u.reach(t.Context(), 3, nil)
 		if err != nil || dials.Load() != want+1 {
@@ -76,7 +82,7 @@ func TestOnlyASiteAtWorkOpensAStandby(t *testing.T) {
 		"has sent little": func(s *stream) { s.answered = 10 },
 		"at a busy node":  func(s *stream) { s.pulsedAt = s.heard },
 	} {
-		u := c.NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 7000})
+		u := New(c, Options{Exchange: "x", FrameBytes: 7000})
 		now := time.Now()
 		s := &stream{Uploader: u, conn: new(conn), answered: 20, heard: now, flowing: true, keptUpAt: now.Add(-time.Minute)}
 		change(s)
@@ -87,13 +93,13 @@ func TestOnlyASiteAtWorkOpensAStandby(t *testing.T) {
 }
 
 func TestPulsesLengthenTheWaitUpToALimit(t *testing.T) {
-	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x"})
+	u := New(new(fakeCluster).start(t), Options{Exchange: "x"})
 	s := &stream{Uploader: u, conn: new(conn), heard: time.Now()}
 	for after, want := range map[time.Duration]time.Duration{
-		-time.Minute:   silenceTimeout,
-		-time.Second:   silenceTimeout + latePulse,
-		silenceTimeout: 2*silenceTimeout + latePulse,
-		time.Hour:      silenceTimeout + longestPulsing + latePulse,
+		-time.Minute:          client.SilenceTimeout,
+		-time.Second:          client.SilenceTimeout + latePulse,
+		client.SilenceTimeout: 2*client.SilenceTimeout + latePulse,
+		time.Hour:             client.SilenceTimeout + longestPulsing + latePulse,
 	} {
 		s.pulsedAt = s.heard.Add(after)
 		if got := s.answerTimeout(1); got != want {
@@ -115,15 +121,16 @@ func TestASiteLeavesANodeWhosePulsesHaveStopped(t *testing.T) {
 
 func TestANodeThatCutsHandshakesOffIsDialledEverLessOften(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, err := New(wire.Credentials{Addresses: []string{"https://127.0.0.1:1"}}, Options{Dial: func(context.Context, string, string) (net.Conn, error) {
+		options := client.Options{Dial: func(context.Context, string, string) (net.Conn, error) {
 			site, node := net.Pipe()
 			return site, node.Close()
-		}})
+		}}
+		dials := countDials(&options)
+		c, err := client.New(wire.Credentials{Addresses: []string{"https://127.0.0.1:1"}}, options)
 		if err != nil {
 			t.Fatal(err)
 		}
-		dials := countDials(c)
-		u := c.NewUploader(UploaderOptions{Exchange: "x"})
+		u := New(c, Options{Exchange: "x"})
 		u.Submit(new(Upload))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

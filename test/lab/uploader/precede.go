@@ -1,4 +1,4 @@
-package client
+package uploader
 
 import (
 	"context"
@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/cli/client"
 )
 
-// Precede makes a call of so many bytes that the site's next uploads wait for, such as a model's score. See Along for try.
+// Precede makes a call of so many bytes that the site's next uploads wait for, such as a model's score. See client.Along for try.
 //
 // The client's hedging delay allows for a full link, which on a slow one is many seconds. These uploads have only 3 s, so the
 // call starts at the node that the site last heard from, and goes to a second as soon as the first has fallen silent.
@@ -24,19 +25,19 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 	}
 	last, _ := s.lastAnswer()
 	nodes := []int{last}
-	if oneOfEachZone := c.layout.Load().holders(0, last); len(oneOfEachZone) > 1 {
+	if oneOfEachZone := c.Layout().Holders(0, last); len(oneOfEachZone) > 1 {
 		nodes = append(nodes, oneOfEachZone[1:]...) // the other nodes of its own zone may have failed with it
 	}
-	route := c.route(nodes, last, NoNode)
-	first, began := route.nodes[0], time.Now()
-	connecting := silenceTimeout + 2*s.path.RTT + s.path.Time(handshakeBytes)
-	sending := silenceTimeout + s.path.RTT + s.path.Time(bytes)
+	route := c.RouteThrough(nodes, last, client.NoNode)
+	first, began := route.Nodes[0], time.Now()
+	connecting := client.SilenceTimeout + 2*s.path.RTT + s.path.Time(handshakeBytes)
+	sending := client.SilenceTimeout + s.path.RTT + s.path.Time(bytes)
 	var connectedAt atomic.Pointer[time.Time]
-	route.firstWaits = []time.Duration{min(connecting, sending, route.hedgeAfter)}
+	route.FirstWaits = []time.Duration{min(connecting, sending, route.HedgeAfter)}
 	for range (c.Nodes()-1)/2 - 1 { // the rest of a minority may be silent too
-		route.firstWaits = append(route.firstWaits, min(connecting+s.path.RTT+s.path.Time(bytes), route.hedgeAfter))
+		route.FirstWaits = append(route.FirstWaits, min(connecting+s.path.RTT+s.path.Time(bytes), route.HedgeAfter))
 	}
-	route.firstOverdueAt = func() time.Time {
+	route.FirstOverdueAt = func() time.Time {
 		at := began.Add(connecting)
 		if connected := connectedAt.Load(); connected != nil {
 			at = connected.Add(sending)
@@ -45,10 +46,10 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 		if node, heard := s.lastAnswer(); node == first && heard.Add(sending).After(at) {
 			at = heard.Add(sending)
 		}
-		return began.Add(min(at.Sub(began), route.hedgeAfter))
+		return began.Add(min(at.Sub(began), route.HedgeAfter))
 	}
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectedAt.CompareAndSwap(nil, new(time.Now())) }}
-	answeredBy, err := Along(ctx, c, route, func(ctx context.Context, node int) (int, error) {
+	answeredBy, err := client.Along(ctx, c, route, func(ctx context.Context, node int) (int, error) {
 		if node == first {
 			ctx = httptrace.WithClientTrace(ctx, trace)
 		} else if s.path.isLong() { // there is no time for the uploads' handshake to follow this one
@@ -58,7 +59,7 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 		}
 		return node, try(ctx, node)
 	})
-	if now := time.Now(); err == nil && now.Sub(began) < silenceTimeout {
+	if now := time.Now(); err == nil && now.Sub(began) < client.SilenceTimeout {
 		for _, u := range s.uploaders {
 			u.mu.Lock()
 			u.scoredBy, u.scoredAt = answeredBy, now

@@ -1,8 +1,9 @@
-package client
+package uploader
 
 import (
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -46,12 +47,12 @@ func isLast(a *wire.Answer) bool { return a.Receipt != nil || wire.IsDecided(a.R
 // checkAnswer makes sure that a is an answer to up, at this index of its request.
 func checkAnswer(a *wire.Answer, index int, up *Upload) error {
 	if (a.Receipt == nil) == (a.Refusal == nil) {
-		return garbled("answer %d is not exactly one of a receipt and a refusal", index)
+		return client.Garbledf("answer %d is not exactly one of a receipt and a refusal", index)
 	}
 	// A node that could not read a frame's header cannot say whose it was.
 	anonymous := a.Refusal != nil && a.Revision == 0
 	if a.Index != index || !anonymous && (a.Shard != up.Shard || a.Revision != up.Revision) {
-		return garbled("answer %d, to shard %d of revision %d, names index %d, shard %d and revision %d",
+		return client.Garbledf("answer %d, to shard %d of revision %d, names index %d, shard %d and revision %d",
 			index, up.Shard, up.Revision, a.Index, a.Shard, a.Revision)
 	}
 	return nil

@@ -1,19 +1,22 @@
-package client
+// Package uploader sends a site's uploads as streams, and sees each through failovers. Only the lab and tests use it: sites use the Python client.
+package uploader
 
 import (
 	"cmp"
 	"context"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// UploaderOptions describe a site's place in the network.
-type UploaderOptions struct {
+// Options describe a site's place in the network.
+type Options struct {
 	Exchange   string
 	FrameBytes int
 	Path       Path
@@ -31,8 +34,8 @@ type UploaderOptions struct {
 // answers while it sends, and moves to another node when that one fails, refuses, falls silent or is slow.
 // Uploads go out in the order of submission, and those that must go again go first.
 type Uploader struct {
-	c *Client
-	UploaderOptions
+	c *client.Client
+	Options
 	spares    []int // the nodes that hold the same shards as Home, in other zones
 	maxWindow int
 	wake      chan struct{} // there may be something to send
@@ -86,16 +89,16 @@ const firstWindow = 2
 // openingWindow is that of a site which has met no trouble yet.
 const openingWindow = 16
 
-// NewUploader makes an Uploader for a client with a site's credentials. It sends nothing until Run.
-func (c *Client) NewUploader(o UploaderOptions) *Uploader {
+// New makes an Uploader for a client with a site's credentials. It sends nothing until Run.
+func New(c *client.Client, o Options) *Uploader {
 	o.Home %= c.Nodes()
 	o.FrameBytes = max(o.FrameBytes, answerBytes)
 	o.Linger = cmp.Or(o.Linger, idleLasts)
 	o.Log = cmp.Or(o.Log, slog.Default())
 	u := &Uploader{
-		c: c, UploaderOptions: o, maxWindow: o.Path.Window(o.FrameBytes),
+		c: c, Options: o, maxWindow: o.Path.Window(o.FrameBytes),
 		wake: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
-		node: o.Home, advisedToLeave: NoNode, notBefore: make([]time.Time, c.Nodes()),
+		node: o.Home, advisedToLeave: client.NoNode, notBefore: make([]time.Time, c.Nodes()),
 	}
 	u.window = min(u.maxWindow, openingWindow)
 	return u
@@ -148,8 +151,8 @@ func (u *Uploader) Run(ctx context.Context, connected func()) error {
 				doubtful = u.doubtful(nil)
 			}
 			route := u.route(u.node, len(doubtful))
-			if u.c.isShunned(u.node) { // the site has just waited for that node, perhaps with its model's score
-				route.nodes = append(route.nodes[1:], u.node)
+			if u.c.IsShunned(u.node) { // the site has just waited for that node, perhaps with its model's score
+				route.Nodes = append(route.Nodes[1:], u.node)
 			}
 			var err error
 			if next, err = u.search(ctx, route, doubtful); err != nil {
@@ -301,7 +304,7 @@ func (u *Uploader) leastWindow() int {
 // holdOff obeys a refusal that asks the site to wait. The caller holds u.mu.
 func (u *Uploader) holdOff(refusal error) {
 	if now := time.Now(); now.After(u.resume) { // the refusals of one window are one event
-		u.resume, u.window = now.Add(jittered(waitAfter(refusal))), firstWindow
+		u.resume, u.window = now.Add(jittered(client.WaitAfter(refusal))), firstWindow
 	}
 }
 
@@ -359,3 +362,6 @@ func (u *Uploader) settle(lookups []lookup) {
 		l.up.Body.Tried(l.Attempt)
 	}
 }
+
+// jittered lengthens a wait at random, so that sites that failed together do not return together.
+func jittered(wait time.Duration) time.Duration { return wait + rand.N(wait/4+time.Millisecond) }

@@ -1,4 +1,4 @@
-package client
+package uploader
 
 import (
 	"net/http"
@@ -32,7 +32,7 @@ func TestACutAmidAnswersNeedsNoLookup(t *testing.T) {
 				},
 				hangsUp: func(f wire.Frame) bool { return f.Revision == c.cutAt && !cut.Swap(true) },
 			}
-			u := cluster.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134, Path: Path{RTT: time.Hour}})
+			u := New(cluster.start(t), Options{Exchange: "x", FrameBytes: 134, Path: Path{RTT: time.Hour}})
 			// Both are queued before the stream opens, so they leave together.
 			last := make(chan Attempt, 2)
 			for revision := uint64(1); revision <= 2; revision++ {

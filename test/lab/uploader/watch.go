@@ -1,4 +1,4 @@
-package client
+package uploader
 
 import (
 	"bufio"
@@ -10,13 +10,12 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
-	// silenceTimeout is how long a node may say nothing, beyond what the link explains, before others are asked.
-	silenceTimeout = time.Second
 	// busyGrace is how much longer a node gets if it still answers lookups, and so is only busy.
 	// It doubles with each node that is left in a row: when all are busy, moving only adds to their work.
 	busyGrace     = 1500 * time.Millisecond
@@ -79,7 +78,7 @@ func (s *stream) watch(ctx context.Context) *conn {
 // planLook has the watch woken when there can next be something to do. The caller holds s.mu.
 func (s *stream) planLook(now time.Time) {
 	const soonest = 10 * time.Millisecond
-	wait := max(s.Linger-now.Sub(s.heard), min(silenceTimeout, s.Linger))
+	wait := max(s.Linger-now.Sub(s.heard), min(client.SilenceTimeout, s.Linger))
 	if len(s.flight) > 0 {
 		wait = s.answerTimeout(len(s.flight)) - now.Sub(s.heard)
 	}
@@ -91,7 +90,7 @@ func (s *stream) planLook(now time.Time) {
 func (s *stream) isDoubted() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.c.isShunned(s.conn.node) && (!s.c.saidSlow(s.conn.node) || s.anotherIsWell())
+	return s.c.IsShunned(s.conn.node) && (!s.c.SaidSlow(s.conn.node) || s.anotherIsWell())
 }
 
 func (s *stream) isOverdue() bool {
@@ -127,7 +126,7 @@ func (s *stream) nextAnswer(lines *bufio.Reader) ([]byte, error) {
 func (s *stream) awaitHome(ctx context.Context, home chan<- *conn) {
 	for away := awayFromHome; pace.Sleep(ctx, away/2+rand.N(away)); away = min(2*away, longestAway) {
 		// On a slow link, going home amid a backlog would leave the link idle.
-		for flying, _, _ := s.state(); flying > 0 && s.Path.BytesPerS > 0 && pace.Sleep(ctx, silenceTimeout); {
+		for flying, _, _ := s.state(); flying > 0 && s.Path.BytesPerS > 0 && pace.Sleep(ctx, client.SilenceTimeout); {
 			flying, _, _ = s.state()
 		}
 		if next := s.tryHome(ctx); next != nil {
@@ -149,7 +148,7 @@ func (s *stream) finish(ctx context.Context) {
 	s.mu.Unlock()
 	for began := time.Now(); ; {
 		flying, _, heard := s.state()
-		left := silenceTimeout/2 - min(time.Since(heard), time.Since(began))
+		left := client.SilenceTimeout/2 - min(time.Since(heard), time.Since(began))
 		if flying == 0 || left <= 0 || !pace.Sleep(ctx, left) { // the last answer ends ctx
 			return
 		}
@@ -158,9 +157,9 @@ func (s *stream) finish(ctx context.Context) {
 
 // answerTimeout is how long the stream may be quiet with so many uploads in flight. The caller holds s.mu.
 func (s *stream) answerTimeout(flying int) time.Duration {
-	usual := silenceTimeout + s.Path.RTT + s.Path.Time(s.FrameBytes)
+	usual := client.SilenceTimeout + s.Path.RTT + s.Path.Time(s.FrameBytes)
 	if s.Path.isLong() {
-		usual -= silenceTimeout / 2 // connecting to another node takes so long that it has to begin sooner
+		usual -= client.SilenceTimeout / 2 // connecting to another node takes so long that it has to begin sooner
 	}
 	if s.flowing {
 		// On a full link a lost packet is noticed, and then sent again, behind a queue of a few round trips.
@@ -196,7 +195,7 @@ func (s *stream) state() (flying int, waiting bool, heard time.Time) {
 // connectElsewhere finds a node to take over from a doubted one before any upload is at stake, or returns nil.
 func (s *stream) connectElsewhere(ctx context.Context) *conn {
 	route := s.route(s.conn.node, 0)
-	route.nodes = append(route.nodes[1:], s.conn.node)
+	route.Nodes = append(route.Nodes[1:], s.conn.node)
 	next, _ := s.search(ctx, route, nil) // the stream stays if that fails
 	return next
 }
@@ -230,30 +229,30 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 	doubtful := s.doubtful(s)
 	route := s.route(s.conn.node, max(len(doubtful), 1))
 	if blindly || slow || doubted || hasHadItsSay {
-		route.nodes = append(route.nodes[1:], s.conn.node)
+		route.Nodes = append(route.Nodes[1:], s.conn.node)
 	}
 	if blindly {
 		doubtful = nil
 	}
 	if blindly || hasHadItsSay && !slow && s.Path.isLong() {
-		route.firstWaits = route.firstWaits[1:] // the silent node is one of those that may fail
+		route.FirstWaits = route.FirstWaits[1:] // the silent node is one of those that may fail
 	}
 	began := time.Now()
 	next, err := s.search(ctx, route, doubtful)
-	if err == nil && hasHadItsSay && !slow && !s.Path.isLong() && time.Since(began) > route.hedgeAfter {
+	if err == nil && hasHadItsSay && !slow && !s.Path.isLong() && time.Since(began) > route.HedgeAfter {
 		// The whole cluster was held up, so the stream's own answers may be about to come. No failover takes longer than Resume.
 		s.awaitAnswers(ctx, max(nodeTime, min(time.Since(heard)-timing.Resume, timing.Resume/3)))
 	}
 	// If a node answers a question, yet its stream has brought not even a pulse, then that connection has died.
 	streamIsDead := hasHadItsSay && !busy && !slow && !doubted
 	if err == nil && next.node == s.conn.node && !streamIsDead {
-		route.nodes = slices.DeleteFunc(route.nodes, func(node int) bool { return node == s.conn.node })
-		busy = s.giveGrace(ctx, next, route.nodes)
+		route.Nodes = slices.DeleteFunc(route.Nodes, func(node int) bool { return node == s.conn.node })
+		busy = s.giveGrace(ctx, next, route.Nodes)
 		s.keep(next)
 		if ctx.Err() != nil {
 			return nil
 		}
-		route.nodes = append(route.nodes, s.conn.node) // it may be the only one that the site can reach
+		route.Nodes = append(route.Nodes, s.conn.node) // it may be the only one that the site can reach
 		next, err = s.search(ctx, route, doubtful)
 	}
 	if err != nil {
@@ -275,7 +274,7 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 // awaitAnswers gives the stream's node a little longer, unless it has said by now that it is slow.
 func (s *stream) awaitAnswers(ctx context.Context, wait time.Duration) {
 	s.mu.Lock()
-	slow := s.c.saidSlow(s.conn.node) && s.anotherIsWell()
+	slow := s.c.SaidSlow(s.conn.node) && s.anotherIsWell()
 	s.mu.Unlock()
 	if !slow {
 		pace.Sleep(ctx, wait)
@@ -293,7 +292,7 @@ func (s *stream) giveGrace(ctx context.Context, n *conn, others []int) (ranOut b
 	defer cancel()
 	var err error
 	for waiting.Err() == nil {
-		if s.c.saidSlow(n.node) && slices.ContainsFunc(others, func(node int) bool { return !s.c.saidSlow(node) }) {
+		if s.c.SaidSlow(n.node) && slices.ContainsFunc(others, func(node int) bool { return !s.c.SaidSlow(node) }) {
 			return false
 		}
 		if pace.Sleep(waiting, grace/looks) && err == nil {

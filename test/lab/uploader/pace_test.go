@@ -1,16 +1,17 @@
-package client
+package uploader
 
 import (
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 // settledWindow is where the window of a site with a backlog ends up, given how long an answer takes at each window.
 func settledWindow(t *testing.T, path Path, took func(window int) time.Duration) int {
-	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 7000, Path: path})
+	u := New(new(fakeCluster).start(t), Options{Exchange: "x", FrameBytes: 7000, Path: path})
 	u.pace(took(1), 1)
 	for range 2000 {
 		u.pace(took(u.window), u.window)
@@ -43,7 +44,7 @@ func TestASlowLinkKeepsEnoughInFlightToRideOutLostPackets(t *testing.T) {
 }
 
 func TestTheWindowWidensCautiouslyOnceAQueueForms(t *testing.T) {
-	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 7000})
+	u := New(new(fakeCluster).start(t), Options{Exchange: "x", FrameBytes: 7000})
 	u.pace(10*time.Millisecond, 1)
 	before := u.window
 	for range before {
@@ -88,7 +89,7 @@ func TestABusySiteGoesHomeWithoutSendingTwice(t *testing.T) {
 }
 
 func TestUploadsThatMustGoAgainWidenTheWindowEvenAtASlowCluster(t *testing.T) {
-	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 7000})
+	u := New(new(fakeCluster).start(t), Options{Exchange: "x", FrameBytes: 7000})
 	u.pace(10*time.Millisecond, 1)
 	u.window = firstWindow
 	u.putBack(new(Upload))
@@ -103,7 +104,7 @@ func TestUploadsThatMustGoAgainWidenTheWindowEvenAtASlowCluster(t *testing.T) {
 func TestNoMoreIsSentThanANodeHasLatelyAnswered(t *testing.T) {
 	c := new(fakeCluster).start(t)
 	sentAfter := func(answers float64, ago time.Duration) int {
-		u := c.NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 7000})
+		u := New(c, Options{Exchange: "x", FrameBytes: 7000})
 		for range u.window {
 			u.Submit(new(Upload))
 		}
@@ -123,9 +124,9 @@ func TestNoMoreIsSentThanANodeHasLatelyAnswered(t *testing.T) {
 }
 
 func TestAfterAStallOnlyAnUploadThatHasHadItsTimeIsGivenLess(t *testing.T) {
-	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+	u := New(new(fakeCluster).start(t), Options{Exchange: "x", FrameBytes: 134})
 	s := &stream{Uploader: u, conn: new(conn), stalled: true, heard: time.Now()}
-	for waited, want := range map[time.Duration]time.Duration{0: silenceTimeout, silenceTimeout / 2: silenceTimeout / 2, 2 * silenceTimeout: s.lateAfter(1)} {
+	for waited, want := range map[time.Duration]time.Duration{0: client.SilenceTimeout, client.SilenceTimeout / 2: client.SilenceTimeout / 2, 2 * client.SilenceTimeout: s.lateAfter(1)} {
 		s.flight = []flying{{sent: s.heard.Add(-waited)}}
 		if got := s.answerTimeout(1); got != want {
 			t.Errorf("an upload that had waited %v at the last answer is given %v more; want %v", waited, got, want)
@@ -134,7 +135,7 @@ func TestAfterAStallOnlyAnUploadThatHasHadItsTimeIsGivenLess(t *testing.T) {
 }
 
 func TestOneSlowSpellDoesNotCloseTheWindow(t *testing.T) {
-	u := new(fakeCluster).start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 7000})
+	u := New(new(fakeCluster).start(t), Options{Exchange: "x", FrameBytes: 7000})
 	u.pace(10*time.Millisecond, 1)
 	before := u.window
 	for range before {

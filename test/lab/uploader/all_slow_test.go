@@ -1,10 +1,11 @@
-package client
+package uploader
 
 import (
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func TestASiteStaysWhereItIsWhenEveryNodeIsSlowAndLate(t *testing.T) {
 			c := &fakeCluster{
 				saysSlow: func(int) bool { return saySo },
 				onFrame: func(int, wire.Frame) *wire.Refusal {
-					time.Sleep(silenceTimeout * 9 / 10)
+					time.Sleep(client.SilenceTimeout * 9 / 10)
 					return nil
 				},
 			}

@@ -1,4 +1,4 @@
-package client
+package uploader
 
 import (
 	"context"
@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/logitx/internal/cli/client"
 )
 
 // Stripes is how many streams it takes to keep the link full. On a long path, one TCP connection that
@@ -29,26 +31,26 @@ type Stripes struct {
 
 // NewStripes makes n Uploaders that share o.Path. If the client has learnt of zones and the link is fast, it instead
 // makes one for each node in the zone of o.Home. On a slow link, more connections would cost more than they save.
-func (c *Client) NewStripes(o UploaderOptions, n int) (s Stripes) {
-	zones, home := *c.layout.Load(), o.Home%c.Nodes()
+func NewStripes(c *client.Client, o Options, n int) (s Stripes) {
+	zones, home := c.Layout(), o.Home%c.Nodes()
 	s.home = home
 	s.path = o.Path
 	if len(zones) == 0 || o.Path.BytesPerS > 0 {
 		o.Path.BytesPerS /= float64(n)
 		for range n {
-			s.uploaders = append(s.uploaders, c.NewUploader(o))
+			s.uploaders = append(s.uploaders, New(c, o))
 		}
 		s.byPartition = s.uploaders
 		return s
 	}
-	for partition, holder := range zones[zones.zoneOf(home)] {
-		if o.Home = holder; holder == NoNode {
+	for partition, holder := range zones[zones.ZoneOf(home)] {
+		if o.Home = holder; holder == client.NoNode {
 			o.Home = home
 		}
 		at := slices.IndexFunc(s.uploaders, func(u *Uploader) bool { return u.Home == o.Home })
 		if at < 0 {
-			at, s.uploaders = len(s.uploaders), append(s.uploaders, c.NewUploader(o))
-			s.uploaders[at].spares = zones.holders(uint32(partition), home)
+			at, s.uploaders = len(s.uploaders), append(s.uploaders, New(c, o))
+			s.uploaders[at].spares = zones.Holders(uint32(partition), home)
 		}
 		s.byPartition = append(s.byPartition, s.uploaders[at])
 	}

@@ -1,4 +1,4 @@
-package client
+package uploader
 
 import (
 	"context"
@@ -24,7 +24,7 @@ type testSite struct {
 
 func startSite(t *testing.T, c *fakeCluster, path Path) *testSite {
 	s := &testSite{t: t, last: make(chan Attempt, 10_000)}
-	s.Uploader = c.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134, Path: path})
+	s.Uploader = New(c.start(t), Options{Exchange: "x", FrameBytes: 134, Path: path})
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := s.Run(t.Context(), nil); err != nil {
@@ -228,7 +228,7 @@ func TestAStreamLeavesANodeThatAnotherCallFoundFailing(t *testing.T) {
 	s := startSite(t, c, Path{RTT: time.Hour})
 	s.upload(1)
 	failing.Store(true)
-	s.c.shunned[0].Store(new(time.Now().Add(time.Hour)))
+	s.c.Shun(0, time.Hour)
 	if end := s.upload(1)[0]; end.Node == 0 {
 		t.Error("the failing node answered")
 	}
@@ -258,7 +258,7 @@ func TestASiteReturnsToItsNode(t *testing.T) {
 func TestABadTokenEndsTheRun(t *testing.T) {
 	t.Parallel()
 	c := &fakeCluster{onRequest: func(int, *http.Request) *wire.Refusal { return wire.Refuse(wire.BadToken, "") }}
-	u := c.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+	u := New(c.start(t), Options{Exchange: "x", FrameBytes: 134})
 	u.Submit(&Upload{Revision: 1, Generation: 1, Body: &testBody{revision: 1}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -306,7 +306,7 @@ func TestAFailoverKeepsTheWindow(t *testing.T) {
 		}
 		return nil
 	}}
-	u := c.start(t).NewUploader(UploaderOptions{Exchange: "x", FrameBytes: 134})
+	u := New(c.start(t), Options{Exchange: "x", FrameBytes: 134})
 	const uploads = 10
 	last := make(chan Attempt, uploads)
 	for revision := uint64(1); revision <= uploads; revision++ {
