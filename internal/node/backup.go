@@ -212,3 +212,18 @@ func (n *Node) isLive(shard uint32, d wire.Digest) (live bool) {
 	})
 	return live
 }
+
+// NoteBackup records that a backup has been saved.
+func (n *Node) NoteBackup(c Caller, b wire.SavedBackup) error {
+	if b.Time.Unix() <= 0 || b.Checksum == (wire.Digest{}) {
+		return wire.Refuse(wire.Malformed, "the body needs the backup's time and checksum")
+	}
+	// Below level 3, a time in the future would hide a failing job until then. The node that took the backup may be a little ahead.
+	if n.level() < wire.Level3 {
+		if now := n.agreedTime(); b.Time.After(now.Add(time.Minute)) {
+			return wire.Refuse(wire.Malformed, "the backup's time is after %s, which the nodes' clocks say", now.Format(time.RFC3339))
+		}
+	}
+	b.Time = b.Time.UTC()
+	return n.Administer(c, exchange.AdminOp{BackedUp: &b})
+}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"fmt"
 	"sync"
 	"time"
 
@@ -164,21 +163,4 @@ func (n *Node) countCensus(key exchangeKey) (count *census.Census) {
 		}
 	}
 	return count
-}
-
-// shortageNotes has a sentence for each exchange whose labels are not all protected by a vote.
-func shortageNotes(exchanges []wire.Exchange, shortages map[string]wire.Shortage) (notes []string) {
-	for _, e := range exchanges {
-		shortage := shortages[e.Name]
-		shortOf := "fewer than three voices, so a site that is wrong cannot be outvoted there"
-		switch {
-		case shortage.FewVoices > 0 || shortage.ClassesWithFewVoices() > 0:
-		case shortage.FewHospitals > 0 || shortage.ClassesWithFewHospitals() > 0:
-			shortOf = "too few hospitals, which gives a single site more sway"
-		default:
-			continue
-		}
-		notes = append(notes, fmt.Sprintf("In exchange %s, some shards or classes have %s. See `logitx exchange quality %s`.", e.Name, shortOf, e.Name))
-	}
-	return notes
 }

@@ -3,9 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node/status"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -33,15 +33,6 @@ func (n *Node) UnlessClosed(hash wire.Digest, unknown error) error {
 	return answer
 }
 
-func closedNote(c *wire.Closure) string {
-	after := fmt.Sprintf("line %d of the audit log", c.AuditEntries)
-	if !c.Time.IsZero() {
-		after = fmt.Sprintf("%s (%s)", c.Time.Format(time.RFC3339), after)
-	}
-	return fmt.Sprintf("The cluster is closed to sites and readers, because a restore or an override may have undone what was done after %s. "+
-		"`logitx audit-log` shows what it has. Repeat the rest, such as revocations, withdrawals and erasures, and then run `logitx open`.", after)
-}
-
 // planClosing raises an override to the level that closes the cluster, unless a member that answers could not follow.
 // A silent member that returns with an earlier release stops, and asks for this one. It returns sentences for the plan.
 func (n *Node) planClosing(ctx context.Context, next *exchange.Genesis) string {
@@ -58,7 +49,7 @@ func (n *Node) planClosing(ctx context.Context, next *exchange.Genesis) string {
 	}
 	if len(earlier) > 0 {
 		return fmt.Sprintf(" Sites and readers are served at once, before you can repeat what was undone, because an earlier release runs on %s. "+
-			"To have the cluster closed until you open it, first install this release there.", firstNames(earlier))
+			"To have the cluster closed until you open it, first install this release there.", status.FirstNames(earlier))
 	}
 	next.Level = wire.Level3
 	return closes

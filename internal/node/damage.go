@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
@@ -69,16 +68,4 @@ func (n *Node) reportCorruptState(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// setAsideNotes says where damaged files are. They are no trouble to the cluster, which has replaced what they held.
-func setAsideNotes(nodes []wire.NodeStatus) (notes []string) {
-	const megabyte = 1 << 20
-	for _, n := range nodes {
-		if n.SetAsideBytes > 0 {
-			notes = append(notes, fmt.Sprintf("%s has set aside %d MB of damaged files in %s. Check its disk, and delete them once the cluster is healthy.",
-				n.Name, (n.SetAsideBytes+megabyte-1)/megabyte, n.SetAsideIn))
-		}
-	}
-	return notes
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
@@ -23,8 +22,6 @@ const (
 	// confirmWait is how long an act waits for the log backup, before its sender is told to ask again.
 	confirmWait   = 5 * time.Second
 	logBackupPoll = 5 * time.Millisecond
-	// logBackupBehind is three of the follower's reports.
-	logBackupBehind = 15 * time.Second
 )
 
 // ReadLog gives the entries that follow a position, for a log backup. If the reader knows the present length of the audit log,
@@ -129,22 +126,4 @@ func (n *Node) awaitSaved(point wire.AuditPoint, wait time.Duration) error {
 			return wire.Refuse(wire.Unavailable, "node %s does not have act %d of history %d", n.Self.Name, point.AuditEntries, point.Incarnation)
 		}
 	}
-}
-
-// withLogBackupNotes adds the line about the log backup to the summary's plain notes, or to those that need a person.
-func withLogBackupNotes(notes, attention []string, b *wire.LogBackup) (_, _ []string) {
-	switch {
-	case b == nil:
-	case b.Interrupted:
-		attention = append(attention, "The log backup has been off since a restore or an override. Give its user a new token with `logitx user rotate` "+
-			"if it needs one, and start `logitx backup --follow`. To do without it, run `logitx backup --unfollow`.")
-	case b.LagS > logBackupBehind.Seconds():
-		attention = append(attention, fmt.Sprintf("The log backup is %s behind, and lacks %d of the acts in the audit log. Acts take effect, but are not confirmed. "+
-			"Check `logitx backup --follow` or, to do without it, run `logitx backup --unfollow`.", time.Duration(b.LagS)*time.Second, b.UnsavedActs))
-	case b.UnsavedActs > 0:
-		notes = append(notes, fmt.Sprintf("The log backup has yet to save the last %d of the acts in the audit log.", b.UnsavedActs))
-	default:
-		notes = append(notes, "The log backup is up to date.")
-	}
-	return notes, attention
 }

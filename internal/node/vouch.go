@@ -71,18 +71,3 @@ func (n *Node) logVouches(ctx context.Context) {
 		}
 	})
 }
-
-// trustNotes tells the operator which nodes resume on the evidence alone.
-func trustNotes(nodes []wire.NodeStatus) []string {
-	var names []string
-	for _, n := range nodes {
-		if n.TrustsDisk {
-			names = append(names, n.Name)
-		}
-	}
-	if len(names) == 0 {
-		return nil
-	}
-	return []string{fmt.Sprintf("trust_disk is set on %s: after a power cut such a node resumes with any majority, unless its disk looks restored. "+
-		"Never restore an image or snapshot of its disk, which could lose receipts.", strings.Join(names, ", "))}
-}

@@ -1,4 +1,4 @@
-package node
+package status
 
 import (
 	"fmt"
@@ -35,7 +35,7 @@ type problem struct {
 }
 
 // problemsOf lists what is wrong with a node, going by what the node says of itself. To add a reason why a node
-// does not count, add a field or a state to wire.NodeStatus, fill it in OwnStatus, and add a case here.
+// does not count, add a field or a state to wire.NodeStatus, fill it in Node.OwnStatus, and add a case here.
 func problemsOf(n wire.NodeStatus) []problem {
 	var problems []problem
 	add := func(limit grade, format string, args ...any) {
