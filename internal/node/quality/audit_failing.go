@@ -2,6 +2,7 @@ package quality
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
@@ -16,12 +17,19 @@ const (
 	// A balance that still lacks some of its site's live uploads must be so many times as low to fail. Otherwise each new
 	// leader, which starts from nothing, would give every honest site a fresh chance of an unlucky start.
 	partialFailsAt = 4
-	// Labels that are partly wrong cost all sites something. So a site may lose so many times what the best one does
-	// for each item, up to mostExcused, on top of the failing balance.
+	// Labels that are partly wrong cost all sites something. So a site may lose so many times what the best of its judges does
+	// for each item, up to a limit, on top of the failing balance.
 	sharedLossAllowed = 3
-	mostExcused       = nat
+	usualMostExcused  = nat
+	// A model with at most this validation loss is rightly so sure that wrong labels can cost it several nats for each item.
+	expertLoss        = scoring.GuessLoss / 2
+	expertMostExcused = 4 * nat
+	// Wrong labels cost a site the more, the surer it is. So a site judges another if its values spread by this share of the other's,
+	// or if they go with the labels better, by so many standard errors, and by as many more than the luckiest of the judges' would.
+	judgeSpreadShare = 0.8
+	judgeLeadErrors  = 1
 	// Values that go against the labels by so many standard errors have a loss that excuses nobody's.
-	reversedErrors = 2
+	reversedErrors = 3
 	// In a class with too few validation cases for a fit, no score tames an overconfident model, and it loses on right labels.
 	// So a site is spared there if its values go with the labels by so many standard errors, and by this share of
 	// what the best site's do. Without the share, a liar could hide behind a little skill.
@@ -51,25 +59,39 @@ type record struct {
 	association
 }
 
+func (r record) loss() int64 { return -r.balance / r.items }
+
+func (r record) isReversed() bool { return r.errors() <= -reversedErrors }
+
 // failingIn is the whole judgement of one class.
 func (a *audit) failingIn(e *exchange.Exchange, class int) (failing []exchange.SiteClass) {
 	records := a.recordsIn(class)
-	excused, skilled := excusedLoss(e, records), skilledFrom(records)
+	judges, skilled := judgesAmong(e, records), skilledFrom(records)
 	// The only teacher of a class must not excuse its own noise. A site that is merely the first to upload may, or wrong labels would mute all in turn.
-	if len(records) == 1 && records[0].errors() < skilled && a.hasAbstainer(class) {
-		excused = 0
-	}
+	isOnlyTeacher := len(records) == 1 && records[0].errors() < skilled && a.hasAbstainer(class)
 	for _, r := range records {
 		live, limit := e.Sites[r.site].Live, int64(scoring.FailingBalance)
 		if a.sites[r.site].counted < live {
 			limit *= partialFailsAt
 		}
 		isSpared := !a.scales[class].Fitted && r.errors() >= skilled
-		if live > 0 && r.balance <= limit-excused*r.items && !isSpared {
+		if live == 0 || r.balance > limit || isSpared {
+			continue
+		}
+		excused := min(excusedLoss(r, judges), a.mostExcused(e, r.site, class))
+		if isOnlyTeacher || r.balance <= limit-excused*r.items {
 			failing = append(failing, exchange.SiteClass{Site: uint32(r.site), Class: uint16(class)})
 		}
 	}
 	return failing
+}
+
+// mostExcused is for each item. Values that are wild lose more, on any labels.
+func (a *audit) mostExcused(e *exchange.Exchange, site, class int) int64 {
+	if score := e.NewestScore(uint32(site)); score != nil && a.scales[class].Fitted && class < len(score.Losses) && score.Losses[class] <= expertLoss {
+		return expertMostExcused
+	}
+	return usualMostExcused
 }
 
 // hasAbstainer says whether a site that was never muted in a class answers only others.
@@ -107,24 +129,37 @@ func skilledFrom(records []record) float64 {
 	return errors
 }
 
-// excusedLoss is what each site may lose for each item. It goes by the best hospital or the median clinic, since the best of many clinics is lucky.
-func excusedLoss(e *exchange.Exchange, records []record) int64 {
-	var losses, ofClinics []int64
+// judgesAmong gives the hospitals and the median clinic, since the best of many clinics is lucky.
+func judgesAmong(e *exchange.Exchange, records []record) (judges []record) {
+	var clinics []record
 	for _, r := range records {
-		switch loss := -r.balance / r.items; {
-		case r.errors() <= -reversedErrors:
+		switch {
+		case r.isReversed():
 		case e.Sites[r.site].Kind == wire.Hospital:
-			losses = append(losses, loss)
+			judges = append(judges, r)
 		default:
-			ofClinics = append(ofClinics, loss)
+			clinics = append(clinics, r)
 		}
 	}
-	if len(ofClinics) > 0 {
-		slices.Sort(ofClinics)
-		losses = append(losses, ofClinics[(len(ofClinics)-1)/2])
+	if len(clinics) > 0 {
+		slices.SortStableFunc(clinics, func(x, y record) int { return cmp.Compare(x.loss(), y.loss()) })
+		judges = append(judges, clinics[(len(clinics)-1)/2])
 	}
-	if len(losses) == 0 {
-		return 0
+	return judges
+}
+
+// excusedLoss is what a site may lose for each item. That a flatter model loses less shows nothing, since it does so on wrong labels too.
+func excusedLoss(r record, judges []record) int64 {
+	luck := math.Sqrt(2 * math.Log(float64(len(judges)+1))) // about the most that so many sites reach on unrelated labels
+	spread, ahead := judgeSpreadShare*r.moments().spread, max(r.errors(), luck)+judgeLeadErrors
+	least := r.loss()
+	if r.isReversed() {
+		least = 0
 	}
-	return min(max(sharedLossAllowed*slices.Min(losses), 0), mostExcused)
+	for _, j := range judges {
+		if j.moments().spread >= spread || j.errors() >= ahead {
+			least = min(least, j.loss())
+		}
+	}
+	return max(sharedLossAllowed*least, 0)
 }
