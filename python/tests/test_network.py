@@ -13,7 +13,7 @@ import pytest
 from steps import assert_holds, drain, outcomes, submit
 
 import logitx
-from lab.cluster import Cluster, rewrite
+from lab.cluster import Cluster, rewrite, wait_for
 from lab.proxy import Forward, Proxy
 
 
@@ -49,6 +49,24 @@ def test_a_revoked_token_is_an_error_and_loses_nothing(cluster: Cluster, exchang
     cluster.run("site", "rotate", "clinic", "--exchange", exchange, "--out", file)
     with logitx.Site(file) as site:
         assert outcomes(drain(site)) == [(0, 1)]
+
+
+def test_a_fault_that_ends_a_flush_is_raised_though_another_sender_takes_the_turn(
+    cluster: Cluster, exchange: str, file: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster.run("site", "revoke", "clinic", "--exchange", exchange)
+    with logitx.Site(file) as site:
+        take_answers = site._spool.take_answers
+
+        def lose_the_turn_first() -> list[logitx.Answer]:
+            monkeypatch.setattr(site._sender._turn, "take", lambda: False)
+            wait_for("the sender to forget its fault", lambda: site._sender.fault is None)
+            return take_answers()
+
+        monkeypatch.setattr(site._spool, "take_answers", lose_the_turn_first)
+        submit(site, 1, [0])
+        with pytest.raises(logitx.CredentialsError, match="bad_token"):
+            site.flush(timeout_s=120)
 
 
 def test_a_token_revoked_during_a_request_is_no_verdict_on_its_uploads(file: Path, proxy: Proxy) -> None:
