@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from lab.clock import Clock
 from lab.cluster import Cluster, Link
 from lab.proxy import Proxy
 
@@ -40,6 +41,13 @@ def cluster_in_memory(tmp_path: Path) -> Iterator[Cluster]:
     ):
         cluster.healthy_leader()
         yield cluster
+
+
+@pytest.fixture
+def clock(monkeypatch: pytest.MonkeyPatch) -> Iterator[Clock]:
+    """Name it last, so that it does not watch the threads of the other fixtures."""
+    with closing(Clock(monkeypatch)) as clock:
+        yield clock
 
 
 @pytest.fixture

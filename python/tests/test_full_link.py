@@ -3,14 +3,13 @@
 import threading
 from contextlib import closing
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any
 
 import httpx
 import pytest
 
 from lab.known_bug import known_bug
-from logitx import _link
+from logitx import _clock, _link
 from logitx._exchange import Credentials
 from logitx._pace import Pace
 from logitx._threads import in_background
@@ -37,7 +36,7 @@ def sendings_of_a_body(file: Path, monkeypatch: pytest.MonkeyPatch, question_s: 
             has_crossed.set()
 
     with closing(_link.Link(Credentials.load(file), file.parent / "spool", None)) as link:
-        monkeypatch.setattr(_link, "time", SimpleNamespace(monotonic=lambda: now))
+        monkeypatch.setattr(_clock, "now", lambda: now)
         monkeypatch.setattr(_link, "in_background", start)
         monkeypatch.setattr(Pace, "overdue_s", lambda *_, **__: -1.0)  # so one question follows another
         monkeypatch.setattr(link._http, "put", put)

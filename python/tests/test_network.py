@@ -13,6 +13,7 @@ import pytest
 from steps import assert_holds, drain, outcomes, submit
 
 import logitx
+from lab.clock import Clock
 from lab.cluster import Cluster, rewrite, wait_for
 from lab.proxy import Forward, Proxy
 
@@ -99,7 +100,9 @@ def test_a_withdrawn_site_is_told_and_can_try_again(cluster: Cluster, exchange: 
         assert outcomes(drain(site)) == [(0, 1)]
 
 
-def test_the_cluster_s_wait_is_obeyed_and_a_proxy_s_page_is_not_an_answer(file: Path, proxy: Proxy) -> None:
+def test_the_cluster_s_wait_is_obeyed_and_a_proxy_s_page_is_not_an_answer(
+    file: Path, proxy: Proxy, clock: Clock
+) -> None:
     overloaded = {"reason": "overloaded", "final": False, "retry_after_ms": 700}
     canned = [
         httpx.Response(429, json=overloaded, headers={"Content-Type": "application/problem+json"}),
@@ -110,14 +113,14 @@ def test_the_cluster_s_wait_is_obeyed_and_a_proxy_s_page_is_not_an_answer(file: 
     times: list[tuple[float, bool]] = []
 
     def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
-        times.append((time.monotonic(), request.url.path.endswith("/uploads")))
+        times.append((clock.now(), request.url.path.endswith("/uploads")))
         return canned.pop(0) if canned and times[-1][1] else forward()
 
     proxy.meddle = meddle
     with logitx.Site(file) as site:
         submit(site, 1, [0])
         assert outcomes(drain(site)) == [(0, 1)]
-    assert next(after - at for (at, uploads), (after, _) in itertools.pairwise(times) if uploads) >= 0.7
+    assert 0.7 <= next(after - at for (at, uploads), (after, _) in itertools.pairwise(times) if uploads) < 1.2
 
 
 def test_an_address_that_leads_nowhere(cluster: Cluster, file: Path) -> None:

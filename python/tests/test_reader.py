@@ -3,7 +3,6 @@
 import pickle
 import shutil
 import threading
-import time
 from pathlib import Path
 
 import httpx
@@ -12,8 +11,10 @@ import pytest
 from steps import drain, submit
 
 import logitx
+from lab.clock import Clock
 from lab.cluster import Cluster, Link
 from lab.proxy import Forward, Proxy
+from logitx._traffic import CountedStream
 
 
 def test_only_changed_shards_are_fetched_and_the_cache_works_offline(file: Path, link: Link) -> None:
@@ -44,7 +45,7 @@ def test_only_changed_shards_are_fetched_and_the_cache_works_offline(file: Path,
 
 @pytest.mark.parametrize(("fault", "limit_s"), [("down", 9), ("silent", 25)])
 def test_labels_come_from_the_cache_if_the_link_drops_on_the_way(
-    file: Path, link: Link, fault: str, limit_s: float
+    file: Path, link: Link, fault: str, limit_s: float, clock: Clock
 ) -> None:
     with logitx.Site(file) as site:
         submit(site, 1, range(8))
@@ -52,11 +53,13 @@ def test_labels_come_from_the_cache_if_the_link_drops_on_the_way(
 
     def drop(_: logitx.Progress) -> None:
         link.do(fault)
+        if fault == "silent":
+            clock.silence(CountedStream)
 
     with logitx.Reader(file, progress=drop) as reader:
-        began = time.monotonic()
+        began = clock.now()
         labels = reader.labels()
-        assert time.monotonic() - began < limit_s
+        assert clock.now() - began < limit_s
     assert not np.isnan(labels[:20]).any()
     assert np.isnan(labels[20:]).all()
 

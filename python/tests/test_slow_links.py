@@ -1,7 +1,6 @@
 """A transfer that is making progress is neither ended nor doubled."""
 
 import threading
-import time
 from pathlib import Path
 from typing import Any
 
@@ -9,8 +8,9 @@ import pytest
 from steps import drain, submit
 
 import logitx
+from lab.clock import Clock
 from lab.cluster import Cluster
-from logitx import _link, _pace, _reader
+from logitx import _link, _reader
 from logitx._traffic import CountedStream
 
 BYTES_PER_S = 75_000
@@ -18,7 +18,13 @@ BYTES_PER_S = 75_000
 
 @pytest.mark.parametrize(("shards", "items", "burst_bytes"), [(1, 10_000, 0), (21, 650, 220_000)])
 def test_labels_cross_a_slow_link_once(
-    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, shards: int, items: int, burst_bytes: int
+    cluster: Cluster,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    shards: int,
+    items: int,
+    burst_bytes: int,
+    clock: Clock,
 ) -> None:
     """The link lets its first bytes through at once, as a token bucket does. One request outlasts its limit."""
     file = cluster.enrol(cluster.exchange(shards=shards, items=items, classes=30), tmp_path / "clinic.json")
@@ -26,19 +32,21 @@ def test_labels_cross_a_slow_link_once(
         submit(site, 1, range(shards))
         drain(site)
     read, link, received = CountedStream.read, threading.Lock(), list[int]()
+    free_at = 0.0
 
     def throttled(*arguments: Any, **options: Any) -> bytes:
+        nonlocal free_at
         data = read(*arguments, **options)
         with link:
             received.append(len(data))
-            time.sleep(len(data) / BYTES_PER_S if sum(received) > burst_bytes else 0)
+            takes_s = len(data) / BYTES_PER_S if sum(received) > burst_bytes else 0
+            free_at = arrives_at = max(free_at, clock.now()) + takes_s
+        clock.sleep(arrives_at - clock.now())
         return data
 
     monkeypatch.setattr(CountedStream, "read", throttled)
     monkeypatch.setattr(_link.Link, "_limit_s", lambda _: 7.0)
     monkeypatch.setattr(_reader, "QUICK_S", 1.0)
-    for module in (_link, _pace):  # a busy machine must not pass for a silent node
-        monkeypatch.setattr(module, "SLACK_S", 4.0)
     with logitx.Reader(file) as reader:
         assert len(reader.dataset().versions) == shards
     assert sum(received) < 1.2 * shards * items * 30 * 2

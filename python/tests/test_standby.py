@@ -4,16 +4,16 @@ from collections.abc import Iterator
 from contextlib import closing
 from itertools import pairwise
 from pathlib import Path
-from types import SimpleNamespace
 
 import httpx
 import pytest
 from steps import drain, submit
 
 import logitx
+from lab.clock import Clock
 from lab.cluster import wait_for
 from lab.proxy import Proxy
-from logitx import _link
+from logitx import _clock
 from logitx._exchange import Credentials
 from logitx._link import Link, Quiet, SilenceError
 from logitx._pace import LATE_S, Pace
@@ -74,18 +74,20 @@ def test_a_pulse_is_no_answer_but_ends_a_silence_and_brings_advice(
     assert advice == [False, True]
 
 
-def test_pulses_do_not_hold_a_site_beyond_its_time_out(pulsed: Link, monkeypatch: pytest.MonkeyPatch) -> None:
-    class Clock:
-        now = 0.0
+def test_pulses_do_not_hold_a_site_beyond_its_time_out(
+    pulsed: Link, monkeypatch: pytest.MonkeyPatch, clock: Clock
+) -> None:
+    def pulses(_: httpx.Response) -> Iterator[str]:
+        for _second in range(60):
+            clock.sleep(1)
+            yield "{}"
 
-        def monotonic(self) -> float:
-            self.now += 2000.0
-            return self.now
-
-    monkeypatch.setattr(Pace, "timeout_s", lambda _: 3600.0)
-    monkeypatch.setattr(_link, "time", Clock())
+    clock.has_real_nodes = False
+    monkeypatch.setattr(Pace, "timeout_s", lambda _: 10.0)
+    monkeypatch.setattr(httpx.Response, "iter_lines", pulses)
     with pytest.raises(SilenceError):
         list(pulsed.upload(pulsed.choice.node, b"", {}, Quiet()))
+    assert 30 < clock.elapsed_s() < 32  # pulses add 20 s to the time-out
 
 
 def test_a_silent_standby_does_not_put_off_the_next_node(
@@ -100,7 +102,7 @@ def test_a_silent_standby_does_not_put_off_the_next_node(
         return len(asked_at) < 2
 
     with closing(Link(Credentials.load(file), tmp_path, None)) as link:
-        monkeypatch.setattr(_link, "time", SimpleNamespace(monotonic=lambda: now))
+        monkeypatch.setattr(_clock, "now", lambda: now)
         monkeypatch.setattr(link, "_start", lambda *_, **__: asked_at.append(now))
         link._pulsing[link.choice.node] = True
         link.replace(link.choice.node, wanted, 0, "GET", "/generation", given_up=True)

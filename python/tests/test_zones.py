@@ -2,12 +2,11 @@
 
 from contextlib import closing
 from pathlib import Path
-from types import SimpleNamespace
 
-import pytest
 from steps import drain, submit
 
 import logitx
+from lab.clock import Clock
 from lab.cluster import Cluster, wait_for
 from logitx import _blocked
 
@@ -37,12 +36,12 @@ def test_shards_that_cannot_be_stored_hold_back_no_others(tmp_path: Path) -> Non
             assert all(isinstance(a, logitx.Receipt) and a.version == 1 for a in answers)
 
 
-def test_shards_whose_owners_are_back_wait_for_no_others(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(_blocked, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
+def test_shards_whose_owners_are_back_wait_for_no_others(clock: Clock) -> None:
+    clock.has_real_nodes = False
     blocked, dead, back = _blocked.BlockedShards(), set(range(170)), set(range(170, 340))
     for shard in sorted(dead | back):
         blocked.add(shard, shard in dead)
-    clock.monotonic = lambda: 1.0
+    clock.sleep(1)
     while sent := back - set(blocked.held_back(60)):
         back -= sent
         for shard in sent:

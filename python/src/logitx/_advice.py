@@ -5,11 +5,11 @@ from __future__ import annotations
 import logging
 import re
 import threading
-import time
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import chain, repeat
 
+from . import _clock
 from ._answers import Standing
 
 log = logging.getLogger("logitx")
@@ -50,7 +50,7 @@ class Adviser:
     def _log(self, level: int, sentence: str) -> None:
         # The figures in a sentence change with every upload, which does not make it news.
         subject = _FIGURES.sub("", sentence)
-        now = time.monotonic()
+        now = _clock.now()
         with self._lock:
             self._logged_at = {said: at for said, at in self._logged_at.items() if now - at < _REPEAT_S}
             if subject in self._logged_at:

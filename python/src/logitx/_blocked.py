@@ -7,10 +7,11 @@ then. The oldest upload is always sent first, so without this a single such shar
 from __future__ import annotations
 
 import math
-import time
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 from itertools import islice
+
+from . import _clock
 
 _FIRST_WAIT_S = 0.25
 
@@ -22,7 +23,7 @@ class _Group:
     due_at: dict[int, float] = field(default_factory=dict)
     """When each is let go in any case, in the order in which they are to be tried."""
     on_trial: set[int] = field(default_factory=set)
-    tried_at: float = field(default_factory=lambda: time.monotonic())
+    tried_at: float = field(default_factory=lambda: _clock.now())
     wait_s: float = _FIRST_WAIT_S
     least_wait_s: float = 0.0
 
@@ -41,7 +42,7 @@ class BlockedShards:
     def add(self, shard: int, cause: Hashable, *, least_wait_s: float = 0.0, longest_wait_s: float = math.inf) -> None:
         group = self._groups.setdefault(cause, _Group())
         group.on_trial.discard(shard)
-        group.due_at[shard] = time.monotonic() + max(longest_wait_s, least_wait_s)
+        group.due_at[shard] = _clock.now() + max(longest_wait_s, least_wait_s)
         group.least_wait_s = least_wait_s
 
     def answered(self, shard: int) -> None:
@@ -56,7 +57,7 @@ class BlockedShards:
 
     def held_back(self, longest_wait_s: float) -> list[int]:
         """The shards not to send now. The wait between trials doubles, up to `longest_wait_s`."""
-        now = time.monotonic()
+        now = _clock.now()
         for group in self._groups.values():
             group.due_at = {shard: due_at for shard, due_at in group.due_at.items() if due_at > now}
             if now - group.tried_at >= max(min(group.wait_s, longest_wait_s), group.least_wait_s):

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import math
 import threading
-import time
 
+from . import _clock
 from ._addresses import Addresses
 from ._pace import chance
 
@@ -58,20 +58,20 @@ class Choice:
         return list(dict.fromkeys([first, *sorted(elsewhere, key=rank)[:1], *others]))
 
     def is_slow(self, node: str) -> bool:
-        return time.monotonic() < self._slow_until.get(node, 0.0)
+        return _clock.now() < self._slow_until.get(node, 0.0)
 
     def hear(self, node: str, *, slow: bool) -> None:
         """Takes a node's word on its own speed."""
-        self._slow_until[node] = time.monotonic() + _ADVICE_S if slow else 0.0
+        self._slow_until[node] = _clock.now() + _ADVICE_S if slow else 0.0
 
     def pass_over(self, node: str) -> None:
         """Puts a silent node last, so that the next request does not wait for it too."""
-        self._slow_until[node] = time.monotonic() + _SILENT_S
+        self._slow_until[node] = _clock.now() + _SILENT_S
         self.overtake(node)
 
     def overtake(self, node: str) -> None:
         """Notes that a node which was asked later has answered first."""
-        self._overtaken_at[node] = time.monotonic()
+        self._overtaken_at[node] = _clock.now()
 
     def kept_up(self, node: str, since: float) -> bool:
         """If not, the time that a request to it has taken says nothing of the link."""
@@ -100,7 +100,7 @@ class Choice:
     def home_to_try(self) -> str | None:
         """The home node, if it is time to look whether it is well again."""
         with self._lock:
-            if time.monotonic() < self._look_home_at or self._home not in self._addresses.current:
+            if _clock.now() < self._look_home_at or self._home not in self._addresses.current:
                 return None
             self._away_s = min(2 * self._away_s, _LONGEST_AWAY_S)
             self._stay_away()
@@ -115,4 +115,4 @@ class Choice:
         self.node = node
 
     def _stay_away(self) -> None:
-        self._look_home_at = time.monotonic() + self._away_s * chance.uniform(0.5, 1.5)
+        self._look_home_at = _clock.now() + self._away_s * chance.uniform(0.5, 1.5)

@@ -12,6 +12,7 @@ from functools import cache
 from pathlib import Path
 from typing import BinaryIO
 
+from . import _clock
 from ._disk import make_folder
 from ._errors import SpoolError
 from ._interrupts import safe_contextmanager
@@ -212,15 +213,15 @@ class Disposable(Database):
 
     def _use_write_ahead_log(self) -> None:
         """SQLite does not wait for this lock, which processes that start together compete for."""
-        deadline = time.monotonic() + BUSY_S
+        deadline = _clock.now() + BUSY_S
         while True:
             try:
                 self._db.execute("PRAGMA journal_mode = WAL")
                 return
             except sqlite3.OperationalError as error:
-                if "locked" not in str(error) or time.monotonic() > deadline:
+                if "locked" not in str(error) or _clock.now() > deadline:
                     raise
-                time.sleep(0.01)
+                _clock.sleep(0.01)
 
     @contextmanager
     def _failures(self) -> Iterator[None]:

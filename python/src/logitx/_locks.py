@@ -9,11 +9,12 @@ import os
 import signal
 import struct
 import sys
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
+
+from . import _clock
 
 if sys.platform != "win32":
     import fcntl
@@ -47,11 +48,11 @@ def open_beside(path: Path) -> BinaryIO:
 
 
 def wait_until(is_locked: Callable[[], bool], wait_s: float) -> bool:
-    deadline = time.monotonic() + wait_s
+    deadline = _clock.now() + wait_s
     while not is_locked():
-        if time.monotonic() >= deadline:
+        if _clock.now() >= deadline:
             return False
-        time.sleep(_POLL_S)
+        _clock.sleep(_POLL_S)
     return True
 
 

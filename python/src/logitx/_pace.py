@@ -3,8 +3,9 @@
 import math
 import random
 import threading
-import time
 from collections import deque
+
+from . import _clock
 
 SLACK_S = 1.0
 """A node that is silent for this much longer than the link explains is passed over."""
@@ -112,7 +113,7 @@ class Pace:
         """Notes the longest wait for an answer to a request of uploads, not counting the time to connect."""
         with self._lock:
             self._reply_s = max(wait_s, 0.5 * self._recent_reply_s())
-            self._replied_at = time.monotonic()
+            self._replied_at = _clock.now()
 
     def read(self, took_s: float) -> None:
         """Notes the read of one version."""
@@ -149,7 +150,7 @@ class Pace:
         return min(self._round_trips_s, default=0.0)
 
     def _recent_reply_s(self) -> float:
-        return self._reply_s if time.monotonic() - self._replied_at < _REPLY_LASTS_S else 0.0
+        return self._reply_s if _clock.now() - self._replied_at < _REPLY_LASTS_S else 0.0
 
 
 def backoff_s(failures: int, cap_s: float, draw: float) -> float:

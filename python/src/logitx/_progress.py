@@ -2,8 +2,8 @@
 
 import logging
 import sys
-import time
 
+from . import _clock
 from ._answers import Progress
 
 log = logging.getLogger("logitx")
@@ -13,12 +13,12 @@ class Meter:
     """The default: nothing for a short transfer, then a line on a terminal, or else in the log."""
 
     def __init__(self) -> None:
-        self._began = time.monotonic()
+        self._began = _clock.now()
         self._due = self._began + 2
         self._drawn = False
 
     def __call__(self, progress: Progress) -> None:
-        now = time.monotonic()
+        now = _clock.now()
         if now < self._due and not (self._drawn and progress.done == progress.total):
             return
         line = f"{progress.what}: {progress.done} of {progress.total} shards"

@@ -16,6 +16,7 @@ import httpcore
 import httpx
 from httpcore._backends.sync import SyncStream
 
+from . import _clock
 from ._errors import ProxyError
 from ._traffic import TRAFFIC, CountedStream
 
@@ -128,7 +129,7 @@ def _first_to_answer(addresses: list[Any], timeout_s: float | None) -> socket.so
         if untried:
             threading.Thread(target=attempt, args=(untried.pop(),), daemon=True).start()
         with suppress(queue.Empty):
-            outcome = outcomes.get(timeout=_NEXT_ADDRESS_S if untried else None)
+            outcome = _clock.take(outcomes, _NEXT_ADDRESS_S if untried else None)
             if isinstance(outcome, socket.socket):
                 return outcome
             failures.append(outcome)

@@ -13,6 +13,7 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
+from . import _clock
 from . import _revisions as revisions
 from ._advice import Adviser
 from ._answers import SET_ASIDE, parse_standing, waits_for_appending
@@ -96,7 +97,7 @@ class Sender:
 
     def wait_for_answers(self, timeout_s: float) -> None:
         """While somebody waits here, nothing lingers and the pauses between attempts are short."""
-        self._attended_until = time.monotonic() + timeout_s + _POLL_S
+        self._attended_until = _clock.now() + timeout_s + _POLL_S
         self._turn.knock()
         self._hurry.set()
         self._saved.wait(timeout_s)
@@ -126,8 +127,8 @@ class Sender:
                     self._status_at = -math.inf
                     self.fault = None
                 if not (has_turn and self._step()):
-                    self._hurry.wait(max(_LINGER_S, self._gathers_until - time.monotonic()))
-                    if time.monotonic() > self._attended_until:
+                    self._hurry.wait(max(_LINGER_S, self._gathers_until - _clock.now()))
+                    if _clock.now() > self._attended_until:
                         self._hurry.clear()
                     self.wake.wait(_POLL_S)
             except Exception as error:
@@ -139,12 +140,12 @@ class Sender:
         self._collect()
         self._spool.read_seen()
         self._lanes.watch()
-        if time.monotonic() - self._trimmed_at > _TRIM_S:
+        if _clock.now() - self._trimmed_at > _TRIM_S:
             self._backlog.trim()
             self._spool.reconsider()
-            self._trimmed_at = time.monotonic()
+            self._trimmed_at = _clock.now()
         models = self._backlog.models()
-        age_s = time.monotonic() - self._status_at
+        age_s = _clock.now() - self._status_at
         # The question would wait for the same node as the lanes do, and keep this thread from acting on their news.
         refresh = age_s > (_BUSY_STANDING_S if models else _IDLE_STANDING_S)
         if refresh and self._lanes.checking:
@@ -192,8 +193,8 @@ class Sender:
     def _wait_for_quota(self, shard: int, refusal: dict[str, Any]) -> None:
         least_s, longest_s = refusal["retry_after_ms"] / 1000, refusal["numbers"]["accepted_in_s"] + 1
         self._blocked.add(shard, "quota", least_wait_s=least_s, longest_wait_s=longest_s)
-        if time.monotonic() - self._warned_at > _QUOTA_WARNING_S:
-            self._warned_at = time.monotonic()
+        if _clock.now() - self._warned_at > _QUOTA_WARNING_S:
+            self._warned_at = _clock.now()
             log.warning("this site is at its quota, so its uploads wait in the spool: %(detail)s; %(next)s", refusal)
 
     def _leave_lanes(self, replaced: ReplacedError) -> None:
@@ -215,7 +216,7 @@ class Sender:
         # No other answer tells of a first pin, which a new model has to note before a restore can undo it.
         if is_outdated(self._known(), standing) or (unfixed and not self._known().description.get("manifest")):
             self._describe()
-        self._status, self._status_at, self.fault = standing, time.monotonic(), None
+        self._status, self._status_at, self.fault = standing, _clock.now(), None
         self._must_ask_about_losses = False
         told = parse_standing(standing)
         self._adviser.log_warnings(told)
@@ -303,7 +304,7 @@ class Sender:
     def _send_next(self, models: list[sqlite3.Row]) -> bool:
         """Uploads go oldest first. But a generation has few scores, so the newest model has its score before all."""
         sendable = [model for model in models if model["sendable"] and not self._is_hopeless(model)]
-        if not sendable or self._attended_until < time.monotonic() < self._gathers_until:
+        if not sendable or self._attended_until < _clock.now() < self._gathers_until:
             return False
         newest = sendable[-1]
         return self._score_for(newest) or any(
@@ -341,7 +342,7 @@ class Sender:
         if fitting:
             self._lanes.send(fitting)
         if is_last and 0 < len(uploads) < batch:
-            self._gathers_until = time.monotonic() + max(_LINGER_S, self._link.pace.gathering_s())
+            self._gathers_until = _clock.now() + max(_LINGER_S, self._link.pace.gathering_s())
         return bool(uploads)
 
     def _send_validation(self, model: sqlite3.Row, checked_in: int | None) -> None:
@@ -356,7 +357,7 @@ class Sender:
             made_for(model["identity"], model["reference"], model["is_fixed"], checked_in),
         )
         predicted = {"set": model["validation_set"], "mark": str(model["validation_mark"] or 0)}
-        began = time.monotonic()
+        began = _clock.now()
         try:
             answer = self._link.put(path, content, predicted, origin)
         except RefusedError as error:
@@ -369,7 +370,7 @@ class Sender:
             log.warning("revision %d was not scored on the validation set: %s", revision, error)
             self._backlog.scored(model["id"])
             return
-        self._link.pace.scored(time.monotonic() - began)
+        self._link.pace.scored(_clock.now() - began)
         standing = parse_standing(answer.json())
         # The cluster learns a model's positives only from its uploads, which are still to come.
         self._adviser.log_weights(standing, model["positives"])
@@ -409,15 +410,15 @@ class Sender:
         self._pause(max((e.wait_s for e in errors if isinstance(e, UnreachableError)), default=0.0))
 
     def _longest_pause_s(self) -> float:
-        is_attended = time.monotonic() < self._attended_until or self._turn.was_knocked()
+        is_attended = _clock.now() < self._attended_until or self._turn.was_knocked()
         return _ATTENDED_BACKOFF_S if is_attended else _UNATTENDED_BACKOFF_S
 
     def _pause(self, least_s: float) -> None:
-        began, draw = time.monotonic(), chance.random()
+        began, draw = _clock.now(), chance.random()
         while True:
-            now = time.monotonic()
+            now = _clock.now()
             left_s = began + least_s + backoff_s(self._failures, self._longest_pause_s(), draw) - now
-            if left_s <= 0 or self._closed.wait(min(left_s, _POLL_S)):
+            if left_s <= 0 or _clock.wait(self._closed, min(left_s, _POLL_S)):
                 return
 
 

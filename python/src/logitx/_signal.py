@@ -3,6 +3,8 @@
 import queue
 from contextlib import suppress
 
+from . import _clock
+
 
 class Signal:
     """Like `threading.Event`, for one thread that waits.
@@ -25,4 +27,4 @@ class Signal:
 
     def wait(self, timeout_s: float) -> None:
         with suppress(queue.Empty):
-            self._marks.put(self._marks.get(timeout=timeout_s))
+            self._marks.put(_clock.take(self._marks, timeout_s))
