@@ -41,6 +41,7 @@ class Choice:
         self._home = chance.choice(addresses.current)
         self._away_s = _FIRST_AWAY_S
         self._look_home_at = math.inf
+        self._returned_at = -math.inf
         self.node = self._home
 
     def in_order(self, first: str) -> list[str]:
@@ -80,6 +81,17 @@ class Choice:
     def use(self, node: str) -> None:
         with self._lock:
             self._use(node)
+
+    def return_home(self) -> None:
+        with self._lock:
+            self._returned_at = _clock.now()
+            self._use(self._home)
+
+    def follow_answer(self, node: str, asked_at: float) -> None:
+        """Goes to a node that has answered, unless the link has gone home while the answer was on its way."""
+        with self._lock:
+            if self._returned_at < asked_at:
+                self._use(node)
 
     def leave(self, node: str) -> None:
         """Goes on to the next node, unless another request already has. Failures in a row visit every address."""
