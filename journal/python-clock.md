@@ -16,7 +16,7 @@ Dates, SQLite's wait for a lock, the wait before a fork and the agent still use 
 
 ## Evidence
 
-Eleven tests, with 14 cases, use it. Each passed while its process was stopped for 0.1 to 3.5 s at a time, after every 0.2 to 2.5 s, and also with its nodes stopped too. Each failed with a planted timer:
+Eleven tests, with 14 cases, were moved onto it, which found [LIB-62](bugs/LIB-62-return-home-is-undone.md). Each passed while its process was stopped for 0.1 to 3.5 s at a time, after every 0.2 to 2.5 s, and also with its nodes stopped too. Each failed with a planted timer:
 
 | test | planted |
 | --- | --- |
