@@ -147,3 +147,9 @@ Most scenes are faults, so these are not rates in the field.
 ## What it costs
 
 A triage score has up to three times the bytes, and a round fits one more head. A site or a reader learns [up to two bits for each class](../docs/design/security.md#what-is-trusted-and-what-is-missing) from each score.
+
+## A table that has lost its rows
+
+An independent check cut an unlike clinic's table from 400 rows to 60. The guard kept the old head, and the contest overruled it, since the validation set prefers the head that knows the clinic's patients least. That cost up to 0.15 of AUROC, where release 0.3 lost nothing.
+So a class that far more cases once taught now stays out of the contest, until the remaining cases show a new head to be clearly better. Over 20 seeds that scene's mean loss fell from 0.019 to 0.001, and that of an ordinary clinic's cut table stayed at 0.009.
+One real run of six still lost 0.055. The same check found that cases whose labels are all one row off ruin the model, as they do in release 0.3. That is the open bug AGENT-100.

@@ -109,6 +109,8 @@ def scenes() -> list[Scene]:
         Scene("wrong validation column, hospitals improve", [Round(poor), Round(good)], is_mislabelled=True),
         Scene("wrong validation column, clinic", [Round(), Round(good)], is_mislabelled=True, **clinic),
         Scene("the table loses most of its rows", [Round(), Round(cases="cut")], **clinic),
+        Scene("the table's labels slip by a row", [Round(), Round(cases="slipped")], is_unlike=True, **clinic),
+        Scene("an unlike clinic's table is cut short", [Round(), Round(cases="cut")], is_unlike=True, **clinic),
     ]
     unvalidated = (
         "steady hospitals, clinic",

@@ -140,10 +140,11 @@ class World:
             self.own = others[margin > np.where(has, np.median(margin[has]), np.median(margin[~has]))][:count]
             self.own = np.r_[pool[: count * (change == "added")], self.own]
         elif change:
-            self.own = pool[: {"few": 24, "all": count, "cut": count // 4}[change]]
+            self.own = pool[: {"few": 24, "all": count, "slipped": count, "cut": count // 4}[change]]
         while count and (self.draws[self.own] < HELD_OUT_SHARE).sum() < learner.FEWEST_CASES:  # the agent refuses those
             self.draws[self.own] = self.rng.random(len(self.own))
-        return self.local[self.own], truth[self.own].astype(float), self.draws[self.own] < HELD_OUT_SHARE
+        labels = np.roll(truth[self.own], int(change == "slipped"), axis=0).astype(float)
+        return self.local[self.own], labels, self.draws[self.own] < HELD_OUT_SHARE
 
     def consensus(self, now: Round, cases: tuple[Array, Array, Array]) -> Array:
         """Its probabilities. Blind teachers sit out, unless all are blind."""

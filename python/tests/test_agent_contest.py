@@ -18,6 +18,7 @@ import logitx
 from lab import agents, contests, files
 from lab.cluster import Cluster, rewrite
 from lab.contest_scenes import scenes
+from lab.known_bug import known_bug
 from logitx import _frames as frames
 from logitx._agent import scoring
 from logitx._link import Link
@@ -349,9 +350,18 @@ def test_simulated_sites_lose_no_more_than_the_known_limits(tmp_path: Path) -> N
     for title, bound in (
         ("2 validation cases; honest: hospitals away, clinics teach", 0.005),
         ("honest: clinic's patients are unlike the exchange's", 0.03),
+        ("an unlike clinic's table is cut short", 0.01),
         ("wrong validation column, hospitals improve", 0.01),
         ("no validation set; the table loses most of its rows", 0.03),
         ("no validation set; SITE-136: cases replaced by easier ones", 0.03),
     ):
         lost = [contests.play(contests.Job(by_title[title], seed, None, referee))[0] for seed in range(6)]
         assert np.mean(lost) < bound, title
+
+
+@known_bug("AGENT-100: the agent believes the site's own labels", symptom=r"slipped labels have cost")
+def test_labels_that_have_slipped_by_a_row_do_not_ruin_the_model(tmp_path: Path) -> None:
+    referee = contests.build_referee(tmp_path)
+    (scene,) = (scene for scene in scenes() if scene.title == "the table's labels slip by a row")
+    lost = np.mean([contests.play(contests.Job(scene, seed, None, referee))[0] for seed in range(6)])
+    assert lost < 0.03, f"slipped labels have cost {lost:.2f} of AUROC"

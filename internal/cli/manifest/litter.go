@@ -14,9 +14,9 @@ import (
 // python/src/logitx/_agent/litter.py has the same list, and both are tested on testdata/litter.txt.
 var litter = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
 	// Deleted files
-	`[$#@.]recycle(\.bin)?|recycle[rd]|(network )?recycle[ ._]?bin|network trash folder|trashbox|[$#@.]trash(es|ed)?(-.*)?|@sharebin`,
+	`files_trashbin|[$#@.]recycle(\.bin)?|recycle[rd]|(network )?recycle[ ._]?bin|network trash folder|trashbox|[$#@.]trash(es|ed)?(-.*)?|@sharebin`,
 	// Snapshots, and the earlier versions that programs keep
-	`[#~.@_]snapshots?|@recently-snapshot|@gmt-[\d.-]+|\.zfs|\.snap|system volume information|dfsrprivate|backups\.backupdb`,
+	`files_versions|filehistory|@sharesnap|[#~.@_]snapshots?|@recently-snapshot|@gmt-[\d.-]+|\.zfs|\.snap|system volume information|dfsrprivate|backups\.backupdb`,
 	`\.stversions|\.sync|\.dropbox\.cache|_gsdata_|\.ipynb_checkpoints|\.picasaoriginals|.*\.sync-conflict-.*|.*conflicted copy.*`,
 	// Thumbnails, and notes on other files
 	`@eadir|\.?@__thumb|@transcode|(\.sh_|[.@_]+)thumb(nail)?s|\.wdmc|.*\.lrdata|(eh)?thumbs(_vista)?\.db|zbthumbnail\.info|albumart.*\.jpg`,

@@ -218,8 +218,13 @@ def choose(
 
     outdone = earlier.outdone_by_fewer_cases(lesson) & ~lacking & (can_carry_over and not is_kept)
     taken = ~lacking if is_kept else (lesson.borrowed & ~lacking | dropped | outdone) & can_carry_over
+    # What many of the site's cases taught is not given up for the validation set, whose patients may be unlike them.
+    has_lost_rows = can_carry_over and not is_kept and earlier.has_had_more_cases(lesson)
+    spared = from_cases(stated, x.classes) & ~outdone & ~dropped & has_lost_rows
+    taken &= ~spared
     may_stay = ~taken | ~dropped & ~holds.tainted & (old_known | ~lesson.known)
     may_come = taken | bool(heads) & ~(forgotten & x.single_label)  # a model with an earlier backbone cannot compete
+    may_come &= ~spared
     rivals = {LEARNER: learnt, CASES: lesson.from_cases, EXPORTED: heads}
     rivals = {k: of for k, of in rivals.items() if of and not (k == CASES and x.single_label)}
     allowed = _not_struck_out(rivals, {LEARNER: may_come, CASES: may_come, EXPORTED: may_stay}, lesson, judge)

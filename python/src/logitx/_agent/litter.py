@@ -13,11 +13,11 @@ from pathlib import Path
 _LITTER = re.compile(
     # Deleted files
     r"[$#@.]recycle(\.bin)?|recycle[rd]|(network )?recycle[ ._]?bin|network trash folder|trashbox"
-    r"|[$#@.]trash(es|ed)?(-.*)?|@sharebin"
+    r"|[$#@.]trash(es|ed)?(-.*)?|@sharebin|files_trashbin"
     # Snapshots, and the earlier versions that programs keep
     r"|[#~.@_]snapshots?|@recently-snapshot|@gmt-[\d.-]+|\.zfs|\.snap|system volume information|dfsrprivate"
     r"|backups\.backupdb|\.stversions|\.sync|\.dropbox\.cache|_gsdata_|\.ipynb_checkpoints|\.picasaoriginals"
-    r"|.*\.sync-conflict-.*|.*conflicted copy.*"
+    r"|.*\.sync-conflict-.*|.*conflicted copy.*|files_versions|filehistory|@sharesnap"
     # Thumbnails, and notes on other files
     r"|@eadir|\.?@__thumb|@transcode|(\.sh_|[.@_]+)thumb(nail)?s|\.wdmc|.*\.lrdata|(eh)?thumbs(_vista)?\.db"
     r"|zbthumbnail\.info|albumart.*\.jpg|__macosx|\._.*|\.appledouble|\.ds_store|icon\r|desktop\.ini|autorun\.inf"
