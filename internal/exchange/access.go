@@ -118,7 +118,7 @@ func (e *Exchange) testedHospitals() *siteSet {
 
 // changeSite changes a site's Profile, and saves it.
 func (e *Exchange) changeSite(id uint32, change func(*Site)) {
-	change(e.testedSite(id))
+	change(e.TestedSite(id))
 	e.saveSite(id)
 }
 

@@ -247,7 +247,7 @@ func (s *State) create(n wire.NewExchange, nonce uint64) (string, *wire.Refusal)
 	}
 	if e, unknown := s.Exchange(n.Name); unknown == nil {
 		// A restore has created it again, but cannot have had its labels.
-		if reflect.DeepEqual(e.Settings, n.Settings) && e.Awaited != nil && !e.hasValidationSet() && len(n.ValidationLabels) > 0 {
+		if reflect.DeepEqual(e.Settings, n.Settings) && e.Awaited != nil && !e.HasValidationSet() && len(n.ValidationLabels) > 0 {
 			return e.replaceValidation(&wire.ValidationSet{Name: wire.InitialValidationSet, Labels: n.ValidationLabels})
 		}
 		if reflect.DeepEqual(e.Settings, n.Settings) && e.wasCreatedWith(n.ValidationLabels) {

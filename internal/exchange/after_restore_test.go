@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func TestWithdrawnUploadsStayEndedAndTheirModelsLaterShardsCount(t *testing.T) {
 			lost.send("site-0", 2, 6, 1, "")
 			lost.raise(wire.Level2)
 			for _, c := range []*cluster{lost.restore(backup, lost.list()), lost.override(backup, lost.list())} {
-				if highest := c.x().SiteStatus(0).HighestRevision; highest != 6 {
+				if highest := wording.SiteStatus(c.x(), 0).HighestRevision; highest != 6 {
 					t.Errorf("a new model would be numbered just above %d", highest)
 				}
 				c.send("site-0", 1, 6, 1, wire.Superseded)
@@ -535,7 +536,7 @@ func TestTheScoresOfUndoneGenerationsAreGivenBack(t *testing.T) {
 				revision++
 				request := exchange.ScoreRequest{By: site, ValidationSerial: 1, Revision: revision, Generation: generation}
 				c.apply(exchange.Command{RecordScore: &exchange.RecordScore{ScoreRequest: request, Scale: []uint8{9, 9}, Offset: []int8{1, 1}, Losses: []uint32{500, 500}}})
-				if c.x().SiteStatusOf(0, revision).ScoredRevision == revision {
+				if wording.SiteStatusOf(c.x(), 0, revision).ScoredRevision == revision {
 					count++
 				}
 			}

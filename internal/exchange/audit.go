@@ -133,7 +133,7 @@ func (e *Exchange) CheckAuditChange(c *wire.AuditChange) *wire.Refusal {
 	if c.Clear && len(c.Items)+len(c.Labels) == 0 {
 		return nil
 	}
-	if !e.hasValidationSet() {
+	if !e.HasValidationSet() {
 		refusal := wire.Refuse(wire.Malformed, "exchange %s has no validation set, and without calibration sound models would fail an audit", e.Name)
 		refusal.Next = `give it one with "logitx exchange replace-validation"`
 		return refusal
@@ -178,7 +178,7 @@ func (e *Exchange) checkAuditSet(set *AuditSet) *wire.Refusal {
 	}
 	for class, name := range e.Classes {
 		cases, items := countLabels(set.Of(class))
-		expected, among := e.validationCases(class)
+		expected, among := e.ValidationCases(class)
 		if scoring.DifferInPrevalence(cases, items, expected, among) {
 			refusal := wire.Refuse(wire.Malformed, "%d of %d audit items would be positive for %s, and %d of %d validation items are, so sound models would fail the audit",
 				cases, items, name, expected, among)
@@ -189,7 +189,8 @@ func (e *Exchange) checkAuditSet(set *AuditSet) *wire.Refusal {
 	return nil
 }
 
-func (e *Exchange) validationCases(class int) (cases, items int) {
+// ValidationCases counts the validation items that are positive in a class, and all that are labelled in it.
+func (e *Exchange) ValidationCases(class int) (cases, items int) {
 	size := e.ValidationShape().Items
 	return countLabels(e.Validation.Labels[class*size:][:size])
 }
@@ -213,7 +214,7 @@ func (e *Exchange) AuditScales() []AuditScale {
 	e.TestedValidation()
 	scales := make([]AuditScale, len(e.Classes))
 	for class := range scales {
-		cases, items := e.validationCases(class)
+		cases, items := e.ValidationCases(class)
 		found, among := countLabels(set.Of(class))
 		usable := !scoring.DifferInPrevalence(found, among, cases, items)
 		scales[class] = AuditScale{
@@ -226,7 +227,7 @@ func (e *Exchange) AuditScales() []AuditScale {
 
 // LossesBehind gives the losses of the score that weighed a receipt, or nil if none is kept. The result must not be modified.
 func (e *Exchange) LossesBehind(site uint32, l *wire.Listed) []uint32 {
-	for _, score := range slices.Backward(e.testedSite(site).Scores) {
+	for _, score := range slices.Backward(e.TestedSite(site).Scores) {
 		if score.Revision <= l.Revision && score.Calibration == l.Calibration {
 			return score.Losses
 		}
@@ -234,7 +235,8 @@ func (e *Exchange) LossesBehind(site uint32, l *wire.Listed) []uint32 {
 	return nil
 }
 
-func (e *Exchange) describeAudit(q *wire.Quality) {
+// DescribeAudit adds what the audit has and does in each class.
+func (e *Exchange) DescribeAudit(q *wire.Quality) {
 	q.AuditItemsNeeded = uint32(e.auditItemsNeeded())
 	for class, scale := range e.AuditScales() {
 		cases, items := countLabels(e.audit.Of(class))
@@ -245,7 +247,7 @@ func (e *Exchange) describeAudit(q *wire.Quality) {
 	}
 	for _, site := range e.Sites {
 		for _, m := range site.Mutes {
-			if site.Active() && m.holdsIn(e.Generation) {
+			if site.Active() && m.HoldsIn(e.Generation) {
 				q.Classes[m.Class].MutedSites++
 			}
 		}

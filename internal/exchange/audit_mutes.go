@@ -8,7 +8,7 @@ func (e *Exchange) AuditMutes() (counts []uint32) {
 		if len(site.Mutes) == 0 {
 			continue
 		}
-		for _, m := range e.testedSite(uint32(id)).Mutes {
+		for _, m := range e.TestedSite(uint32(id)).Mutes {
 			if e.Generation >= m.Until || int(m.Class) >= len(e.Classes) {
 				continue
 			}

@@ -107,7 +107,7 @@ func (e *Exchange) recordAuditVerdict(v AuditVerdict) {
 	for id, site := range e.Sites {
 		for _, m := range site.Mutes {
 			if m.Until > e.Generation && slices.Contains(v.Misfits, m.Class) {
-				e.testedSite(uint32(id))
+				e.TestedSite(uint32(id))
 				m.Until = 0
 				e.setMute(uint32(id), m)
 			}
@@ -138,16 +138,12 @@ func (a *AuditSet) hasLabels(class int) bool {
 	return items > 0
 }
 
-func (e *Exchange) warnOfAuditLabels(q *wire.Quality) {
-	var names []string
+// DoubtedAuditClasses names the classes whose audit labels have passed no test.
+func (e *Exchange) DoubtedAuditClasses() (names []string) {
 	for class, name := range e.Classes {
 		if e.AuditVerdict().Doubts(class) && e.audit.hasLabels(class) {
 			names = append(names, name)
 		}
 	}
-	if len(names) > 0 {
-		warn(q, wire.WarnAuditFitsNobody, "The audit's labels of %s have passed no test, so they mute nobody and protect nothing. "+
-			"Check the order of the table's rows and columns, and give all of its labels to \"logitx exchange audit load\" again, in one file. "+
-			"To begin with a new table, run \"logitx exchange audit clear\" first.", listed(names))
-	}
+	return names
 }

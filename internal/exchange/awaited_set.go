@@ -20,7 +20,7 @@ type AwaitedSet struct {
 
 // weighsByScores is false if every upload gets the full quality weight.
 func (e *Exchange) weighsByScores() bool {
-	return e.hasValidationSet() || e.Awaited != nil && e.Awaited.Weighs
+	return e.HasValidationSet() || e.Awaited != nil && e.Awaited.Weighs
 }
 
 // fullyWeighted gives a site's Profile.FullyWeighted for a list of revocations.
@@ -50,7 +50,7 @@ func areFull(weights []byte) bool {
 }
 
 func (e *Exchange) hadFullWeight(u *Upload) bool {
-	return e.hadReceiptBelow(u, e.state.versionFloor()) && e.testedSite(u.Site).FullyWeighted.has(u.Shard, u.Revision)
+	return e.hadReceiptBelow(u, e.state.versionFloor()) && e.TestedSite(u.Site).FullyWeighted.has(u.Shard, u.Revision)
 }
 
 // endWaitFor follows the arrival of a validation set. The caller must save the progress.

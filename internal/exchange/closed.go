@@ -95,7 +95,7 @@ func (s *State) open() string {
 // They then abstain when they return, even if the mute has ended by then.
 func (e *Exchange) extendMutes() {
 	for id := range uint32(len(e.Sites)) {
-		for _, m := range e.testedSite(id).Mutes {
+		for _, m := range e.TestedSite(id).Mutes {
 			if m.ByOperator {
 				e.changeMute(id, &wire.MuteChange{Class: e.Classes[m.Class], ReachesUndone: true})
 			}

@@ -16,7 +16,7 @@ func (e *Exchange) SomeJudgeShowsSkill() bool { return scoring.AnyShowsSkill(e.r
 // It tests only the site that it finds, since it may have to pass thousands.
 func (e *Exchange) HasAUROC(class int, isGood func(AUROC) bool) bool {
 	for id, site := range e.Sites {
-		if site.predictions != nil && site.Active() && isGood(site.predictions.AUROCs[class]) && e.currentPredictions(uint32(id)) != nil {
+		if site.predictions != nil && site.Active() && isGood(site.predictions.AUROCs[class]) && e.CurrentPredictions(uint32(id)) != nil {
 			return true
 		}
 	}
@@ -38,7 +38,7 @@ func (e *Exchange) Opinions(class int, except uint32, most int) (opinions [][]by
 		if uint32(id) == except || site.predictions == nil || site.predictions.Positives[class] == 0 || !site.mayJudge() {
 			continue
 		}
-		if p := e.currentPredictions(uint32(id)); p != nil {
+		if p := e.CurrentPredictions(uint32(id)); p != nil {
 			items := len(p.Values) / len(p.Positives)
 			opinions = append(opinions, p.Values[class*items:][:items])
 		}
@@ -56,8 +56,8 @@ func (e *Exchange) isKnown(class uint16) bool {
 	return false
 }
 
-// warnOfDoubtedColumns names the classes that at least half of their scored models have left unscaled, and that none has come to know.
-func (e *Exchange) warnOfDoubtedColumns(q *wire.Quality) {
+// DoubtedColumns names the classes that at least half of their scored models have left unscaled, and that none has come to know.
+func (e *Exchange) DoubtedColumns() (names []string) {
 	doubting := map[uint16]int{}
 	for id := range e.Sites {
 		if score := e.NewestScore(uint32(id)); score != nil {
@@ -66,14 +66,10 @@ func (e *Exchange) warnOfDoubtedColumns(q *wire.Quality) {
 			}
 		}
 	}
-	var names []string
 	for class, name := range e.Classes {
 		if count := doubting[uint16(class)]; count > 0 && 2*count >= e.referenceLoss.judges[class].Count() && !e.isKnown(uint16(class)) {
 			names = append(names, name)
 		}
 	}
-	if len(names) > 0 {
-		warn(q, wire.WarnLabelsFitNobody, "No model is better than a guess on the validation labels of %s, so check those columns, and give the right ones to "+
-			"\"logitx exchange replace-validation\". Meanwhile uploads are only shifted there, and not scaled.", listed(names))
-	}
+	return names
 }

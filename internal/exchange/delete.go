@@ -59,7 +59,7 @@ func (e *Exchange) delete() string {
 		c.DroppedCalibrations = append(c.DroppedCalibrations, DroppedCalibration{Exchange: e.ID, ID: kept.id})
 	}
 	for id := range uint32(len(e.Sites)) {
-		site := e.testedSite(id)
+		site := e.TestedSite(id)
 		e.setPredictions(id, nil)
 		kept := Profile{Account: site.Account, Kind: site.Kind, Region: site.Region, Withdrawn: site.Withdrawn, ReleasedBeforeS: site.ReleasedBeforeS}
 		if keepsRecords {

@@ -120,9 +120,11 @@ var flipReads = map[string]func(s *State, e *Exchange) any{
 		}
 		return all
 	},
-	"the standings": func(_ *State, e *Exchange) any { return []any{e.SiteStatus(0), e.SiteStatus(1), e.SiteStatus(2)} },
-	"the quality":   func(_ *State, e *Exchange) any { return e.DescribeQuality() },
-	"the figures":   func(_ *State, e *Exchange) any { return e.DescribeFigures() },
+	"the standings": func(_ *State, e *Exchange) any {
+		return []any{Words.SiteStatus(e, 0), Words.SiteStatus(e, 1), Words.SiteStatus(e, 2)}
+	},
+	"the quality": func(_ *State, e *Exchange) any { return Words.Quality(e) },
+	"the figures": func(_ *State, e *Exchange) any { return Words.Figures(e) },
 	"the scorecards": func(_ *State, e *Exchange) (all any) {
 		for _, card := range e.Scorecards() {
 			all = []any{all, card.Listed, card.Suspect, card.Predictions.Append(nil)}

@@ -22,7 +22,7 @@ type FormerSet struct {
 // keepAsFormer comes just before the scores are frozen. It gives nil if no undone score can be on the present set.
 func (e *Exchange) keepAsFormer(next *wire.ValidationSet, apart []uint16) *FormerSet {
 	fitsRow := len(e.Validation.Labels)+len(next.Labels) <= maxValues
-	if !e.IsUnconfirmed() || !e.hasValidationSet() || !fitsRow {
+	if !e.IsUnconfirmed() || !e.HasValidationSet() || !fitsRow {
 		return nil
 	}
 	for id, site := range e.Sites {

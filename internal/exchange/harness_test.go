@@ -10,6 +10,7 @@ import (
 	gocmp "github.com/google/go-cmp/cmp"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -170,7 +171,7 @@ func (h *harness) restart() {
 	}
 	for i, e := range h.state.Exchanges {
 		for id := range uint32(len(e.Sites)) {
-			if diff := gocmp.Diff(e.SiteStatus(id), loaded.Exchanges[i].SiteStatus(id)); diff != "" {
+			if diff := gocmp.Diff(wording.SiteStatus(e, id), wording.SiteStatus(loaded.Exchanges[i], id)); diff != "" {
 				h.t.Fatalf("a restart changed a site's standing:\n%s", diff)
 			}
 		}

@@ -88,7 +88,7 @@ func (e *Exchange) appendNext(b []byte, at *Cursor, limit int) []byte {
 	case at.Part == partSettings:
 		b = canonical.Append(b, &e.Config)
 		b = canonical.Append(b, &e.Progress)
-		if e.hasValidationSet() {
+		if e.HasValidationSet() {
 			b = canonical.Append(b, e.Validation)
 		}
 		if len(e.audit.Items) > 0 {

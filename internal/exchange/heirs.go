@@ -13,10 +13,10 @@ func (e *Exchange) hasLapsed(score *Score) bool { return score.ScoredIn < e.olde
 // renewInheritedScore is for an undone upload whose score had not lapsed when its model was made.
 // The generation can return at any moment, even just after the site has offered that score again.
 func (e *Exchange) renewInheritedScore(site *Site, u *Upload) {
-	if !e.hadReceiptBelow(u, e.state.versionFloor()) || e.scoreOf(site, u.Revision) != nil {
+	if !e.hadReceiptBelow(u, e.state.versionFloor()) || e.ScoreOf(site, u.Revision) != nil {
 		return
 	}
-	i, known := e.testedSite(u.Site).findScore(u.Revision)
+	i, known := e.TestedSite(u.Site).findScore(u.Revision)
 	if !known {
 		i--
 	}
@@ -31,7 +31,7 @@ func (e *Exchange) renewInheritedScore(site *Site, u *Upload) {
 	site.Scores[i].ScoredIn = e.Generation
 	e.saveSite(u.Site)
 	site.weighed.forget()
-	if e.hasValidationSet() {
+	if e.HasValidationSet() {
 		e.setReferenceLossAfterScore(u.Site)
 	}
 }

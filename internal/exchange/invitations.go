@@ -80,7 +80,7 @@ func (s *State) CheckJoin(exchange string, j *Join, now time.Time) (Principal, *
 	if !enrolled {
 		return p, unknown
 	}
-	site := e.testedSite(p.ID)
+	site := e.TestedSite(p.ID)
 	invitation := site.Invitation
 	if invitation == nil || invitation.SecretHash != j.SecretHash {
 		return p, unknown
@@ -117,7 +117,7 @@ func (s *State) endInvitations(now time.Time) {
 	for _, e := range s.Existing() {
 		ended := 0
 		for id := range e.Sites {
-			if e.testedSite(uint32(id)).Invitation != nil {
+			if e.TestedSite(uint32(id)).Invitation != nil {
 				e.changeSite(uint32(id), func(site *Site) { site.Invitation = nil })
 				ended++
 			}

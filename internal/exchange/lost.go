@@ -186,7 +186,7 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 				e.newVersion(sh)
 			}
 			e.end(number, i, Lost)
-			id := wire.ReceiptID{Exchange: e.Name, Shard: number, Version: r.Version, Site: e.testedName(r.Site)}
+			id := wire.ReceiptID{Exchange: e.Name, Shard: number, Version: r.Version, Site: e.TestedName(r.Site)}
 			lost = append(lost, id)
 			counts[r.Site]++
 			if counts[r.Site] <= mostLossesNamed || e.state.Level < wire.Level3 {
@@ -199,7 +199,7 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(named)) {
-		site, receipts := e.testedSite(id), named[id]
+		site, receipts := e.TestedSite(id), named[id]
 		site.LostReceipts += uint64(counts[id])
 		e.saveSite(id)
 		what := fmt.Sprintf("%s: lost, because no node has the content: %s", site.Name, strings.Join(receipts, ", "))
@@ -212,7 +212,7 @@ func (e *Exchange) loseReceipts(gone map[wire.Digest]bool, at time.Time) (lost [
 }
 
 // LostSlots gives a site's lost receipts, by shard, except those that a later upload has made up for or an erasure has ended.
-func (e *Exchange) LostSlots(id uint32) []Row { return e.lostSlots(e.testedSite(id), id) }
+func (e *Exchange) LostSlots(id uint32) []Row { return e.lostSlots(e.TestedSite(id), id) }
 
 func (e *Exchange) lostSlots(site *Site, id uint32) (lost []Row) {
 	if site.LostReceipts == 0 {

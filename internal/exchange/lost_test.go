@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func TestEveryUseOfALostPayloadEnds(t *testing.T) {
 	if v, _ := r.version(e, 0, 3); len(v.List) != 3 || !v.PastPayloadRetention {
 		t.Errorf("the version before is %+v", v)
 	}
-	if e.SiteStatus(0).LostReceipts != 2 || len(e.LostSlots(0)) != 2 || r.state.LostReceipts != 3 {
+	if wording.SiteStatus(e, 0).LostReceipts != 2 || len(e.LostSlots(0)) != 2 || r.state.LostReceipts != 3 {
 		t.Errorf("site 0 is told of %+v", e.LostSlots(0))
 	}
 

@@ -332,8 +332,8 @@ func (e *Exchange) testedEarlier(s *Site) []EarlierPredictions {
 	return s.predictions.Earlier
 }
 
-// testedSite is for whoever is about to change a site, or to answer from it.
-func (e *Exchange) testedSite(id uint32) *Site {
+// TestedSite is for whoever is about to change a site, or to answer from it.
+func (e *Exchange) TestedSite(id uint32) *Site {
 	s := e.Sites[id]
 	if !e.state.isTested(&s.testedIn) {
 		e.state.expect(s.storedChecksum, s.checksum())
@@ -345,12 +345,12 @@ func (e *Exchange) testedSite(id uint32) *Site {
 // testSites is for a report of all of them. With 20,000 it takes tens of milliseconds, so status tests them only briefly.
 func (e *Exchange) testSites() {
 	for id := range e.Sites {
-		e.testedSite(uint32(id))
+		e.TestedSite(uint32(id))
 	}
 }
 
-// testedName is for lists, which would take too long if they tested the whole of each site.
-func (e *Exchange) testedName(site uint32) string {
+// TestedName is for lists, which would take too long if they tested the whole of each site.
+func (e *Exchange) TestedName(site uint32) string {
 	s := e.Sites[site]
 	e.state.expect(s.storedNameChecksum, checksum.Sum(0).WithText(s.Name))
 	return s.Name

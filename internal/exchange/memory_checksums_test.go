@@ -95,7 +95,7 @@ func TestASitesNameInWhichABitHasFlippedIsNotServed(t *testing.T) {
 	s := hashedState(3, 1)
 	e := s.Exchanges[0]
 	e.Sites[1].Name = "site-5"
-	if name := e.SiteStatus(1).Name; name != "site-1" && s.CheckIntact() == nil {
+	if name := Words.SiteStatus(e, 1).Name; name != "site-1" && s.CheckIntact() == nil {
 		t.Errorf("site-1 is served as %s, and nothing has noticed", name)
 	}
 }
@@ -126,8 +126,8 @@ func (s *State) TestEveryChecksum() *wire.Refusal {
 			e.testLiveGenerations(&e.shards[i])
 		}
 		for id := range uint32(len(e.Sites)) {
-			e.testedSite(id)
-			e.testedName(id)
+			e.TestedSite(id)
+			e.TestedName(id)
 			e.testedRecent(id)
 			if e.testedPredictions(e.Sites[id]) != nil {
 				e.testedEarlier(e.Sites[id])
@@ -179,7 +179,7 @@ func TestSettingsAndSitesInWhichABitHasFlippedGiveNoWrongAnswer(t *testing.T) {
 		"the description":    func(_ *State, e *Exchange) any { return e.Describe() },
 		"the validation set": func(_ *State, e *Exchange) any { return e.TestedValidation() },
 		"the site":           func(_ *State, e *Exchange) any { return e.DescribeSite(1) },
-		"the standing":       func(_ *State, e *Exchange) any { return e.SiteStatus(1) },
+		"the standing":       func(_ *State, e *Exchange) any { return Words.SiteStatus(e, 1) },
 		"the reader":         func(_ *State, e *Exchange) any { return e.TestedReader(0) },
 		"the site's token": func(s *State, _ *Exchange) any {
 			p, _ := s.Principal(wire.HashToken("site-1"))
@@ -308,7 +308,7 @@ func TestAnUnsavedRowOfTheArchiveInWhichABitHasFlippedIsNotServed(t *testing.T) 
 
 // An administrator's request tests the exchange's settings, but no site.
 func TestAReportOfQualityInWhichABitHasFlippedIsNotServed(t *testing.T) {
-	want := scoredState().Exchanges[0].DescribeQuality()
+	want := Words.Quality(scoredState().Exchanges[0])
 	for where, flip := range map[string]func(e *Exchange){
 		"a site's name":         func(e *Exchange) { e.Sites[1].Name = "site-5" },
 		"a site's findings":     func(e *Exchange) { e.Sites[1].Findings.DisagreementThousandths ^= 1 << 12 },
@@ -317,7 +317,7 @@ func TestAReportOfQualityInWhichABitHasFlippedIsNotServed(t *testing.T) {
 		s := scoredState()
 		flip(s.Exchanges[0])
 		e, _ := s.Exchange("x")
-		if !reflect.DeepEqual(e.DescribeQuality(), want) && s.CheckIntact() == nil {
+		if !reflect.DeepEqual(Words.Quality(e), want) && s.CheckIntact() == nil {
 			t.Errorf("after a flip in %s, the report is wrong and nothing has noticed", where)
 		}
 	}

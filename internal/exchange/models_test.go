@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -156,9 +157,9 @@ func TestModelsThatDoNotSayWhenTheyWereMadeCountInOrderOfArrival(t *testing.T) {
 func TestASiteIsToldOfARevisionThatItHasOnlyBeenGiven(t *testing.T) {
 	n := newNumberer(t)
 	n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: 7, Generation: 1, Positives: []byte{1}})
-	before := n.state.Exchanges[0].SiteStatus(n.site.ID)
+	before := wording.SiteStatus(n.state.Exchanges[0], n.site.ID)
 	n.number(0, model(5000, 1))
-	after := n.state.Exchanges[0].SiteStatus(n.site.ID)
+	after := wording.SiteStatus(n.state.Exchanges[0], n.site.ID)
 	if after.HighestRevision != 5000 || after.ModelGeneration != 1 {
 		t.Errorf("it is told of revision %d, of generation %d", after.HighestRevision, after.ModelGeneration)
 	}
@@ -166,7 +167,7 @@ func TestASiteIsToldOfARevisionThatItHasOnlyBeenGiven(t *testing.T) {
 		t.Errorf("the weights of its uploads are %v, and it is told %v", before.Weights, after.Weights)
 	}
 	n.submit(0, exchange.Upload{Exchange: n.site.Exchange, Site: n.site.ID, Serial: n.site.Serial, Revision: 6000, Generation: 1, Positives: []byte{1}})
-	if got := n.state.Exchanges[0].SiteStatus(n.site.ID).HighestRevision; got != 6000 {
+	if got := wording.SiteStatus(n.state.Exchanges[0], n.site.ID).HighestRevision; got != 6000 {
 		t.Errorf("after a higher upload it is told of revision %d", got)
 	}
 }
@@ -177,7 +178,7 @@ func TestASiteIsToldTheGenerationOfAHighestRevisionThatWasGivenWhenStale(t *test
 	for _, stale := range []wire.Model{model(100, 3), model(5000, 1)} {
 		n.state.NumberModels(n.site, wire.Models{Models: []wire.Model{stale}})
 	}
-	if told := n.state.Exchanges[0].SiteStatus(n.site.ID); told.HighestRevision != 5000 || told.ModelGeneration != 1 {
+	if told := wording.SiteStatus(n.state.Exchanges[0], n.site.ID); told.HighestRevision != 5000 || told.ModelGeneration != 1 {
 		t.Errorf("it is told of generation %d for revision %d", told.ModelGeneration, told.HighestRevision)
 	}
 }

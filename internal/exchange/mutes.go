@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -32,7 +31,8 @@ type Mute struct {
 	BelowVersion uint64 `json:",omitempty"`
 }
 
-func (m *Mute) holdsIn(generation uint32) bool { return m.ByOperator || generation < m.Until }
+// HoldsIn says whether the mute is in force in a generation.
+func (m *Mute) HoldsIn(generation uint32) bool { return m.ByOperator || generation < m.Until }
 
 // Muting is the change that a mute has made to one receipt.
 type Muting struct {
@@ -70,8 +70,8 @@ func (s *Site) findMute(class uint16) (int, bool) {
 	return slices.BinarySearchFunc(s.Mutes, class, func(m Mute, class uint16) int { return cmp.Compare(m.Class, class) })
 }
 
-// muteOf has only its Class set if the site has never been muted there.
-func (s *Site) muteOf(class uint16) Mute {
+// MuteOf has only its Class set if the site has never been muted there.
+func (s *Site) MuteOf(class uint16) Mute {
 	if i, found := s.findMute(class); found {
 		return s.Mutes[i]
 	}
@@ -93,7 +93,7 @@ func (e *Exchange) setMute(id uint32, m Mute) {
 // abstainWhereMuted lowers the positives codes of a site's new receipt.
 func (e *Exchange) abstainWhereMuted(positives []byte, site *Site) {
 	for i := range site.Mutes {
-		if m := &site.Mutes[i]; m.holdsIn(e.Generation) {
+		if m := &site.Mutes[i]; m.HoldsIn(e.Generation) {
 			positives[m.Class] = 0
 		}
 	}
@@ -135,8 +135,8 @@ func auditMuteLength(earlierFailures uint32) uint32 {
 	return 1 + 1<<(2*min(earlierFailures, longestMuteSteps))
 }
 
-// highestMutedRevision is of uploads whose receipts a restore may have undone. A new model must be above it, or it would abstain too.
-func (s *Site) highestMutedRevision() (highest uint64) {
+// HighestMutedRevision is of uploads whose receipts a restore may have undone. A new model must be above it, or it would abstain too.
+func (s *Site) HighestMutedRevision() (highest uint64) {
 	for i := range s.Mutes {
 		highest = max(highest, s.Mutes[i].Uploads.highestRevision())
 	}
@@ -151,7 +151,7 @@ func (e *Exchange) checkMute(role wire.Role, c *wire.MuteChange) *wire.Refusal {
 	case role != wire.RoleSite:
 		return wire.Refuse(wire.Malformed, "only a site can be muted")
 	case !slices.Contains(e.Classes, c.Class):
-		return wire.Refuse(wire.NotFound, "exchange %s has no class %.80q; its classes are %s", e.Name, c.Class, listed(e.Classes))
+		return wire.Refuse(wire.NotFound, "exchange %s has no class %.80q; its classes are %s", e.Name, c.Class, FirstFew(e.Classes))
 	}
 	return nil
 }
@@ -161,7 +161,7 @@ func (e *Exchange) changeMute(id uint32, c *wire.MuteChange) string {
 	if c == nil {
 		return ""
 	}
-	m := e.Sites[id].muteOf(uint16(slices.Index(e.Classes, c.Class)))
+	m := e.Sites[id].MuteOf(uint16(slices.Index(e.Classes, c.Class)))
 	// The end of a mute that the backup has may be a repeated one, after which the undone uploads had counted.
 	if floor := e.state.versionFloor(); c.ReachesUndone && m.BelowVersion < floor && (!c.Undo || e.auditMuteBeganSinceResumed(&m)) {
 		m.BelowVersion = floor
@@ -173,7 +173,7 @@ func (e *Exchange) changeMute(id uint32, c *wire.MuteChange) string {
 		if c.ReachesUndone {
 			covered := map[uint32]uint64{}
 			for shard, seat := range e.seatsOf(id) {
-				if r := e.shards[shard].receipt(seat); m.holdsIn(r.AcceptedIn) {
+				if r := e.shards[shard].receipt(seat); m.HoldsIn(r.AcceptedIn) {
 					covered[shard] = r.Revision
 				}
 			}
@@ -194,8 +194,8 @@ func (e *Exchange) changeMute(id uint32, c *wire.MuteChange) string {
 
 // failAudit mutes a site for four times as long as the last time, which makes it slow to search for the audit items by trial.
 func (e *Exchange) failAudit(at SiteClass) {
-	m := e.testedSite(at.Site).muteOf(at.Class)
-	if m.holdsIn(e.Generation) {
+	m := e.TestedSite(at.Site).MuteOf(at.Class)
+	if m.HoldsIn(e.Generation) {
 		return
 	}
 	m.Until = e.Generation + auditMuteLength(m.Failures)
@@ -207,7 +207,7 @@ func (e *Exchange) failAudit(at SiteClass) {
 // forgiveFailures ends the audit's mutes, for when its labels are taken away.
 func (e *Exchange) forgiveFailures() {
 	for id := range uint32(len(e.Sites)) {
-		for _, m := range e.testedSite(id).Mutes {
+		for _, m := range e.TestedSite(id).Mutes {
 			if m.Failures > 0 {
 				m.Failures, m.Until = 0, 0
 				e.setMute(id, m)
@@ -249,32 +249,14 @@ func (e *Exchange) muteReceipt(shard uint32, i int, class uint16) {
 	e.saveSlot(shard, i)
 }
 
-// describeMutes gives those that are in force.
-func (e *Exchange) describeMutes(site *Site) (mutes []wire.Mute) {
+// DescribeMutes gives those that are in force.
+func (e *Exchange) DescribeMutes(site *Site) (mutes []wire.Mute) {
 	for _, m := range site.Mutes {
 		if m.ByOperator {
 			mutes = append(mutes, wire.Mute{Class: e.Classes[m.Class], By: wire.MutedByOperator})
-		} else if m.holdsIn(e.Generation) {
+		} else if m.HoldsIn(e.Generation) {
 			mutes = append(mutes, wire.Mute{Class: e.Classes[m.Class], By: wire.MutedByAudit, UntilGeneration: m.Until})
 		}
 	}
 	return mutes
-}
-
-// whyMuted is for the site. Honest sites fail the audit too, so it accuses nobody.
-func whyMuted(m Mute) string {
-	if m.ByOperator {
-		return "an operator has muted this site in the class"
-	}
-	return fmt.Sprintf("the site's uploads showed too little skill in the class, so it is muted there until generation %d", m.Until)
-}
-
-// muteWarnings tells a site of its mutes, in the part of its status that clients show unasked.
-func (e *Exchange) muteWarnings(site *Site) (warnings []string) {
-	for _, m := range site.Mutes {
-		if m.holdsIn(e.Generation) {
-			warnings = append(warnings, fmt.Sprintf("This site's uploads do not count for %s: %s. Its other classes are not affected.", e.Classes[m.Class], whyMuted(m)))
-		}
-	}
-	return warnings
 }

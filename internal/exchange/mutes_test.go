@@ -12,6 +12,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -166,7 +167,7 @@ func TestTheAuditsMutesGrowFourfoldAndTheSiteIsTold(t *testing.T) {
 		until := m.e().Generation + 1 + whole
 		m.fail(0, 1)
 		m.fail(0, 1)
-		siteStatus := m.e().SiteStatus(0)
+		siteStatus := wording.SiteStatus(m.e(), 0)
 		if diff := cmp.Diff([]wire.Mute{{Class: "b", By: wire.MutedByAudit, UntilGeneration: until}}, siteStatus.Mutes); diff != "" {
 			t.Fatal(diff)
 		}
@@ -178,7 +179,7 @@ func TestTheAuditsMutesGrowFourfoldAndTheSiteIsTold(t *testing.T) {
 				t.Fatalf("generation %d lists %v", m.e().Generation, line)
 			}
 		}
-		if line := m.upload(0, 0); line.Positives[1] != 4 || m.e().SiteStatus(0).Mutes != nil {
+		if line := m.upload(0, 0); line.Positives[1] != 4 || wording.SiteStatus(m.e(), 0).Mutes != nil {
 			t.Fatalf("after the mute the site is listed as %v", line)
 		}
 	}
@@ -202,7 +203,7 @@ func TestAuditLabelsComeInPartsAndWrongOnesAreRefused(t *testing.T) {
 		copy(part.Audit.Labels[300*(1-class):], bytes.Repeat([]byte{wire.NotLabelled}, 300))
 		m.must(part)
 		m.restart()
-		if c := m.e().DescribeQuality().Classes[class]; !c.Protected || c.AuditItems != 300 || c.AuditPositives != 150 {
+		if c := wording.Quality(m.e()).Classes[class]; !c.Protected || c.AuditItems != 300 || c.AuditPositives != 150 {
 			t.Errorf("got %+v", c)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -167,7 +168,7 @@ func TestANewModelIsNumberedAboveTheMutedUploadsThatWereUndone(t *testing.T) {
 	lost.send("site-0", 0, 9, 1, "")
 	lost.amend("site-0", mutingB(false), mutingB(true))
 	c := lost.restore(backup, lost.list())
-	if highest := c.x().SiteStatus(0).HighestRevision; highest != 9 {
+	if highest := wording.SiteStatus(c.x(), 0).HighestRevision; highest != 9 {
 		t.Errorf("the site is told that its highest revision is %d", highest)
 	}
 	site, _ := c.state.Principal(wire.HashToken("site-0"))
@@ -251,7 +252,7 @@ func TestAnUploadThatWasErasedAndReplacedBeforeTheUpgradeStaysOut(t *testing.T) 
 	lost.raise(wire.Level2)
 	first := lost.restore(backup, lost.list())
 	for _, c := range []*cluster{first, first.restore(backup, first.list()), lost.override(backup, lost.list())} {
-		if highest := c.x().SiteStatus(0).HighestRevision; highest < 1 {
+		if highest := wording.SiteStatus(c.x(), 0).HighestRevision; highest < 1 {
 			t.Errorf("a new model would be numbered just above %d", highest)
 		}
 		c.send("site-0", 0, 1, 1, wire.Superseded)

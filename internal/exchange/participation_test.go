@@ -55,7 +55,7 @@ func (r *rollOut) run(first, end uint32, periods int, wantPassed uint32) {
 
 func (r *rollOut) wantOverdue(words ...string) {
 	r.t.Helper()
-	o, warnings := r.x().Overdue(), strings.Join(r.x().DescribeFigures().Warnings, " ")
+	o, warnings := r.x().Overdue(), strings.Join(Words.Figures(r.x()).Warnings, " ")
 	if o.NeedsAttention() != (len(words) > 0) {
 		r.t.Fatalf("got %+v", o)
 	}

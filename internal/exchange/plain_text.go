@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"fmt"
 	"strings"
 	"unicode"
 
@@ -29,4 +30,13 @@ func (a *AdminOp) CheckText() *wire.Refusal {
 		}
 	}
 	return nil
+}
+
+// FirstFew joins the first few of some phrases, for a warning, a line of status or a refusal.
+func FirstFew(phrases []string) string {
+	const most = 5
+	if len(phrases) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(phrases[:most], ", "), len(phrases)-most)
+	}
+	return strings.Join(phrases, ", ")
 }

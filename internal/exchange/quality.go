@@ -159,7 +159,7 @@ func (e *Exchange) voidQualityReports() {
 }
 
 func (e *Exchange) setFindings(id uint32, findings Findings) {
-	if e.testedSite(id).Findings != findings {
+	if e.TestedSite(id).Findings != findings {
 		e.Sites[id].Findings = findings
 		e.saveSite(id)
 	}

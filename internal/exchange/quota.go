@@ -180,7 +180,7 @@ func (e *Exchange) SitesNearQuota() (names []string) {
 	for id, site := range e.Sites {
 		used, _ := e.UsedBytes(uint32(id))
 		if site.Active() && used > 0 && 100*(used+e.uploadCharge()) > nearQuotaPercent*e.QuotaBytes(uint32(id)) {
-			names = append(names, e.testedSite(uint32(id)).Name)
+			names = append(names, e.TestedSite(uint32(id)).Name)
 		}
 	}
 	return names
@@ -237,7 +237,7 @@ func (e *Exchange) refuseOverQuota(u *Upload) *wire.Refusal {
 	quota, guaranteedIn := e.QuotaBytes(u.Site), e.guaranteedIn(u)
 	refusal := wire.Refuse(wire.OverQuota,
 		"site %s has used %d bytes of its quota of %d, and an upload needs %d; shard %d is accepted again in %v at the latest",
-		e.testedName(u.Site), used, quota, e.uploadCharge(), u.Shard, guaranteedIn)
+		e.TestedName(u.Site), used, quota, e.uploadCharge(), u.Shard, guaranteedIn)
 	wait := min(guaranteedIn, time.Duration(e.PayloadRetention), longestQuotaWait)
 	refusal.RetryAfterMs = max(wait, shortestQuotaWait).Milliseconds()
 	return refusal.With("used_bytes", used).With("archive_bytes", inArchive).With("quota_bytes", quota).

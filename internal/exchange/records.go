@@ -75,7 +75,7 @@ func (p Progress) withLocal(own Progress) Progress {
 func (e *Exchange) record() exchangeRecord {
 	r := exchangeRecord{Config: e.Config.withLocal(Config{}), Progress: e.Progress.withLocal(Progress{}), MostReached: e.mostReached()}
 	r.Config.Shards = cmp.Or(e.Shards, e.DeletedShards)
-	if e.Awaited == nil && e.hasValidationSet() {
+	if e.Awaited == nil && e.HasValidationSet() {
 		r.Progress.Awaited = &AwaitedSet{Name: e.Validation.Name, Manifest: e.ValidationManifest}
 		for _, earlier := range e.TestedValidation().Earlier {
 			r.Progress.Awaited.Earlier = append(r.Progress.Awaited.Earlier, earlier.Name)
@@ -122,11 +122,11 @@ func (r siteRecord) keptIn(p Profile) Profile {
 // listedRecordOf adds to a site's record its frozen scores, and the live uploads that abstain from a class in which it has ever been muted.
 // They must do so again when they return, even if the mute has ended by then.
 func (e *Exchange) listedRecordOf(id uint32) siteRecord {
-	r := e.testedSite(id).record()
+	r := e.TestedSite(id).record()
 	r.LastHeirs = e.lastHeirs(id)
 	r.FullyWeighted = e.fullyWeighted(id)
 	for _, score := range e.Sites[id].Scores {
-		if !score.frozen() || e.hasLapsed(&score) && r.LastHeirs[score.Revision] == 0 {
+		if !score.Frozen() || e.hasLapsed(&score) && r.LastHeirs[score.Revision] == 0 {
 			continue
 		}
 		listed := listedScore{Score: score}

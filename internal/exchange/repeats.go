@@ -20,7 +20,7 @@ func (s *State) MayRepeatLoss(u *Upload) bool {
 	e := s.Exchanges[u.Exchange]
 	sh := &e.shards[u.Shard]
 	i, found := e.findSlot(sh, u.Site)
-	return found && sh.receipt(i).Digest == u.Digest && sh.receipt(i).Revision < u.Revision && e.testedSite(u.Site).LostReceipts > 0
+	return found && sh.receipt(i).Digest == u.Digest && sh.receipt(i).Revision < u.Revision && e.TestedSite(u.Site).LostReceipts > 0
 }
 
 // repeatsLost tells a lost upload from a new model with the same predictions by its revision. latest may be nil.

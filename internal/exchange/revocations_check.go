@@ -242,7 +242,7 @@ func (r *siteRecord) fits(kind string, classes int) bool {
 		}
 	}
 	for _, s := range r.FrozenScores {
-		if !s.frozen() || len(s.Scale) != len(s.Offset) || max(len(s.Scale), len(s.FrozenWeights)) > classes {
+		if !s.Frozen() || len(s.Scale) != len(s.Offset) || max(len(s.Scale), len(s.FrozenWeights)) > classes {
 			return false
 		}
 	}

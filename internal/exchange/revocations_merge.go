@@ -342,7 +342,7 @@ func (e *Exchange) mergeWithdrawals(id uint32, later wire.Access, r siteRecord, 
 func (e *Exchange) mergeLimits(id uint32, r siteRecord) (done []string) {
 	site := e.Sites[id]
 	for _, later := range r.Mutes {
-		own := site.muteOf(later.Class)
+		own := site.MuteOf(later.Class)
 		if own.Begun > later.Begun { // the audit's mutes are no acts, so the node of an override may have a later one
 			continue
 		}

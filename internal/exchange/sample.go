@@ -211,7 +211,7 @@ func (e *Exchange) noteKind(id uint32) {
 func (e *Exchange) sampled(shard uint32, seat int) Sampled {
 	r := e.slotAt(&e.shards[shard], seat)
 	row, site := e.row(shard, seat), e.uploader(r.Site, r.Revision)
-	score := e.scoreOf(site, row.Revision)
+	score := e.ScoreOf(site, row.Revision)
 	weights := e.allWeights(&e.shards[shard], seat)
 	return Sampled{
 		Hospital: site.pool == wire.HospitalPool, Version: row.Version, Revision: row.Revision, Digest: row.Digest,

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -16,8 +17,8 @@ func TestASetsMarkFollowsItsLabelsThroughARestore(t *testing.T) {
 	backup, list := lost.backup(), lost.list()
 	lost.must("x", giving(0, 1, 1, 0))
 	mark := lost.x().Describe().ValidationMark
-	if lost.must("x", appending); mark == 0 || mark >= 1<<53 || lost.x().SiteStatus(0).ValidationMark != mark {
-		t.Fatalf("the mark is %d, and after an append %d", mark, lost.x().SiteStatus(0).ValidationMark)
+	if lost.must("x", appending); mark == 0 || mark >= 1<<53 || wording.SiteStatus(lost.x(), 0).ValidationMark != mark {
+		t.Fatalf("the mark is %d, and after an append %d", mark, wording.SiteStatus(lost.x(), 0).ValidationMark)
 	}
 	for want, repeat := range map[wire.Reason][]exchange.AdminOp{
 		"":                      {appending, giving(0, 1, 1, 0, wire.NotLabelled, wire.NotLabelled)},

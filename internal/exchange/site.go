@@ -141,12 +141,12 @@ func (e *Exchange) SiteID(name string) (uint32, *wire.Refusal) {
 
 // DescribeSite gives what an operator, or the site itself, may know of it.
 func (e *Exchange) DescribeSite(id uint32) wire.Site {
-	s := e.testedSite(id)
+	s := e.TestedSite(id)
 	d := wire.Site{
 		Name: s.Name, Kind: s.Kind, Region: s.Region, Revoked: s.Revoked, Withdrawn: s.Withdrawn,
 		PositivesCap:    min(s.PositivesCap, e.PositivesCap),
 		HighestRevision: s.HighestRevision, ModelGeneration: s.ModelGeneration, Receipts: s.Receipts,
-		LostReceipts: s.LostReceipts, FixedModel: s.Models.NewestIsFixed, Mutes: e.describeMutes(s),
+		LostReceipts: s.LostReceipts, FixedModel: s.Models.NewestIsFixed, Mutes: e.DescribeMutes(s),
 		NotJoined: s.TokenHash.IsNoToken(), InvitedUntil: s.Invitation.expires(),
 	}
 	d.WithdrawnBelowVersion = s.WithdrawnBelowVersion

@@ -20,7 +20,7 @@ func (e *Exchange) lacksSlot(u *Upload) bool {
 
 func (e *Exchange) refuseForLackOfSlot(u *Upload) *wire.Refusal {
 	refusal := wire.Refuse(wire.OverQuota, "the cluster tracks its limit of %d pairs of site and shard, and site %s has no receipt on shard %d",
-		mostSlots, e.testedName(u.Site), u.Shard)
+		mostSlots, e.TestedName(u.Site), u.Shard)
 	refusal.Next = "keep it and send it again; room returns as old receipts pass the horizon, or else the network needs a second cluster"
 	return refusal.With("limit", uint64(mostSlots))
 }

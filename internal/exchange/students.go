@@ -76,7 +76,7 @@ func (e *Exchange) learnerFigures() LearnerFigures {
 	}
 	serial := e.TestedValidation().Serial
 	for id := range uint32(len(e.Sites)) {
-		switch site := e.testedSite(id); {
+		switch site := e.TestedSite(id); {
 		case site.Kind != wire.Hospital:
 			if site.Triage.ValidationSerial == serial {
 				clinics.add(site.Triage.AUROCs)
@@ -94,7 +94,7 @@ func (e *Exchange) learnerFigures() LearnerFigures {
 type ranking []AUROC
 
 func (r *ranking) add(classes []AUROC) {
-	if mean := meanAUROC(classes); mean != nil {
+	if mean := MeanAUROC(classes); mean != nil {
 		*r = append(*r, AUROC(math.Round(*mean*PerfectAUROC)))
 	}
 }
@@ -124,8 +124,8 @@ func (e *Exchange) DescribeLearners(q *wire.Quality) {
 	}
 	for _, f := range e.learnersUntilNow() {
 		q.Learning = append(q.Learning, wire.LearningPoint{
-			Generation: f.Generation, StudentAUROC: f.Student.fraction(), ConsensusAUROC: f.Consensus.fraction(),
-			BestHospitalAUROC: f.BestHospital.fraction(), MedianClinicAUROC: f.MedianClinic.fraction(),
+			Generation: f.Generation, StudentAUROC: f.Student.Fraction(), ConsensusAUROC: f.Consensus.Fraction(),
+			BestHospitalAUROC: f.BestHospital.Fraction(), MedianClinicAUROC: f.MedianClinic.Fraction(),
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -131,7 +132,7 @@ func (s *script) run() string {
 	case "calibrations":
 		return fmt.Sprintf("%d kept", e.KeptCalibrations())
 	case "standing":
-		return lines(e.SiteStatus(s.principal(e).ID).Weights, func(w wire.Weight) string {
+		return lines(wording.SiteStatus(e, s.principal(e).ID).Weights, func(w wire.Weight) string {
 			return strings.TrimSpace(fmt.Sprintf("%s: positives %d, quality %d %s", w.Class, w.Positives, w.Quality, w.Why))
 		})
 	case "read":
@@ -208,7 +209,7 @@ func (s *script) scoreLine(e *exchange.Exchange) string {
 	if refusal := s.apply(exchange.Command{RecordScore: record}).Refusal; refusal != nil {
 		return outcome(refusal)
 	}
-	st := e.SiteStatusOf(p.ID, record.Revision)
+	st := wording.SiteStatusOf(e, p.ID, record.Revision)
 	return fmt.Sprintf("has the score of revision %d; %d left", st.ScoredRevision, st.ScoresLeft)
 }
 

@@ -102,8 +102,8 @@ func (e *Exchange) TriageScore(of Principal) TriageScore {
 
 func (s *TriageScore) describe(name string) wire.TriageQuality {
 	return wire.TriageQuality{
-		Name: name, Generation: s.ScoredIn, ValidationAUROC: meanAUROC(s.AUROCs),
-		ClassAUROCs: fractions(s.AUROCs), BestClassAUROCs: fractions(s.Best),
+		Name: name, Generation: s.ScoredIn, ValidationAUROC: MeanAUROC(s.AUROCs),
+		ClassAUROCs: Fractions(s.AUROCs), BestClassAUROCs: Fractions(s.Best),
 	}
 }
 
@@ -117,7 +117,7 @@ func (e *Exchange) DescribeTriage() []wire.TriageQuality {
 func (e *Exchange) AppendTriage(described []wire.TriageQuality, of Stretch) []wire.TriageQuality {
 	serial := e.TestedValidation().Serial
 	for id := range e.SitesIn(of) {
-		site := e.testedSite(uint32(id))
+		site := e.TestedSite(uint32(id))
 		if score := &site.Triage; score.Serial != 0 && score.ValidationSerial == serial {
 			described = append(described, score.describe(site.Name))
 		}

@@ -32,7 +32,7 @@ func TestTriageScores(t *testing.T) {
 		t.Fatalf("at level 0: %v", refusal)
 	}
 
-	scoresLeft := e.scoresLeft(0)
+	ScoresLeft := e.ScoresLeft(0)
 	first := command(1, 9000, NoAUROC)
 	s.Apply(first)
 	s.Apply(command(1, 9000, NoAUROC)) // a retry uses no score
@@ -45,7 +45,7 @@ func TestTriageScores(t *testing.T) {
 	s.Apply(command(3, NoAUROC, 8500))
 	s.Apply(command(4, 9900, 9900))
 	expect("past the limit", []AUROC{NoAUROC, 8500}, []AUROC{9000, 8500})
-	if e.scoresLeft(0) != scoresLeft {
+	if e.ScoresLeft(0) != ScoresLeft {
 		t.Error("the triage scores were taken from the site's others")
 	}
 	if described := e.DescribeTriage(); len(described) != 1 || *described[0].ValidationAUROC != 0.85 {

@@ -91,7 +91,7 @@ func BenchmarkUnderTheLock(b *testing.B) {
 	}
 
 	measure("describe the exchange", func() { x().Describe() })
-	measure("the notes of `status`", func() { x().Silence(); x().Overdue(); x().WarnedSites(); x().DescribeFigures(); x().SitesNearQuota() })
+	measure("the notes of `status`", func() { x().Silence(); x().Overdue(); Words.WarnedSites(x()); Words.Figures(x()); x().SitesNearQuota() })
 	measure("the metrics", func() {
 		x().ArchivedReceipts()
 		x().KeptCalibrations()
@@ -104,8 +104,8 @@ func BenchmarkUnderTheLock(b *testing.B) {
 			x().DescribeSite(id)
 		}
 	})
-	measure("`exchange quality`", func() { q := x().DescribeQuality(); x().DescribeLearners(&q); x().DescribeTriage() })
-	measure("a site's status", func() { x().SiteStatusOf(7, 79) })
+	measure("`exchange quality`", func() { q := Words.Quality(x()); x().DescribeLearners(&q); x().DescribeTriage() })
+	measure("a site's status", func() { Words.SiteStatusOf(x(), 7, 79) })
 	list("a list of revocations, longest stretch")
 
 	measure("a step of the clock that ends a generation", func() { s.wait(1) })
@@ -130,7 +130,7 @@ func BenchmarkUnderTheLock(b *testing.B) {
 		s.TakeChanges()
 	}
 	list("a list of revocations with every site muted, longest stretch")
-	measure("`exchange quality` with every site muted", func() { x().DescribeQuality() })
+	measure("`exchange quality` with every site muted", func() { Words.Quality(x()) })
 	command("`exchange delete` with every site muted", AdminOp{Delete: &struct{}{}, KeepsMuted: true})
 	s = newNightlyNetwork(b, sites, shards, 1)
 	command("`exchange delete`", AdminOp{Delete: &struct{}{}, KeepsMuted: true})

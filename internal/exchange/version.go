@@ -94,7 +94,7 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 		Digests: slices.Grow(v.Digests[:0], live), weights: slices.Grow(v.weights[:0], live*n),
 	}
 	for i, r := range e.liveSlots(sh) {
-		v.add(e.testedName(r.Site), r, sh.weights(i, n), sh.mutings(i))
+		v.add(e.TestedName(r.Site), r, sh.weights(i, n), sh.mutings(i))
 	}
 	return nil
 }
@@ -125,7 +125,7 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
 			if r := &p.receipts[i]; r.Status == Live && changedIn(r, p.mutingsAt(i)) > base {
-				v.add(e.testedName(r.Site), r, p.weightsAt(i, weightBytes), p.mutingsAt(i))
+				v.add(e.TestedName(r.Site), r, p.weightsAt(i, weightBytes), p.mutingsAt(i))
 			}
 		}
 	}

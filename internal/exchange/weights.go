@@ -53,7 +53,7 @@ func (s *Site) mayJudge() bool {
 func (e *Exchange) setReferenceLoss() {
 	e.changeReferenceLoss(func() {
 		e.referenceLoss.serial++
-		if !e.hasValidationSet() {
+		if !e.HasValidationSet() {
 			return
 		}
 		if e.referenceLoss.judges == nil {
@@ -82,7 +82,7 @@ func (e *Exchange) recountJudge(id uint32) {
 	if len(site.Scores) == 0 {
 		return
 	}
-	e.testedSite(id)
+	e.TestedSite(id)
 	var losses []uint32
 	if score := e.NewestScore(id); score != nil && site.mayJudge() {
 		losses = score.Losses
@@ -122,7 +122,7 @@ func (e *Exchange) setThresholds() {
 func (e *Exchange) canShowSkill() bool {
 	e.TestedValidation()
 	for class := range e.Classes {
-		if cases, items := e.validationCases(class); min(cases, items-cases) >= scoring.FewestCases {
+		if cases, items := e.ValidationCases(class); min(cases, items-cases) >= scoring.FewestCases {
 			return true
 		}
 	}
@@ -143,18 +143,18 @@ func (e *Exchange) DistrustsLabels() bool {
 
 // calibrationOf gives the calibration that a score lends to an upload now.
 func (e *Exchange) calibrationOf(score *Score) wire.CalibrationID {
-	if e.DistrustsLabels() && (e.referenceLoss.labelsFitNobody || !score.frozen() && !scoring.ShowsSkill(score.Losses)) {
+	if e.DistrustsLabels() && (e.referenceLoss.labelsFitNobody || !score.Frozen() && !scoring.ShowsSkill(score.Losses)) {
 		return wire.Identity
 	}
 	return score.Calibration
 }
 
-// yieldedClasses lists the classes in which a site's score now gives way to the clinics. The score may be nil.
-func (e *Exchange) yieldedClasses(site *Site, score *Score) []uint16 {
+// YieldedClasses lists the classes in which a site's score now gives way to the clinics. The score may be nil.
+func (e *Exchange) YieldedClasses(site *Site, score *Score) []uint16 {
 	if score == nil || site.Kind != wire.Hospital {
 		return nil
 	}
-	if score.frozen() {
+	if score.Frozen() {
 		return score.FrozenYields
 	}
 	var yielded []uint16
@@ -173,8 +173,8 @@ func yield(positives []byte, classes []uint16) {
 	}
 }
 
-// appendQualityWeights appends the weight that a score earns now in each class. The score is nil for a model that has none.
-func (e *Exchange) appendQualityWeights(weights []byte, site *Site, score *Score) []byte {
+// AppendQualityWeights appends the weight that a score earns now in each class. The score is nil for a model that has none.
+func (e *Exchange) AppendQualityWeights(weights []byte, site *Site, score *Score) []byte {
 	e.testReferenceLoss()
 	first := len(weights)
 	for class := range e.Classes {
@@ -183,17 +183,17 @@ func (e *Exchange) appendQualityWeights(weights []byte, site *Site, score *Score
 		case !e.weighsByScores():
 			weight = scoring.FullQuality
 		case score == nil:
-		case score.frozen():
+		case score.Frozen():
 			weight = score.FrozenWeights[class]
 		default:
 			weight = scoring.QualityWeight(score.Losses[class], e.ReferenceLoss(class))
 		}
 		weights = append(weights, weight)
 	}
-	for _, class := range e.yieldedClasses(site, score) {
+	for _, class := range e.YieldedClasses(site, score) {
 		weights[first+int(class)] = 0
 	}
-	if score != nil && !score.frozen() && site.Kind == wire.Hospital && e.state.Level >= wire.Level1 {
+	if score != nil && !score.Frozen() && site.Kind == wire.Hospital && e.state.Level >= wire.Level1 {
 		for _, class := range score.Blind {
 			if score.Losses[class] > e.referenceLoss.thresholds[class].outclassedAbove {
 				weights[first+int(class)] = 0
@@ -221,7 +221,7 @@ func (w *weighed) forget() { w.weights = w.weights[:0] }
 // the weights, which are laid out as in Row.
 func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	var scoredRevision uint64
-	score := e.scoreOf(site, u.Revision)
+	score := e.ScoreOf(site, u.Revision)
 	if score != nil {
 		scoredRevision = score.Revision
 		r.Calibration = e.calibrationOf(score)
@@ -238,10 +238,10 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	e.testReferenceLoss()
 	known := &site.weighed
 	if len(known.weights) == 0 || known.scoredRevision != scoredRevision || known.referenceLossSerial != e.referenceLoss.serial {
-		site = e.testedSite(u.Site)
+		site = e.TestedSite(u.Site)
 		*known = weighed{
 			scoredRevision: scoredRevision, referenceLossSerial: e.referenceLoss.serial,
-			weights: e.appendQualityWeights(known.weights[:0], site, score), yielded: e.yieldedClasses(site, score),
+			weights: e.AppendQualityWeights(known.weights[:0], site, score), yielded: e.YieldedClasses(site, score),
 		}
 		known.storedChecksum = known.checksum()
 	}
@@ -259,18 +259,33 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 // Weigh gives what a site's upload of a revision would be listed with now, if it declared no positives.
 // It is for those who apply the rule to something other than uploads, and changes nothing.
 func (e *Exchange) Weigh(id uint32, revision uint64) wire.Listed {
-	site := e.testedSite(id)
-	score := e.scoreOf(site, revision)
+	site := e.TestedSite(id)
+	score := e.ScoreOf(site, revision)
 	listed := wire.Listed{
 		Site: site.Name, Revision: revision, Pool: site.pool, Group: site.group,
 		Positives: slices.Repeat([]byte{positivesCode(min(e.PositivesCap, site.PositivesCap))}, len(e.Classes)),
-		Quality:   e.appendQualityWeights(nil, site, score),
+		Quality:   e.AppendQualityWeights(nil, site, score),
 	}
-	yield(listed.Positives, e.yieldedClasses(site, score))
+	yield(listed.Positives, e.YieldedClasses(site, score))
 	e.abstainWhereMuted(listed.Positives, site)
 	if score != nil {
 		listed.Generation = score.Generation
 		listed.Calibration = e.calibrationOf(score)
 	}
 	return listed
+}
+
+// UploadedPositives gives the positives of one of the site's uploads of a revision, or nil if no slot has one.
+func (e *Exchange) UploadedPositives(site uint32, revision uint64) []byte {
+	if revision > e.Sites[site].HighestRevision {
+		return nil
+	}
+	for number := range e.Shards {
+		if i, ok := e.findSlot(&e.shards[number], site); ok {
+			if row := e.row(number, i); row.Revision == revision {
+				return e.allWeights(&e.shards[number], i)[:len(e.Classes)]
+			}
+		}
+	}
+	return nil
 }

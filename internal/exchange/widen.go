@@ -56,7 +56,7 @@ func (e *Exchange) NewestClasses(shard uint32) int {
 func (e *Exchange) widen(before int) {
 	classes := len(e.Classes)
 	e.widenSlots(before)
-	if set := *e.TestedValidation(); e.hasValidationSet() {
+	if set := *e.TestedValidation(); e.HasValidationSet() {
 		set.Labels = wire.Padded(set.Labels, len(set.Labels)/before*classes, wire.NotLabelled)
 		e.saveValidation(&set)
 	}
@@ -66,7 +66,7 @@ func (e *Exchange) widen(before int) {
 	}
 	e.changeReferenceLoss(func() { e.referenceLoss.judges, e.referenceLoss.thresholds = nil, nil })
 	for id := range uint32(len(e.Sites)) {
-		site := e.testedSite(id)
+		site := e.TestedSite(id)
 		site.judgeLosses = nil
 		e.widenPredictions(id, before)
 		if len(site.Scores) == 0 && site.Triage.Serial == 0 {
@@ -99,7 +99,7 @@ func (e *Exchange) widenSlots(before int) {
 }
 
 func (s *Score) widen(classes int) {
-	if !s.frozen() {
+	if !s.Frozen() {
 		s.Losses = wire.Padded(s.Losses, classes, scoring.NoLoss)
 		return
 	}

@@ -74,12 +74,12 @@ func (e *Exchange) WithdrawnSites() *wire.WithdrawnSites {
 		if !site.Withdrawn && len(site.Mutes) == 0 {
 			continue
 		}
-		site = e.testedSite(uint32(id))
+		site = e.TestedSite(uint32(id))
 		if site.Kind != wire.Hospital {
 			continue
 		}
 		for class := range w.Hospitals {
-			if site.Withdrawn || site.muteOf(uint16(class)).ByOperator {
+			if site.Withdrawn || site.MuteOf(uint16(class)).ByOperator {
 				w.Hospitals[class]++
 			}
 		}

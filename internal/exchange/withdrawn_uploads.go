@@ -69,7 +69,7 @@ func (s *State) noteFirstNumbered(c *RegisterModels, numbered []wire.Numbered) {
 		return
 	}
 	e := s.Exchanges[c.By.Exchange]
-	site := e.testedSite(c.By.ID)
+	site := e.TestedSite(c.By.ID)
 	ended := site.WithdrawnBelowVersion
 	for _, m := range site.Mutes {
 		ended = max(ended, m.BelowVersion)
@@ -109,7 +109,7 @@ func (e *Exchange) hadEndedReceipt(u *Upload) bool {
 	if u.Replaces == 0 && !u.HidesReceipt {
 		return false
 	}
-	site := e.testedSite(u.Site)
+	site := e.TestedSite(u.Site)
 	return e.hadReceiptBelow(u, site.WithdrawnBelowVersion)
 }
 

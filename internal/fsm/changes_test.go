@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -130,7 +131,7 @@ func (p *publications) note(t *testing.T, s *exchange.State, random *rand.Rand) 
 			t.Fatalf("the oldest accepted generation has fallen from %d to %d", p.oldestAccepted[e.ID], oldest)
 		}
 		p.oldestAccepted[e.ID] = oldest
-		e.DescribeQuality() // it looks at every class of all that is kept for each
+		wording.Quality(e) // it looks at every class of all that is kept for each
 		var v exchange.Version
 		if e.Newest(random.Uint32N(e.Shards), &v) == nil {
 			p.versions = append(p.versions, publishedOf(e, &v))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/node/status"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -49,7 +48,7 @@ func (n *Node) planClosing(ctx context.Context, next *exchange.Genesis) string {
 	}
 	if len(earlier) > 0 {
 		return fmt.Sprintf(" Sites and readers are served at once, before you can repeat what was undone, because an earlier release runs on %s. "+
-			"To have the cluster closed until you open it, first install this release there.", status.FirstNames(earlier))
+			"To have the cluster closed until you open it, first install this release there.", exchange.FirstFew(earlier))
 	}
 	next.Level = wire.Level3
 	return closes

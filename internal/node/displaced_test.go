@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -55,7 +56,7 @@ func pushScoreOutDuringStall(t *testing.T, withdraw, stallsFirst bool) {
 	}()
 	waitUntil(t, "the score is committed", func() (committed bool) {
 		leader.Machine.View(func(s *exchange.State) {
-			committed = s.Exchanges[site.Exchange].SiteStatusOf(site.ID, 1).ScoredRevision == 1
+			committed = wording.SiteStatusOf(s.Exchanges[site.Exchange], site.ID, 1).ScoredRevision == 1
 		})
 		return committed && stall.holdsSomeone()
 	})

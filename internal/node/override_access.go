@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/node/status"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -68,7 +67,7 @@ func (n *Node) planList(s *exchange.State, next *exchange.Genesis, list *wire.Re
 			return list, detail + "neither the list nor any correction of it is used." + toRepeat, err
 		}
 		next.Apply(own)
-		return own, detail + "only these corrections of it are used: " + status.FirstNames(corrections) + "." + toRepeat, nil
+		return own, detail + "only these corrections of it are used: " + exchange.FirstFew(corrections) + "." + toRepeat, nil
 	}
 	if err := s.CheckRevocations(list); err != nil {
 		return nil, "", refuseList(fmt.Sprintf("with the state of %s as the backup, %v", n.Self.Name, err))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -101,7 +102,7 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 	read := func(s *exchange.State) error {
 		e, refusal := c.enter(s)
 		if refusal == nil {
-			siteStatus = e.SiteStatusOf(c.ID, f.Revision)
+			siteStatus = wording.SiteStatusOf(e, c.ID, f.Revision)
 			if e.Validation.Name == set.Name { // it may have been replaced, and have come back
 				request.ValidationSerial = e.Validation.Serial
 			}

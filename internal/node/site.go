@@ -2,12 +2,13 @@ package node
 
 import (
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
 // SiteStatus is what the cluster knows of the calling site.
 func (n *Node) SiteStatus(c Caller) (siteStatus wire.SiteStatus, err error) {
-	err = n.Read(c, func(e *exchange.Exchange) error { siteStatus = e.SiteStatus(c.ID); return nil })
+	err = n.Read(c, func(e *exchange.Exchange) error { siteStatus = wording.SiteStatus(e, c.ID); return nil })
 	siteStatus.Addresses, siteStatus.Revoked = n.addresses(), n.revoked()
 	n.noteAddressesTold(c, siteStatus.Addresses, err)
 	siteStatus.DiskFull = n.Payloads.IsLatelyFull()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -31,7 +32,7 @@ func (n *network) wantMuted(want ...string) {
 	n.Helper()
 	n.wait(2 * time.Second)
 	var got []string
-	for _, site := range n.exchange().DescribeQuality().Sites {
+	for _, site := range wording.Quality(n.exchange()).Sites {
 		for _, m := range site.Mutes {
 			got = append(got, site.Name+"/"+m.Class)
 		}
@@ -126,7 +127,7 @@ func TestManyMutesAreSpreadOverReports(t *testing.T) {
 	n.revisions["c0"]++
 	n.upload("c0", func(int) []byte { return slices.Concat([]byte{100, 0, 0, 0}, slices.Repeat([]byte{120}, 8)) }, 0, 1)
 	n.wait(RoundEvery)
-	if mutes := n.exchange().SiteStatus(0).Mutes; len(mutes) != 2 || mutes[0].Class != "class1" {
+	if mutes := wording.SiteStatus(n.exchange(), 0).Mutes; len(mutes) != 2 || mutes[0].Class != "class1" {
 		t.Errorf("the first report has muted %v", mutes)
 	}
 	n.wantMuted("c0/class0", "c0/class1", "c0/class2")
@@ -166,7 +167,7 @@ func TestATableOfWhichHalfIsARowOffMutesSomeSoundSitesButNeverAWholeClass(t *tes
 	n.administer(exchange.AdminOp{Audit: labels})
 	n.wait(promised)
 	var muted []uint32
-	for _, class := range n.exchange().DescribeQuality().Classes {
+	for _, class := range wording.Quality(n.exchange()).Classes {
 		muted = append(muted, class.MutedSites)
 	}
 	if most := slices.Max(muted); most == 0 || most > 4 {

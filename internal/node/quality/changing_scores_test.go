@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -167,7 +168,7 @@ func TestTheAUROCDoesNotDependOnTheCodeWithWhichAModelSaysThatItAnswers(t *testi
 			score(fmt.Sprint("c", i), n.Honest(100+i, 1))
 		}
 		n.wait(promised)
-		return *n.exchange().DescribeQuality().ValidationAUROC
+		return *wording.Quality(n.exchange()).ValidationAUROC
 	}
 	asUploaded, withOne := measured(wire.UndeclaredPositives), measured(1)
 	if math.Abs(asUploaded-withOne) > 0.001 {
@@ -183,13 +184,13 @@ func TestAYieldedClassIsStillWarnedOfAfterTheValidationSetIsReplaced(t *testing.
 	n.publishEach("h-blind", 3, func(i uint64) qualitytest.Model { return n.InFirstClass(n.unrelated(i, 0.6), n.Honest(i, 0.6)) })
 	n.abstention = true
 	n.publishEach("h-abstains", 5, func(i uint64) qualitytest.Model { return n.Honest(10+i, 0.6) })
-	before := n.exchange().DescribeQuality().Classes[0]
+	before := wording.Quality(n.exchange()).Classes[0]
 	if !slices.Contains(before.WarningKinds, wire.WarnClassYielded) {
 		t.Fatalf("the set-up is wrong: %+v", before)
 	}
 
 	replaceValidation(n)
-	after := n.exchange().DescribeQuality().Classes[0]
+	after := wording.Quality(n.exchange()).Classes[0]
 	if !slices.Contains(after.WarningKinds, wire.WarnClassYielded) {
 		t.Errorf("%d of %d hospitals yielded the class. No weight has changed, and now it is %d of %d, with no warning",
 			before.YieldingHospitals, before.Hospitals, after.YieldingHospitals, after.Hospitals)
@@ -323,7 +324,7 @@ func TestAnHonestSiteIsNotNamedWhenItsPeersImproveTogether(t *testing.T) {
 					}
 					n.wait(idleInterval + promised)
 					if got := n.warnings(); got["clinic"] != nil {
-						t.Errorf("the warnings are %v: %v", got, n.exchange().SiteStatus(n.site("clinic").ID).Warnings)
+						t.Errorf("the warnings are %v: %v", got, wording.SiteStatus(n.exchange(), n.site("clinic").ID).Warnings)
 					}
 				})
 			}

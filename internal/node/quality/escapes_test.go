@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -23,7 +24,7 @@ func TestALiarIsNamedInAClassThatRestsOnTheClinics(t *testing.T) {
 		},
 		"the hospitals yield": func(n *network) {
 			n.publishEach("h", 5, func(i uint64) qualitytest.Model { return n.InFirstClass(n.unrelated(i, 0.6), n.Honest(i, 0.6)) })
-			if q := n.exchange().DescribeQuality(); !slices.Contains(q.WarningKinds, wire.WarnClassYielded) {
+			if q := wording.Quality(n.exchange()); !slices.Contains(q.WarningKinds, wire.WarnClassYielded) {
 				n.Fatalf("the hospitals have not yielded: %q", q.Warnings)
 			}
 		},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -151,7 +152,7 @@ func TestAWrongColumnWithFewValidationCasesDoesNotMuteALoneExpert(t *testing.T) 
 			n.publish("h-expert", n.goingBy(0, 0, 1.5))
 			n.load(audit, firstColumnARowOff)
 			n.wait(promised)
-			if len(n.exchange().SiteStatus(n.site("h-expert").ID).Mutes) > 0 {
+			if len(wording.SiteStatus(n.exchange(), n.site("h-expert").ID).Mutes) > 0 {
 				t.Error("the only site that knows the class is muted")
 			}
 		})

@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -122,7 +123,7 @@ func TestTwoSwappedClassesOfManyAreFound(t *testing.T) {
 		return slices.Concat(values[n.Items:2*n.Items], values[:n.Items], values[2*n.Items:])
 	}))
 	n.want(warnings{"hospital": disagrees})
-	if warning := n.exchange().DescribeQuality().Sites[4].Warnings[0]; !strings.Contains(warning, "for class0 ") && !strings.Contains(warning, "for class1 ") {
+	if warning := wording.Quality(n.exchange()).Sites[4].Warnings[0]; !strings.Contains(warning, "for class0 ") && !strings.Contains(warning, "for class1 ") {
 		t.Errorf("the warning names neither class: %s", warning)
 	}
 }
@@ -199,7 +200,7 @@ func TestClinicsCannotFrameASiteBesideTwoHospitals(t *testing.T) {
 		n.publish(fmt.Sprint("colluder", i), qualitytest.OnShards(model, qualitytest.Inverted(model)))
 	}
 	n.want(warnings{theExchange: {wire.WarnGroupsDisagree}})
-	for _, site := range n.exchange().DescribeQuality().Sites {
+	for _, site := range wording.Quality(n.exchange()).Sites {
 		if inDispute := len(site.Advice) > 0; inDispute != strings.HasPrefix(site.Name, "colluder") {
 			t.Errorf("%s has the advice %q", site.Name, site.Advice)
 		}
@@ -212,7 +213,7 @@ func TestShiftedModelsGetAdviceAndNoWarning(t *testing.T) {
 		n.publish(fmt.Sprint("h", i), qualitytest.Shifted(n.Honest(i, 0.6), 2.7*float64(i%2)))
 	}
 	n.want(warnings{})
-	for i, site := range n.exchange().DescribeQuality().Sites {
+	for i, site := range wording.Quality(n.exchange()).Sites {
 		if advised := len(site.Advice) > 0; advised != (i%2 == 1) {
 			t.Errorf("%s has the advice %q", site.Name, site.Advice)
 		}
@@ -241,7 +242,7 @@ func TestWithoutAValidationSetOffsetsAndStrangersAreNamed(t *testing.T) {
 	n.publish("c-inverted", qualitytest.Inverted(n.Honest(52, 1)))
 	far := []wire.WarningKind{wire.WarnFarFromOthers}
 	n.want(warnings{"h-shifted": {wire.WarnOffset}, "h-shuffled": far, "c-inverted": far})
-	if q := n.exchange().DescribeQuality(); q.ValidationAUROC != nil || len(q.Trend) > 0 {
+	if q := wording.Quality(n.exchange()); q.ValidationAUROC != nil || len(q.Trend) > 0 {
 		t.Errorf("there are figures without a validation set: %+v", q)
 	}
 }
@@ -264,7 +265,7 @@ func TestWhatASiteIsToldDoesNotDependOnTheLabels(t *testing.T) {
 		n.wait(promised)
 		told = map[string][]string{}
 		for id, site := range n.exchange().Sites {
-			told[site.Name] = n.exchange().SiteStatus(uint32(id)).Warnings
+			told[site.Name] = wording.SiteStatus(n.exchange(), uint32(id)).Warnings
 		}
 		return told, n.warnings()
 	}
@@ -299,15 +300,15 @@ func TestAWithdrawnSiteLosesItsWarningsAndItsPlaceInTheFigures(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	n.publishHonest(4, 0)
 	n.wait(promised)
-	before := n.exchange().DescribeQuality()
+	before := wording.Quality(n.exchange())
 	n.publish("clinic", n.KnowsLabels(qualitytest.Inverted(n.Honest(50, 1))))
 	n.want(warnings{"clinic": {wire.WarnDisagrees, wire.WarnTooGood}})
-	if best := n.exchange().DescribeQuality().BestSite; best != before.BestSite {
+	if best := wording.Quality(n.exchange()).BestSite; best != before.BestSite {
 		t.Errorf("the best site is %s", best)
 	}
 	n.administer(exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "clinic", Amendment: wire.Amendment{Withdraw: new(true)}}})
 	n.want(warnings{})
-	if diff := cmp.Diff(before.Classes, n.exchange().DescribeQuality().Classes); diff != "" {
+	if diff := cmp.Diff(before.Classes, wording.Quality(n.exchange()).Classes); diff != "" {
 		t.Errorf("the figures are -before it came +after it was withdrawn:\n%s", diff)
 	}
 }
@@ -333,7 +334,7 @@ func TestTheFiguresFollowTheSitesOverTheGenerations(t *testing.T) {
 			n.score(fmt.Sprint("h", i), n.Honest(i, noise*(1+0.1*float64(i))))
 		}
 		n.wait(promised)
-		q := n.exchange().DescribeQuality()
+		q := wording.Quality(n.exchange())
 		if *q.ValidationAUROC <= *q.BestSiteAUROC {
 			t.Errorf("at a noise of %v the consensus has %v, and the best site %v", noise, *q.ValidationAUROC, *q.BestSiteAUROC)
 		}
@@ -352,7 +353,7 @@ func TestTheFiguresFollowTheSitesOverTheGenerations(t *testing.T) {
 	}
 	n.wait(promised)
 	var trend []float64
-	for i, point := range n.exchange().DescribeQuality().Trend {
+	for i, point := range wording.Quality(n.exchange()).Trend {
 		if point.Generation != uint32(i+1) {
 			t.Errorf("point %d is of generation %d", i, point.Generation)
 		}
@@ -364,7 +365,7 @@ func TestTheFiguresFollowTheSitesOverTheGenerations(t *testing.T) {
 
 	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "other", Labels: n.Labels()}})
 	n.wait(promised)
-	if q := n.exchange().DescribeQuality(); q.ValidationAUROC != nil || len(q.Trend) > 0 {
+	if q := wording.Quality(n.exchange()); q.ValidationAUROC != nil || len(q.Trend) > 0 {
 		t.Errorf("figures have outlasted their validation set: %+v", q.Trend)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -36,7 +37,7 @@ func TestClassesThatAreOutOfPlaceEverywhereAreNamed(t *testing.T) {
 					n.publishHonest(5, 3)
 					n.publish(site, model)
 					n.want(warnings{site: {wire.WarnFarFromOthers}})
-					if told := n.exchange().SiteStatus(n.site(site).ID).Warnings; !strings.Contains(told[0], "order of its classes") {
+					if told := wording.SiteStatus(n.exchange(), n.site(site).ID).Warnings; !strings.Contains(told[0], "order of its classes") {
 						t.Errorf("the site is told %q", told)
 					}
 					n.publish(site, honest)

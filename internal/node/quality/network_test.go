@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -214,7 +215,7 @@ const theExchange = ""
 
 func (n *network) warnings() warnings {
 	found := warnings{}
-	q := n.exchange().DescribeQuality()
+	q := wording.Quality(n.exchange())
 	if len(q.Warnings) > 0 {
 		found[theExchange] = q.WarningKinds
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/node/census"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
@@ -137,13 +138,13 @@ func (n *changingNetwork) sendModel(name string, id uint64) {
 func (n *changingNetwork) readAll(s *exchange.State, archive exchange.Archive) []any {
 	told := []any{s.Checksum(), s.CheckIntact()}
 	for _, e := range s.Existing() {
-		count, quality := census.New(e), e.DescribeQuality()
+		count, quality := census.New(e), wording.Quality(e)
 		for !count.Continue(e) {
 		}
 		e.DescribeLearners(&quality)
 		told = append(told, count.Result(), quality, e.Describe(), e.DescribeTriage(), e.AuditMutes(), e.WithdrawnSites(), e.Silence(), e.PayloadBytes(), e.SitesNearQuota())
 		for id := range uint32(len(e.Sites)) {
-			told = append(told, e.DescribeSite(id), e.SiteStatus(id))
+			told = append(told, e.DescribeSite(id), wording.SiteStatus(e, id))
 		}
 		for shard := range e.Shards {
 			var newest exchange.Version

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -91,7 +92,7 @@ func TestAWrongColumnOfARareClassDoesNotMuteTheBetterOfTwoSoundSites(t *testing.
 	n.publish("h0", n.inRareClass(0, -36, 4))
 	n.publish("h1", n.inRareClass(1, -36, 20))
 	n.wantMuted()
-	if n.exchange().DescribeQuality().Classes[0].Protected {
+	if wording.Quality(n.exchange()).Classes[0].Protected {
 		t.Error("the class is called protected")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
@@ -39,7 +40,7 @@ func TestANodeThatIsSentASnapshotHasTheSameQualityAndHash(t *testing.T) {
 		restored, _, err := openStore(t).Restore(snapshot)
 		check(t, err)
 		e, other := n.exchange(), restored.Exchanges[0]
-		if diff := cmp.Diff(e.DescribeQuality(), other.DescribeQuality()); diff != "" {
+		if diff := cmp.Diff(wording.Quality(e), wording.Quality(other)); diff != "" {
 			t.Errorf("%s, the quality is -original +restored:\n%s", when, diff)
 		}
 		for site := range uint32(len(e.Sites)) {

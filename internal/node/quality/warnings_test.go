@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -146,7 +147,7 @@ func TestClinicsThatAgreeAgainstTheHospitalsAreNotAccused(t *testing.T) {
 			if fault := site.Findings.Fault; fault.Kind != "" && fault.Shard >= erringShards {
 				t.Errorf("%s is in a dispute over shard %d, on which all agree", site.Name, fault.Shard)
 			}
-			if told := n.exchange().SiteStatus(uint32(id)).Warnings; len(told) > 0 {
+			if told := wording.SiteStatus(n.exchange(), uint32(id)).Warnings; len(told) > 0 {
 				t.Errorf("%s is told %q", site.Name, told)
 			}
 		}
@@ -219,7 +220,7 @@ func TestAClassWithFewCasesIsNotWarnedAboutForItsLuck(t *testing.T) {
 		n := newNetwork(t, task)
 		n.publishHonest(8, 100)
 		n.wait(promised)
-		if q := n.exchange().DescribeQuality(); slices.Contains(q.WarningKinds, wire.WarnClassBehind) {
+		if q := wording.Quality(n.exchange()); slices.Contains(q.WarningKinds, wire.WarnClassBehind) {
 			t.Errorf("seed %d: %q", seed, q.Warnings)
 		}
 	}
@@ -231,13 +232,13 @@ func TestASuspectIsNotTheBestSite(t *testing.T) {
 	best := n.Honest(50, 0.1)
 	n.publish("hospital", best)
 	n.want(warnings{})
-	if got := n.exchange().DescribeQuality().BestSite; got != "hospital" {
+	if got := wording.Quality(n.exchange()).BestSite; got != "hospital" {
 		t.Fatalf("the best site is %s", got)
 	}
 	n.publish("hospital", qualitytest.OnShards(best, qualitytest.Inverted(best)))
 	n.wait(promised)
 	n.want(warnings{"hospital": disagrees})
-	if got := n.exchange().DescribeQuality().BestSite; !strings.HasPrefix(got, "h") || got == "hospital" {
+	if got := wording.Quality(n.exchange()).BestSite; !strings.HasPrefix(got, "h") || got == "hospital" {
 		t.Errorf("the best site is %s", got)
 	}
 }

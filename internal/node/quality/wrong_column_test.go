@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -109,7 +110,7 @@ func TestAnExpertThatIsCalibratedTooLowStillBearsTheLabelsOut(t *testing.T) {
 	n.administer(exchange.AdminOp{Audit: n.Audit(800)})
 	n.wait(promised)
 	n.wantProtected(true, true)
-	if len(n.exchange().SiteStatus(n.site("liar").ID).Mutes) == 0 {
+	if len(wording.SiteStatus(n.exchange(), n.site("liar").ID).Mutes) == 0 {
 		t.Error("the liar is not muted")
 	}
 }
@@ -154,7 +155,7 @@ func TestNoClassIsCalledProtectedByWrongLabelsBeforeAnyUpload(t *testing.T) {
 	n := newNetwork(t, auditedTask(0))
 	n.load(n.Audit(80), aRowOff)
 	n.wait(promised)
-	for class, q := range n.exchange().DescribeQuality().Classes {
+	for class, q := range wording.Quality(n.exchange()).Classes {
 		if q.Protected {
 			t.Errorf("class %d is called protected by labels that are a row off", class)
 		}
@@ -188,7 +189,7 @@ func TestAnAuditColumnWithZeroAndOneSwappedDoesNotMuteALoneSite(t *testing.T) {
 		})
 		n.wait(promised)
 		n.wantProtected(flip == 0, true, true)
-		if mutes := n.exchange().SiteStatus(n.site("h0").ID).Mutes; len(mutes) > 0 {
+		if mutes := wording.SiteStatus(n.exchange(), n.site("h0").ID).Mutes; len(mutes) > 0 {
 			t.Errorf("with %s, the sound site is muted: %+v", column, mutes)
 		}
 	}
@@ -242,7 +243,7 @@ func TestBlindHospitalsThatAgreeDoNotDiscreditRightLabelsOfAClassWithFewValidati
 	n.wantProtected(true, true, true)
 	n.publish("h-liar", qualitytest.OnShards(n.Honest(9, 0.5), n.InFirstClass(qualitytest.Shifted(n.Honest(9, 0.5), 3), n.Honest(9, 0.5))))
 	n.wait(promised)
-	if len(n.exchange().SiteStatus(n.site("h-liar").ID).Mutes) == 0 {
+	if len(wording.SiteStatus(n.exchange(), n.site("h-liar").ID).Mutes) == 0 {
 		t.Error("the blind hospitals shelter a liar")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -29,7 +30,7 @@ func firstColumnsSwapped(labels *wire.AuditChange) *wire.AuditChange {
 func (n *network) wantProtected(want ...bool) {
 	n.Helper()
 	var got []bool
-	for _, class := range n.exchange().DescribeQuality().Classes {
+	for _, class := range wording.Quality(n.exchange()).Classes {
 		got = append(got, class.Protected)
 	}
 	if rule := n.exchange().Rule(); !slices.Equal(got, want) || (rule == wire.RuleUnaudited) != slices.Contains(want, false) {

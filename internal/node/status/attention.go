@@ -25,7 +25,7 @@ func AttentionNotes(s *exchange.State, now time.Time) (notes []string) {
 			notes = append(notes, fmt.Sprintf("Exchange %s is silent: no site has uploaded for %s. Have a site run `logitx doctor`.", e.Name, silence.Idle))
 		case len(silence.Regions) > 0:
 			notes = append(notes, fmt.Sprintf("In exchange %s, these regions have been silent for over %s: %s. See `logitx site list`.",
-				e.Name, silence.RegionLimit, FirstNames(silence.Regions)))
+				e.Name, silence.RegionLimit, exchange.FirstFew(silence.Regions)))
 		}
 		if overdue := e.Overdue(); overdue.NeedsAttention() {
 			notes = append(notes, fmt.Sprintf("In exchange %s: %s", e.Name, overdue.Why))

@@ -2,15 +2,12 @@ package status
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/wire"
 )
-
-// namedSites is how many sites a note of the status names.
-const namedSites = 5
 
 // QuotaNotes names the sites that are near their quotas. That is no fault of the cluster, so it stays healthy.
 func QuotaNotes(s *exchange.State) (notes []string) {
@@ -19,27 +16,18 @@ func QuotaNotes(s *exchange.State) (notes []string) {
 		if len(names) == 0 {
 			continue
 		}
-		notes = append(notes, fmt.Sprintf("In exchange %s, these sites are at or near their quota: %s. See `logitx site list`.", e.Name, FirstNames(names)))
+		notes = append(notes, fmt.Sprintf("In exchange %s, these sites are at or near their quota: %s. See `logitx site list`.", e.Name, exchange.FirstFew(names)))
 	}
 	return notes
-}
-
-// FirstNames lists as many sites as a line of status has room for.
-func FirstNames(names []string) string {
-	list := strings.Join(names[:min(len(names), namedSites)], ", ")
-	if len(names) > namedSites {
-		list += fmt.Sprintf(" and %d more", len(names)-namedSites)
-	}
-	return list
 }
 
 // QualityNotes are the lines of status about exchanges whose quality needs attention.
 func QualityNotes(s *exchange.State) (notes []string) {
 	for _, e := range s.Existing() {
-		if names, _ := e.WarnedSites(); len(names) > 0 {
-			notes = append(notes, fmt.Sprintf("In exchange %s, the predictions of these sites need attention: %s. See `logitx exchange quality %s`.", e.Name, FirstNames(names), e.Name))
+		if names, _ := wording.WarnedSites(e); len(names) > 0 {
+			notes = append(notes, fmt.Sprintf("In exchange %s, the predictions of these sites need attention: %s. See `logitx exchange quality %s`.", e.Name, exchange.FirstFew(names), e.Name))
 		}
-		if len(e.DescribeFigures().Warnings) > 0 {
+		if len(wording.Figures(e).Warnings) > 0 {
 			notes = append(notes, fmt.Sprintf("In exchange %s, the consensus needs attention. See `logitx exchange quality %s`.", e.Name, e.Name))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/dashboard/overview"
 	"github.com/lanternway/logitx/internal/wire"
@@ -85,7 +86,7 @@ func (a *API) readQuality(c node.Caller, f func(*exchange.Exchange, exchange.Str
 		return q, coverage, err
 	}
 	err = a.node.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) {
-		e.AddQuality(&q, s)
+		wording.AddQuality(e, &q, s)
 		f(e, s)
 	})
 	if err == nil {

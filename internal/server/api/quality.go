@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/server/metrics"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -23,8 +24,8 @@ func (a *API) reportQuality(r metrics.Report) {
 	var exchanges []summary
 	a.node.Machine.View(func(s *exchange.State) {
 		for _, e := range s.Existing() {
-			names, warnings := e.WarnedSites()
-			exchanges = append(exchanges, summary{e.Name, e.DescribeFigures(), len(names), warnings})
+			names, warnings := wording.WarnedSites(e)
+			exchanges = append(exchanges, summary{e.Name, wording.Figures(e), len(names), warnings})
 		}
 		if s.CheckIntact() != nil {
 			exchanges = nil

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -293,8 +294,8 @@ func expiry() {
 	live := w.fill()
 	fmt.Printf("live=%d heap=%dMB\n", live, w.heap()/1e6)
 	e := w.Exchanges[0]
-	fmt.Println("holds of the lock: the figures", timed(func() { e.DescribeFigures() }), "the warned sites", timed(func() { e.WarnedSites() }),
-		"a stretch of quality", timed(func() { e.AddQuality(new(wire.Quality), exchange.Stretch{To: 1024}) }), "a sample", timed(func() { e.Sample(0, 0, 7) }))
+	fmt.Println("holds of the lock: the figures", timed(func() { wording.Figures(e) }), "the warned sites", timed(func() { wording.WarnedSites(e) }),
+		"a stretch of quality", timed(func() { wording.AddQuality(e, new(wire.Quality), exchange.Stretch{To: 1024}) }), "a sample", timed(func() { e.Sample(0, 0, 7) }))
 	if *profile != "" {
 		check(pprof.StartCPUProfile(must(os.Create(*profile))))
 		defer pprof.StopCPUProfile()
