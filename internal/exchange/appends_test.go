@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func TestAppendedClassesKeepThePredictionsWithinTheirBound(t *testing.T) {
 			s.Apply(Command{RecordScore: &RecordScore{
 				ScoreRequest: ScoreRequest{By: Principal{Role: wire.RoleSite, ID: site}, ValidationSerial: 1, Revision: revision, Generation: 1},
 				Scale:        []uint8{16, 16}, Offset: []int8{0, 0}, Losses: []uint32{500, 500},
-				Predictions: &Predictions{Revision: revision, Positives: []byte{1, 1}, Values: values, AUROCs: []AUROC{7000, 8000}},
+				Predictions: &prediction.Predictions{Revision: revision, Positives: []byte{1, 1}, Values: values, AUROCs: []AUROC{7000, 8000}},
 			}})
 		}
 	}
@@ -97,7 +98,7 @@ func TestAppendedClassesKeepThePredictionsWithinTheirBound(t *testing.T) {
 		for _, site := range s.Exchanges[0].Sites {
 			for _, kept := range [][]byte{site.predictions.Values, site.predictions.Earlier[0].Values} {
 				total += len(kept)
-				if want := Thinned(values, 2, len(kept)/classes); !bytes.HasPrefix(kept, want) {
+				if want := prediction.Thinned(values, 2, len(kept)/classes); !bytes.HasPrefix(kept, want) {
 					t.Fatalf("%s keeps other items than a score with %d classes would", site.Name, classes)
 				}
 			}
@@ -184,7 +185,7 @@ func TestAQuotaThatComesWithAnAppendHoldsEvenIfItIsThePresentOne(t *testing.T) {
 }
 
 func TestASmallAppendKeepsPredictionsThatNoDivisorSuits(t *testing.T) {
-	if kept := thinnedAgain(make([]byte, 10*409), 10, 10_000, 372); len(kept) != 10*409 {
+	if kept := prediction.ThinnedAgain(make([]byte, 10*409), 10, 10_000, 372); len(kept) != 10*409 {
 		t.Errorf("%d of 409 items are kept", len(kept)/10)
 	}
 }

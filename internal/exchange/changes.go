@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -36,9 +37,9 @@ type Changes struct {
 	Windows, Closed []Window
 	AuditEntries    []wire.AuditEntry
 	// Predictions has a nil value for a site whose row is to be deleted.
-	Predictions []Keyed[*Predictions]
+	Predictions []Keyed[*prediction.Predictions]
 	// Samples are those that Predictions have gained, and are saved after them. Load expects them in the Predictions.
-	Samples []Keyed[EarlierPredictions]
+	Samples []Keyed[prediction.EarlierPredictions]
 	Trends  []Keyed[Trend]
 	// Pieces are saved in order. One with no bytes deletes all those of its action.
 	Pieces []Piece

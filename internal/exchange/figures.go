@@ -61,35 +61,3 @@ func (e *Exchange) hospitalLevels(class int) (levels []float64) {
 	slices.Sort(levels)
 	return levels
 }
-
-// Fraction is nil for NoAUROC.
-func (a AUROC) Fraction() *float64 {
-	if a == NoAUROC {
-		return nil
-	}
-	return new(float64(a) / PerfectAUROC)
-}
-
-// Fractions gives the Fraction of each.
-func Fractions(aurocs []AUROC) []*float64 {
-	all := make([]*float64, len(aurocs))
-	for class, auroc := range aurocs {
-		all[class] = auroc.Fraction()
-	}
-	return all
-}
-
-// MeanAUROC is over the classes that have one, and is nil if none has.
-func MeanAUROC(aurocs []AUROC) *float64 {
-	var sum, classes int
-	for _, auroc := range aurocs {
-		if auroc != NoAUROC {
-			sum += int(auroc)
-			classes++
-		}
-	}
-	if classes == 0 {
-		return nil
-	}
-	return AUROC((sum + classes/2) / classes).Fraction()
-}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/bitflip"
 )
@@ -50,7 +51,7 @@ func (s *flipScript) score(site uint32, revision uint64, generation, loss uint32
 	return s.Apply(Command{RecordScore: &RecordScore{
 		ScoreRequest: ScoreRequest{By: Principal{Role: wire.RoleSite, ID: site}, ValidationSerial: 1, Revision: revision, Generation: generation},
 		Scale:        []uint8{12, 12}, Offset: []int8{int8(revision), 1}, Losses: []uint32{loss, loss + 100},
-		Predictions: &Predictions{Revision: revision, Positives: []byte{1, 1}, Values: []byte{byte(60 * site), 2, 3, 4}, AUROCs: []AUROC{7000, 8000}},
+		Predictions: &prediction.Predictions{Revision: revision, Positives: []byte{1, 1}, Values: []byte{byte(60 * site), 2, 3, 4}, AUROCs: []AUROC{7000, 8000}},
 	}})
 }
 

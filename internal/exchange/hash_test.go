@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/canonical"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -140,7 +141,7 @@ func TestTheStateHashCoversEverySavedField(t *testing.T) {
 	}
 	wantAllDifferent(t, &e.Progress, hash)
 	wantAllDifferent(t, &e.Sites[1].Profile, hash)
-	e.Sites[1].predictions = &Predictions{Revision: 1}
+	e.Sites[1].predictions = &prediction.Predictions{Revision: 1}
 	wantAllDifferent(t, e.Sites[1].predictions, hash)
 	e.Trend.Points = []Figures{{Generation: 1}}
 	wantAllDifferent(t, &e.Trend, hash)

@@ -3,6 +3,7 @@ package exchange
 import (
 	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/consensus/scoring"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -144,8 +145,8 @@ var (
 	metaLayout        = checksum.LayoutOf[Meta]()
 	requestsLayout    = checksum.LayoutOf[[]Request]()
 	trendLayout       = checksum.LayoutOf[Trend]()
-	predictionsLayout = checksum.LayoutOf[Predictions]()
-	earlierLayout     = checksum.LayoutOf[[]EarlierPredictions]()
+	predictionsLayout = checksum.LayoutOf[prediction.Predictions]()
+	earlierLayout     = checksum.LayoutOf[[]prediction.EarlierPredictions]()
 	judgesLayout      = checksum.LayoutOf[[]scoring.Judges]()
 )
 
@@ -303,7 +304,7 @@ func (e *Exchange) TestedTrend() Trend {
 }
 
 // checksum leaves out the earlier predictions, which are larger and seldom needed. It is 0 for nil.
-func (p *Predictions) checksum() checksum.Sum {
+func newestChecksum(p *prediction.Predictions) checksum.Sum {
 	if p == nil {
 		return 0
 	}
@@ -312,22 +313,22 @@ func (p *Predictions) checksum() checksum.Sum {
 	return predictionsLayout.Of(0, &newest)
 }
 
-func (s *Site) holdPredictions(p *Predictions) {
+func (s *Site) holdPredictions(p *prediction.Predictions) {
 	s.predictions = p
-	s.storedPredictionsChecksum = p.checksum()
+	s.storedPredictionsChecksum = newestChecksum(p)
 	if p != nil {
 		s.storedEarlierChecksum = earlierLayout.Of(0, &p.Earlier)
 	}
 }
 
 // testedPredictions gives a site's predictions, or nil. It has not tested their Earlier.
-func (e *Exchange) testedPredictions(s *Site) *Predictions {
-	e.state.expect(s.storedPredictionsChecksum, s.predictions.checksum())
+func (e *Exchange) testedPredictions(s *Site) *prediction.Predictions {
+	e.state.expect(s.storedPredictionsChecksum, newestChecksum(s.predictions))
 	return s.predictions
 }
 
 // testedEarlier is for a site that has predictions.
-func (e *Exchange) testedEarlier(s *Site) []EarlierPredictions {
+func (e *Exchange) testedEarlier(s *Site) []prediction.EarlierPredictions {
 	e.state.expect(s.storedEarlierChecksum, earlierLayout.Of(0, &s.predictions.Earlier))
 	return s.predictions.Earlier
 }

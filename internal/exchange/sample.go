@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/base/checksum"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -103,7 +104,7 @@ type Sampled struct {
 	Inherited bool
 	// Predictions are the site's newest, or nil. They need not be those of the model that made the upload.
 	// A sample's own upload has those whose score weighed it, while they are kept.
-	Predictions *Predictions
+	Predictions *prediction.Predictions
 	// ValidationItems is the size of the whole set that they are of.
 	ValidationItems int
 }

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"github.com/lanternway/logitx/internal/base/checksum"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -12,7 +13,7 @@ type Site struct {
 	Usage
 
 	// predictions is nil if the site has none for the present validation set.
-	predictions *Predictions
+	predictions *prediction.Predictions
 	recent      recentShards
 
 	// group is a hospital's, and pool is a clinic's: see pools.place. A hospital's pool is wire.HospitalPool.

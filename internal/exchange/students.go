@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -94,21 +95,21 @@ func (e *Exchange) learnerFigures() LearnerFigures {
 type ranking []AUROC
 
 func (r *ranking) add(classes []AUROC) {
-	if mean := MeanAUROC(classes); mean != nil {
-		*r = append(*r, AUROC(math.Round(*mean*PerfectAUROC)))
+	if mean := prediction.MeanAUROC(classes); mean != nil {
+		*r = append(*r, AUROC(math.Round(*mean*prediction.PerfectAUROC)))
 	}
 }
 
 func (r ranking) best() AUROC {
 	if len(r) == 0 {
-		return NoAUROC
+		return prediction.NoAUROC
 	}
 	return slices.Max(r)
 }
 
 func (r ranking) median() AUROC {
 	if len(r) == 0 {
-		return NoAUROC
+		return prediction.NoAUROC
 	}
 	slices.Sort(r)
 	return (r[(len(r)-1)/2] + r[len(r)/2]) / 2

@@ -3,6 +3,7 @@ package exchange
 import (
 	"slices"
 
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -76,7 +77,7 @@ func (s *State) recordTriage(c *RecordTriage) *wire.Refusal {
 	}
 	if last.ValidationSerial == c.ValidationSerial {
 		for class, best := range last.Best {
-			if best != NoAUROC && (score.Best[class] == NoAUROC || best > score.Best[class]) {
+			if best != prediction.NoAUROC && (score.Best[class] == prediction.NoAUROC || best > score.Best[class]) {
 				score.Best[class] = best
 			}
 		}
@@ -102,8 +103,8 @@ func (e *Exchange) TriageScore(of Principal) TriageScore {
 
 func (s *TriageScore) describe(name string) wire.TriageQuality {
 	return wire.TriageQuality{
-		Name: name, Generation: s.ScoredIn, ValidationAUROC: MeanAUROC(s.AUROCs),
-		ClassAUROCs: Fractions(s.AUROCs), BestClassAUROCs: Fractions(s.Best),
+		Name: name, Generation: s.ScoredIn, ValidationAUROC: prediction.MeanAUROC(s.AUROCs),
+		ClassAUROCs: prediction.Fractions(s.AUROCs), BestClassAUROCs: prediction.Fractions(s.Best),
 	}
 }
 

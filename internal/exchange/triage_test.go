@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -28,23 +29,23 @@ func TestTriageScores(t *testing.T) {
 			t.Fatalf("%s: the score is %+v, want %v and the best %v", what, site.Triage, aurocs, best)
 		}
 	}
-	if refusal := New().Apply(command(1, 9000, NoAUROC)).Refusal; refusal == nil || refusal.Reason != wire.NeedsUpgrade {
+	if refusal := New().Apply(command(1, 9000, prediction.NoAUROC)).Refusal; refusal == nil || refusal.Reason != wire.NeedsUpgrade {
 		t.Fatalf("at level 0: %v", refusal)
 	}
 
 	ScoresLeft := e.ScoresLeft(0)
-	first := command(1, 9000, NoAUROC)
+	first := command(1, 9000, prediction.NoAUROC)
 	s.Apply(first)
-	s.Apply(command(1, 9000, NoAUROC)) // a retry uses no score
+	s.Apply(command(1, 9000, prediction.NoAUROC)) // a retry uses no score
 	s.Apply(command(2, 7000, 8000))
 	s.Apply(first)
 	expect("after a late copy", []AUROC{7000, 8000}, []AUROC{9000, 8000})
 	if refusal := s.Apply(command(3, 7000)).Refusal; refusal == nil || refusal.Reason != wire.WrongShape {
 		t.Fatalf("with too few classes: %v", refusal)
 	}
-	s.Apply(command(3, NoAUROC, 8500))
+	s.Apply(command(3, prediction.NoAUROC, 8500))
 	s.Apply(command(4, 9900, 9900))
-	expect("past the limit", []AUROC{NoAUROC, 8500}, []AUROC{9000, 8500})
+	expect("past the limit", []AUROC{prediction.NoAUROC, 8500}, []AUROC{9000, 8500})
 	if e.ScoresLeft(0) != ScoresLeft {
 		t.Error("the triage scores were taken from the site's others")
 	}
@@ -64,7 +65,7 @@ func TestAStudentIsScoredUnderASitesLimits(t *testing.T) {
 	e.saveReader(by.ID)
 	score := func(by Principal, auroc AUROC) {
 		s.Apply(Command{RecordTriage: &RecordTriage{
-			By: by, After: e.TriageScore(by).Serial, ValidationSerial: e.Validation.Serial, Digest: wire.Digest{byte(auroc / 100)}, AUROCs: []AUROC{auroc, NoAUROC},
+			By: by, After: e.TriageScore(by).Serial, ValidationSerial: e.Validation.Serial, Digest: wire.Digest{byte(auroc / 100)}, AUROCs: []AUROC{auroc, prediction.NoAUROC},
 		}})
 	}
 	for _, auroc := range []AUROC{6000, 7000, 8000, 9000} {

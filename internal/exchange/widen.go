@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/parallel"
 	"github.com/lanternway/logitx/internal/consensus/scoring"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -111,16 +112,8 @@ func (s *Score) widen(classes int) {
 
 func (s *TriageScore) widen(classes int) {
 	if s.Serial != 0 {
-		s.AUROCs, s.Best = wire.Padded(s.AUROCs, classes, NoAUROC), wire.Padded(s.Best, classes, NoAUROC)
+		s.AUROCs, s.Best = wire.Padded(s.AUROCs, classes, prediction.NoAUROC), wire.Padded(s.Best, classes, prediction.NoAUROC)
 	}
-}
-
-// widened leaves Earlier as it is.
-func (p Predictions) widened(classes int) *Predictions {
-	p.Values = wire.Padded(p.Values, len(p.Values)/max(len(p.Positives), 1)*classes, 0)
-	p.Positives = wire.Padded(p.Positives, classes, 0)
-	p.AUROCs = wire.Padded(p.AUROCs, classes, NoAUROC)
-	return &p
 }
 
 func (e *Exchange) widenPredictions(id uint32, before int) {
@@ -132,11 +125,11 @@ func (e *Exchange) widenPredictions(id uint32, before int) {
 		if e.state.Level < wire.Level2 {
 			return values
 		}
-		return thinnedAgain(values, before, e.ValidationShape().Items, items)
+		return prediction.ThinnedAgain(values, before, e.ValidationShape().Items, items)
 	}
 	narrow := *site.predictions
 	narrow.Values = thinned(narrow.Values, e.KeptItems(id))
-	p := narrow.widened(classes)
+	p := narrow.Widened(classes)
 	p.Earlier = slices.Clone(e.testedEarlier(site))
 	for i := range p.Earlier {
 		sample := &p.Earlier[i]
@@ -145,7 +138,7 @@ func (e *Exchange) widenPredictions(id uint32, before int) {
 		sample.Positives = wire.Padded(sample.Positives, classes, 0)
 		sample.Bounds.Lowest = wire.Padded(sample.Bounds.Lowest, classes, 0)
 		sample.Bounds.Highest = wire.Padded(sample.Bounds.Highest, classes, 0)
-		e.state.changes.Samples = append(e.state.changes.Samples, Keyed[EarlierPredictions]{e.ID, id, *sample})
+		e.state.changes.Samples = append(e.state.changes.Samples, Keyed[prediction.EarlierPredictions]{e.ID, id, *sample})
 	}
 	e.setPredictions(id, p)
 }
@@ -158,7 +151,7 @@ func (e *Exchange) widenTrend(before int) {
 	trend.Points, trend.Students = slices.Clone(trend.Points), slices.Clone(trend.Students)
 	for i := range trend.Points {
 		f := &trend.Points[i]
-		f.Consensus, f.Best = wire.Padded(f.Consensus, classes, NoAUROC), wire.Padded(f.Best, classes, NoAUROC)
+		f.Consensus, f.Best = wire.Padded(f.Consensus, classes, prediction.NoAUROC), wire.Padded(f.Best, classes, prediction.NoAUROC)
 	}
 	if len(trend.BestSites) > 0 {
 		trend.BestSites = slices.Concat(trend.BestSites[:before], make([]uint32, classes-before), trend.BestSites[before:])
@@ -182,7 +175,7 @@ func (e *Exchange) widenedFit(c *RecordScore) *RecordScore {
 	wide.Scale, wide.Offset = wire.Padded(c.Scale, classes, wire.IdentityScale), wire.Padded(c.Offset, classes, 0)
 	wide.Losses = wire.Padded(c.Losses, classes, scoring.NoLoss)
 	if c.Predictions != nil {
-		wide.Predictions = c.Predictions.widened(classes)
+		wide.Predictions = c.Predictions.Widened(classes)
 	}
 	return &wide
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
@@ -202,7 +203,7 @@ func (rs *randomScript) next(s *exchange.State) exchange.Command {
 			Declined:     e.Sites[site.ID].Declined,
 			ScoreRequest: request, Scale: []uint8{uint8(14 + rs.random.IntN(4))}, Offset: []int8{int8(rs.random.IntN(3))},
 			Losses: []uint32{800 + rs.random.Uint32N(200)}, Blind: make([]uint16, roll%2),
-			Predictions: &exchange.Predictions{
+			Predictions: &prediction.Predictions{
 				Revision: revision, Positives: []byte{1}, Values: []byte{byte(roll), byte(rs.made)}, AUROCs: rs.aurocs(),
 			},
 		}}
@@ -242,8 +243,8 @@ func (rs *randomScript) report(e *exchange.Exchange, site uint32) *exchange.Reco
 	}
 }
 
-func (rs *randomScript) aurocs() []exchange.AUROC {
-	return []exchange.AUROC{exchange.AUROC(rs.random.IntN(exchange.PerfectAUROC))}
+func (rs *randomScript) aurocs() []prediction.AUROC {
+	return []prediction.AUROC{prediction.AUROC(rs.random.IntN(prediction.PerfectAUROC))}
 }
 
 func (rs *randomScript) newExchange(number int) *wire.NewExchange {

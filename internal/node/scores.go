@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality"
 	"github.com/lanternway/logitx/internal/wire"
@@ -186,7 +187,7 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 
 	var fit scoring.Score
 	var doubted []uint16
-	var predictions *exchange.Predictions
+	var predictions *prediction.Predictions
 	err := n.fit(ctx, c, func() {
 		fit = scoring.Fit(level, set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
 		if isFormer { // the other sites' predictions are for other items

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -189,7 +190,7 @@ func (p *play) draw(kind string) {
 	case "RecordQuality":
 		c.RecordQuality = &exchange.RecordQuality{Exchange: e.ID, After: e.QualityRecords, Failing: []exchange.SiteClass{{Site: by.ID, Class: uint16(p.IntN(classes))}}}
 	case "RecordTriage":
-		c.RecordTriage = &exchange.RecordTriage{By: by, ValidationSerial: e.Validation.Serial, Digest: p.token(), AUROCs: make([]exchange.AUROC, classes)}
+		c.RecordTriage = &exchange.RecordTriage{By: by, ValidationSerial: e.Validation.Serial, Digest: p.token(), AUROCs: make([]prediction.AUROC, classes)}
 	case "RecallGeneration":
 		c.RecallGeneration = &exchange.RecallGeneration{By: by, Seen: wire.Seen{Generation: e.Generation, Proof: e.Clock().Proof}}
 	case "HearSite":

@@ -4,6 +4,7 @@ package wording
 
 import (
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -45,8 +46,8 @@ func consensusQuality(e *exchange.Exchange) wire.Quality {
 	e.DescribeAudit(&q)
 	for _, point := range e.Trend.Points {
 		q.Trend = append(q.Trend, wire.QualityPoint{
-			Generation: point.Generation, ValidationAUROC: exchange.MeanAUROC(point.Consensus), BestSiteAUROC: point.BestOverall.Fraction(),
-			ClassAUROCs: exchange.Fractions(point.Consensus), BestSiteClassAUROCs: exchange.Fractions(point.Best),
+			Generation: point.Generation, ValidationAUROC: prediction.MeanAUROC(point.Consensus), BestSiteAUROC: point.BestOverall.Fraction(),
+			ClassAUROCs: prediction.Fractions(point.Consensus), BestSiteClassAUROCs: prediction.Fractions(point.Best),
 		})
 	}
 	return q
@@ -83,13 +84,13 @@ func Figures(e *exchange.Exchange) wire.Quality {
 
 func addAUROCs(e *exchange.Exchange, q *wire.Quality) {
 	newest := &e.Trend.Points[len(e.Trend.Points)-1]
-	best := func(auroc exchange.AUROC, place int) (*float64, string) {
-		if auroc == exchange.NoAUROC {
+	best := func(auroc prediction.AUROC, place int) (*float64, string) {
+		if auroc == prediction.NoAUROC {
 			return nil, ""
 		}
 		return auroc.Fraction(), e.TestedName(e.Trend.BestSites[place])
 	}
-	q.ValidationAUROC = exchange.MeanAUROC(newest.Consensus)
+	q.ValidationAUROC = prediction.MeanAUROC(newest.Consensus)
 	q.BestSiteAUROC, q.BestSite = best(newest.BestOverall, len(e.Classes))
 	for i := range q.Classes {
 		class := &q.Classes[i]

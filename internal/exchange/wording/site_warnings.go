@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -55,7 +56,7 @@ func siteQuality(e *exchange.Exchange, id uint32) wire.SiteQuality {
 	if p == nil {
 		return q
 	}
-	q.ValidationAUROC = exchange.MeanAUROC(p.AUROCs)
+	q.ValidationAUROC = prediction.MeanAUROC(p.AUROCs)
 	if i := slices.Index(q.WarningKinds, wire.WarnNoSkill); i >= 0 && q.ValidationAUROC != nil && *q.ValidationAUROC < flippedAUROC {
 		q.Warnings[i] += fmt.Sprintf(" An AUROC of %.2f is so much worse than a guess that the sign of its logits is probably flipped.", *q.ValidationAUROC)
 	}

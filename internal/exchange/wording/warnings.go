@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -187,11 +188,11 @@ func warnOfHeldGeneration(e *exchange.Exchange, q *wire.Quality) {
 }
 
 // fallSince is the mean fall of the classes that have an AUROC both times.
-func fallSince(earlier, now []exchange.AUROC) float64 {
+func fallSince(earlier, now []prediction.AUROC) float64 {
 	var fall, classes float64
 	for class := range now {
-		if earlier[class] != exchange.NoAUROC && now[class] != exchange.NoAUROC {
-			fall += (float64(earlier[class]) - float64(now[class])) / exchange.PerfectAUROC
+		if earlier[class] != prediction.NoAUROC && now[class] != prediction.NoAUROC {
+			fall += (float64(earlier[class]) - float64(now[class])) / prediction.PerfectAUROC
 			classes++
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/logitx/internal/base/parallel"
 	"github.com/lanternway/logitx/internal/base/strictjson"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -229,7 +230,7 @@ func scanJSON[T any](db pebble.Reader, kind byte, rows *[]T) error {
 	})
 }
 
-func scanPredictions(db pebble.Reader, rows *[]exchange.Keyed[*exchange.Predictions]) error {
+func scanPredictions(db pebble.Reader, rows *[]exchange.Keyed[*prediction.Predictions]) error {
 	return scan(db, kindPredictions, func(k, v []byte) error {
 		if len(k) < len(key(nil, kindPredictions, 0, 0)) {
 			return errMalformed
@@ -240,10 +241,10 @@ func scanPredictions(db pebble.Reader, rows *[]exchange.Keyed[*exchange.Predicti
 			if last < 0 || (*rows)[last].Exchange != ex || (*rows)[last].ID != site {
 				return errMalformed
 			}
-			return (*rows)[last].Value.LoadEarlier(v)
+			return (*rows)[last].Value.LoadEarlier(v, exchange.KeptEarlier)
 		}
-		p, err := exchange.ParsePredictions(v)
-		*rows = append(*rows, exchange.Keyed[*exchange.Predictions]{Exchange: ex, ID: site, Value: p})
+		p, err := prediction.Parse(v)
+		*rows = append(*rows, exchange.Keyed[*prediction.Predictions]{Exchange: ex, ID: site, Value: p})
 		return err
 	})
 }

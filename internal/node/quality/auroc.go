@@ -8,7 +8,7 @@ package quality
 import (
 	"math"
 
-	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 )
 
 // aurocOf is the chance that a positive case outranks a negative one, with a tie counting half. rank gives an
@@ -34,38 +34,38 @@ func aurocOf(labels []byte, ranks int, rank func(item int) int) float64 {
 }
 
 // valuesAUROC is the AUROC of one class of a model's predictions.
-func valuesAUROC(labels, values []byte) exchange.AUROC {
+func valuesAUROC(labels, values []byte) prediction.AUROC {
 	const distinctValues = 256
 	return encodeAUROC(aurocOf(labels, distinctValues, func(item int) int { return int(int8(values[item])) - math.MinInt8 }))
 }
 
 // labelsAUROC is the AUROC of one class of the consensus, whose labels are little-endian 16-bit numbers.
-func labelsAUROC(labels, consensus []byte) exchange.AUROC {
+func labelsAUROC(labels, consensus []byte) prediction.AUROC {
 	const distinctLabels = 1 << 16
 	return encodeAUROC(aurocOf(labels, distinctLabels, func(item int) int { return int(consensus[2*item]) | int(consensus[2*item+1])<<8 }))
 }
 
 // errorsOf says by how many standard errors an AUROC is above that of a guess.
-func errorsOf(auroc exchange.AUROC, cases, items int64) float64 {
-	if auroc == exchange.NoAUROC {
+func errorsOf(auroc prediction.AUROC, cases, items int64) float64 {
+	if auroc == prediction.NoAUROC {
 		return 0
 	}
-	return (float64(auroc)/exchange.PerfectAUROC - 0.5) * math.Sqrt(float64(12*cases*(items-cases))/float64(items+1))
+	return (float64(auroc)/prediction.PerfectAUROC - 0.5) * math.Sqrt(float64(12*cases*(items-cases))/float64(items+1))
 }
 
-func encodeAUROC(auroc float64) exchange.AUROC {
+func encodeAUROC(auroc float64) prediction.AUROC {
 	if math.IsNaN(auroc) {
-		return exchange.NoAUROC
+		return prediction.NoAUROC
 	}
-	return exchange.AUROC(math.Round(auroc * exchange.PerfectAUROC))
+	return prediction.AUROC(math.Round(auroc * prediction.PerfectAUROC))
 }
 
 // meanAUROC is the mean over the classes that have an AUROC both in aurocs and in among. It is NaN if there are none.
-func meanAUROC(aurocs, among []exchange.AUROC) float64 {
+func meanAUROC(aurocs, among []prediction.AUROC) float64 {
 	var sum, classes float64
 	for class, auroc := range aurocs {
-		if auroc != exchange.NoAUROC && among[class] != exchange.NoAUROC {
-			sum += float64(auroc) / exchange.PerfectAUROC
+		if auroc != prediction.NoAUROC && among[class] != prediction.NoAUROC {
+			sum += float64(auroc) / prediction.PerfectAUROC
 			classes++
 		}
 	}

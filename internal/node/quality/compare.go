@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 )
 
 // This file compares one upload with other sites' uploads of the same shard, its peers.
@@ -40,7 +41,7 @@ func (m matrix) items() int { return len(m.values) / m.classes }
 func (m matrix) row(class int) []byte { return m.values[class*m.items():][:m.items()] }
 
 func (m matrix) thinned(items int) matrix {
-	return matrix{exchange.Thinned(m.values, m.classes, items), m.classes}
+	return matrix{prediction.Thinned(m.values, m.classes, items), m.classes}
 }
 
 // mostItems is what a matrix of so many classes is thinned to for a comparison.
@@ -383,7 +384,7 @@ func chooseBasis(own *party, peers []*party) (basis, []*party) {
 	var scored, notOlder, same []*party
 	for _, p := range peers {
 		// A peer's predictions must be thinned to the very items that the site's have.
-		if p.Predictions != nil && exchange.CanThin(p.ValidationItems, p.predictedItems(), own.predictedItems()) {
+		if p.Predictions != nil && prediction.CanThin(p.ValidationItems, p.predictedItems(), own.predictedItems()) {
 			scored = append(scored, p)
 			if p.Revision >= p.Predictions.Revision {
 				notOlder = append(notOlder, p)

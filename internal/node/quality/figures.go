@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -20,16 +21,16 @@ const (
 )
 
 // Summarise gives what is kept of a model that has just been scored: so many items of its predictions, and its AUROCs.
-func Summarise(revision uint64, content wire.Content, labels []byte, calibration *wire.Calibration, keptItems int) *exchange.Predictions {
+func Summarise(revision uint64, content wire.Content, labels []byte, calibration *wire.Calibration, keptItems int) *prediction.Predictions {
 	classes := len(calibration.Scale)
 	predictions, truth := matrix{content.Values(classes), classes}, matrix{labels, classes}
 	calibrated := matrix{make([]byte, len(labels)), classes}
 	blend.Calibrate(calibrated.values, predictions.values, classes, calibration)
 
-	p := &exchange.Predictions{Revision: revision, Positives: content.Positives(classes), Values: predictions.thinned(keptItems).values}
+	p := &prediction.Predictions{Revision: revision, Positives: content.Positives(classes), Values: predictions.thinned(keptItems).values}
 	var shift, answered float64
 	for class, code := range p.Positives {
-		auroc := exchange.NoAUROC
+		auroc := prediction.NoAUROC
 		if code != 0 {
 			auroc = valuesAUROC(truth.row(class), predictions.row(class))
 			shift += math.Abs(momentsOf(calibrated.row(class)).mean-momentsOf(predictions.row(class)).mean) / valuesPerLogit
@@ -152,12 +153,12 @@ func (f *figuresWatch) measure(config *exchange.Config, labels []byte, cards []e
 	f.skills = judgeSkill(cards, labels)
 	f.figures = exchange.Figures{
 		Consensus:   consensusAUROCs(config, f.rule, matrix{labels, classes}, cards),
-		Best:        slices.Repeat([]exchange.AUROC{exchange.NoAUROC}, classes),
-		BestOverall: exchange.NoAUROC,
+		Best:        slices.Repeat([]prediction.AUROC{prediction.NoAUROC}, classes),
+		BestOverall: prediction.NoAUROC,
 	}
 	f.bestSites = make([]uint32, classes+1)
-	consider := func(best *exchange.AUROC, place int, auroc exchange.AUROC, site uint32) {
-		if auroc != exchange.NoAUROC && (*best == exchange.NoAUROC || auroc > *best) {
+	consider := func(best *prediction.AUROC, place int, auroc prediction.AUROC, site uint32) {
+		if auroc != prediction.NoAUROC && (*best == prediction.NoAUROC || auroc > *best) {
 			*best = auroc
 			f.bestSites[place] = site
 		}
@@ -170,7 +171,7 @@ func (f *figuresWatch) measure(config *exchange.Config, labels []byte, cards []e
 		answersAll := true
 		for class, auroc := range aurocs {
 			consider(&f.figures.Best[class], class, auroc, card.Site)
-			answersAll = answersAll && (auroc != exchange.NoAUROC || f.figures.Consensus[class] == exchange.NoAUROC)
+			answersAll = answersAll && (auroc != prediction.NoAUROC || f.figures.Consensus[class] == prediction.NoAUROC)
 		}
 		if answersAll { // or else its mean might be that of the easy classes alone
 			consider(&f.figures.BestOverall, classes, encodeAUROC(meanAUROC(aurocs, f.figures.Consensus)), card.Site)
@@ -180,8 +181,8 @@ func (f *figuresWatch) measure(config *exchange.Config, labels []byte, cards []e
 
 // consensusAUROCs applies the rule to the validation predictions, as if they were the uploads of one shard.
 // Sites whose predictions were thinned are left out.
-func consensusAUROCs(config *exchange.Config, rule wire.Rule, truth matrix, cards []exchange.Scorecard) []exchange.AUROC {
-	aurocs := slices.Repeat([]exchange.AUROC{exchange.NoAUROC}, truth.classes)
+func consensusAUROCs(config *exchange.Config, rule wire.Rule, truth matrix, cards []exchange.Scorecard) []prediction.AUROC {
+	aurocs := slices.Repeat([]prediction.AUROC{prediction.NoAUROC}, truth.classes)
 	var newest uint32
 	for _, card := range cards {
 		newest = max(newest, card.Listed.Generation)

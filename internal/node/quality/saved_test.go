@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
@@ -140,7 +141,7 @@ func TestTheTrendIsBoundedAndKeepsItsBeginningAndItsRecentPast(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	n.publishHonest(1, 0)
 	const generations = 20_000 // over a year, at 30 minutes each
-	aurocs := make([]exchange.AUROC, n.Classes)
+	aurocs := make([]prediction.AUROC, n.Classes)
 	for generation := range uint32(generations) {
 		report := &exchange.RecordQuality{
 			After:     n.exchange().QualityRecords,
@@ -167,24 +168,24 @@ func TestTheTrendIsBoundedAndKeepsItsBeginningAndItsRecentPast(t *testing.T) {
 // Only a cut between two items cannot be told from a smaller sample. The checksums of the files are there for that.
 func TestASampleThatIsCutShortIsRefused(t *testing.T) {
 	const classes = 3
-	sample := exchange.EarlierPredictions{Row: 1, Revision: 300, Calibration: 1 << 40, Positives: []byte{1, 0, 2}, Values: []byte{1, 2, 3, 4, 5, 6}}
-	sample.Bounds = exchange.Bounds{Items: 2000, Lowest: []byte{0, 2, 4}, Highest: []byte{3, 5, 7}}
+	sample := prediction.EarlierPredictions{Row: 1, Revision: 300, Calibration: 1 << 40, Positives: []byte{1, 0, 2}, Values: []byte{1, 2, 3, 4, 5, 6}}
+	sample.Bounds = prediction.Bounds{Items: 2000, Lowest: []byte{0, 2, 4}, Highest: []byte{3, 5, 7}}
 	encoded := sample.Append(nil)
 	for length := range len(encoded) {
-		p := &exchange.Predictions{Positives: make([]byte, classes)}
-		if err := p.LoadEarlier(encoded[:length]); length != len(encoded)-classes && (err == nil || len(p.Earlier) > 0) {
+		p := &prediction.Predictions{Positives: make([]byte, classes)}
+		if err := p.LoadEarlier(encoded[:length], exchange.KeptEarlier); length != len(encoded)-classes && (err == nil || len(p.Earlier) > 0) {
 			t.Errorf("the first %d bytes of %d were taken for a sample", length, len(encoded))
 		}
 	}
-	p := &exchange.Predictions{Positives: make([]byte, classes)}
-	check(t, p.LoadEarlier(encoded))
-	if diff := cmp.Diff([]exchange.EarlierPredictions{sample}, p.Earlier); diff != "" {
+	p := &prediction.Predictions{Positives: make([]byte, classes)}
+	check(t, p.LoadEarlier(encoded, exchange.KeptEarlier))
+	if diff := cmp.Diff([]prediction.EarlierPredictions{sample}, p.Earlier); diff != "" {
 		t.Error(diff)
 	}
 }
 
 func TestPredictionsThatAreCutShortAreRefused(t *testing.T) {
-	p := &exchange.Predictions{Revision: 300, Positives: []byte{1, 0}, AUROCs: []exchange.AUROC{7000, exchange.NoAUROC}, ShiftThousandths: 1200, Values: []byte{1, 2}}
+	p := &prediction.Predictions{Revision: 300, Positives: []byte{1, 0}, AUROCs: []prediction.AUROC{7000, prediction.NoAUROC}, ShiftThousandths: 1200, Values: []byte{1, 2}}
 	encoded := exchange.Command{RecordScore: &exchange.RecordScore{Predictions: p}}.Encode()
 	decoded, err := exchange.Decode(encoded)
 	check(t, err)

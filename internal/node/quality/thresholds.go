@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -223,7 +224,7 @@ func judgeSkill(models []exchange.Scorecard, labels []byte) []wire.WarningKind {
 			skilled = append(skilled, i)
 		}
 	}
-	slices.SortStableFunc(skilled, func(a, b int) int { return int(math.Round((means[b] - means[a]) * exchange.PerfectAUROC)) })
+	slices.SortStableFunc(skilled, func(a, b int) int { return int(math.Round((means[b] - means[a]) * prediction.PerfectAUROC)) })
 	for _, i := range skilled {
 		if models[i].Hospital {
 			hospitals = append(hospitals, i)
@@ -254,7 +255,7 @@ func yardstick(best []int, except int) (model int, ok bool) {
 	return others[(min(len(others), enough)-1)/2], true
 }
 
-func tooGood(own, yardstick []exchange.AUROC, cases int) bool {
+func tooGood(own, yardstick []prediction.AUROC, cases int) bool {
 	a, b := meanAUROC(own, yardstick), meanAUROC(yardstick, own)
 	standardError := math.Sqrt(b * (1 - b) / float64(cases))
 	return a > b+max(tooGoodMargin, tooGoodErrors*standardError) && a*(1-b) > tooGoodOdds*b*(1-a)

@@ -1,4 +1,4 @@
-package exchange
+package prediction
 
 import (
 	"bytes"
@@ -11,12 +11,12 @@ import (
 
 // From level 1, the log and the saved state keep predictions and their samples in this form, if it is shorter:
 //
-//	packedMark | as varints: the length of the head, the classes, the items, the checksum | head | a row of package rice for each class
+//	PackedMark | as varints: the length of the head, the classes, the items, the checksum | head | a row of package rice for each class
 //
 // The head is the plain form without its values, and the checksum is the CRC-32 of the whole plain form.
 const (
-	// packedMark is a varint with a needless byte, so no plain form begins with it.
-	packedMark = "\x80\x00"
+	// PackedMark is a varint with a needless byte, so no plain form begins with it.
+	PackedMark = "\x80\x00"
 	// maxPackedValues bounds the memory that a damaged form can ask for.
 	maxPackedValues = 1 << 26
 )
@@ -39,7 +39,7 @@ func packTail(level wire.Level, b []byte, start, classes, values int) []byte {
 	plain := b[start:]
 	headBytes, items := len(plain)-values, values/classes
 	// The packed form is made behind the plain one, so that a caller who reuses b needs no more memory.
-	both := append(b, packedMark...)
+	both := append(b, PackedMark...)
 	for _, number := range []uint64{uint64(headBytes), uint64(classes), uint64(items), uint64(crc32.ChecksumIEEE(plain))} {
 		both = binary.AppendUvarint(both, number)
 	}
@@ -53,7 +53,7 @@ func packTail(level wire.Level, b []byte, start, classes, values int) []byte {
 
 // plainForm undoes packTail. The result shares no memory with b. It is nil if b is damaged, whichever processor decodes it.
 func plainForm(b []byte) []byte {
-	b, packed := bytes.CutPrefix(b, []byte(packedMark))
+	b, packed := bytes.CutPrefix(b, []byte(PackedMark))
 	if !packed {
 		return bytes.Clone(b)
 	}
