@@ -1,6 +1,6 @@
 # ADM-12. A site can work out which clinic is muted
 
-State: open.
+State: a limit.
 
 **Found by** an independent check of the operator's commands.
 

@@ -1,6 +1,6 @@
 # KNOWN-B4. A sole voter answered from a disk that was older than the cluster's growth
 
-State: partly fixed. It stays open for an image of the whole file system.
+State: partly fixed, and the rest is a limit. That is for an image of the whole file system.
 
 **How it showed.** The survivor of an override was imaged, the others rejoined, all three stopped, and the image was put back and started first. It served alone, and gave one receipt id to two uploads. The founder of a cluster that grew from one node could do the same, if its file had never been replaced by one that names the others.
 

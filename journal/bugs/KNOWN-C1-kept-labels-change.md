@@ -1,6 +1,6 @@
 # KNOWN-C1. A node serves wrong labels under a right number, and nobody finds out
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **How it showed.** One bit was flipped in cached labels, or in labels or sums just before they were saved to the disk. One node of three then served other labels
 than its peers for the same version, and counted no mismatch. Wrong sums also spoilt every later version of their shard.

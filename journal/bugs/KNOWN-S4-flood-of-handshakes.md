@@ -1,6 +1,6 @@
 # KNOWN-S4. A flood of handshakes keeps new connections out
 
-State: partly fixed. It stays open for a flood from the site's own address, or from thousands of addresses.
+State: partly fixed, and the rest is a limit. That is for a flood from the site's own address, or from thousands of addresses.
 
 **How it showed.** The guide to security admitted it, and an audit found that it breaks the promise that no one caller can stop the others.
 One stranger that keeps 1,600 hellos for the curve P-521 waiting, at almost no cost to itself, made a site at another address wait over 3 s for each new connection to a node with two cores.

@@ -1,6 +1,6 @@
 # L-10. An erasure or a restore ends recomputation early
 
-State: open.
+State: a limit.
 
 **Found by** a reading of the known issues.
 

@@ -1,6 +1,6 @@
 # L-11. `status` is up to 3 s behind a disk that hangs, and blind to unread damage
 
-State: open. No fix is possible.
+State: a limit. No fix is possible.
 
 **Found by** a reading of the known issues.
 

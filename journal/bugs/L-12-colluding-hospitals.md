@@ -1,6 +1,6 @@
 # L-12. Hospitals that collude can ruin the labels
 
-State: open.
+State: a limit.
 
 **Found by** a reading of the page on security.
 

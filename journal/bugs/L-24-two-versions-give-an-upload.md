@@ -1,6 +1,6 @@
 # L-24. A participant can work out one site's upload from two versions
 
-State: open.
+State: a limit.
 
 **Found by** a reading of the page on security.
 

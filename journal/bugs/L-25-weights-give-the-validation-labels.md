@@ -1,6 +1,6 @@
 # L-25. A site can work out the validation labels from its scores
 
-State: open.
+State: a limit.
 
 **Found by** a reading of the page on security.
 

@@ -1,6 +1,6 @@
 # L-26. A cut-off node shows its status to a token that has ended
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **Found by** a reading of the page on security.
 

@@ -1,6 +1,6 @@
 # L-28. After a power cut, a dead disk or an override's dead nodes make the others wait
 
-State: open. No fix is possible that keeps the first promise.
+State: a limit. No fix is possible that keeps the first promise.
 
 **Found by** a reading of the known issues.
 

@@ -1,6 +1,6 @@
 # L-3. Full disks recover only over hours, and waiting work goes stale
 
-State: open. No fix is possible within the promises.
+State: a limit. No fix is possible within the promises.
 
 **Found by** a reading of the known issues.
 

@@ -1,6 +1,6 @@
 # L-4. Damage to the same rows on every node loses replaced receipts
 
-State: open.
+State: a limit.
 
 **Found by** a reading of the known issues.
 

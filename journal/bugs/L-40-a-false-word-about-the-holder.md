@@ -1,6 +1,6 @@
 # L-40. An operator who wrongly says that a node has stopped can lose a receipt
 
-State: open. No fix is possible.
+State: a limit. No fix is possible.
 
 **Found by** the simulation, in one of about 600 runs with false words.
 

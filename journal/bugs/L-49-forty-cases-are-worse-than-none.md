@@ -1,6 +1,6 @@
 # L-49. A clinic with 40 cases can get a worse model than one with none
 
-State: partly fixed. The rest is a limit.
+State: partly fixed, and the rest is a limit.
 
 **Found by** a reading of the journal and the known issues.
 

@@ -1,6 +1,6 @@
 # L-5. Data goes with a majority of the disks
 
-State: open. No fix is possible.
+State: a limit. No fix is possible.
 
 **Found by** a reading of the known issues.
 

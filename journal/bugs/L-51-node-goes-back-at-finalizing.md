@@ -1,6 +1,6 @@
 # L-51. A node that goes back just as the upgrade is finalized stops
 
-State: open. No fix is possible.
+State: a limit. No fix is possible.
 
 **Found by** a reading of [the design of upgrades](../upgrades.md).
 

@@ -1,6 +1,6 @@
 # L-7. After an override, a receipt from the last moment can return under a new id
 
-State: open.
+State: a limit.
 
 **Found by** a reading of the known issues.
 

@@ -1,6 +1,6 @@
 # LIAR-1. One clinic can invert a class that only one hospital or one region knows
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **How it showed.** With real models, one of eight hospitals knew effusion and seven answered it at chance. One clinic that was scored honestly and then uploaded the opposite of its model took the class from an AUROC of 0.736 to 0.361. Where twelve clinics of one region knew it, one clinic took it from 0.739 to 0.496. No shortage of voices was reported.
 

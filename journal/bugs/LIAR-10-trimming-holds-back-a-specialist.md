@@ -1,6 +1,6 @@
 # LIAR-10. Trimming holds back the one clinic that knows a class
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **How it showed.** An independent check of [LIAR-5](LIAR-5-two-regions-cannot-outvote.md)'s fix made up one region with no validation set, in which one clinic knew a class and the others had declared a single case of it. Nobody lied. The class had an AUROC of 0.782 beside two such clinics and 0.896 beside five, where it had 0.956 and 0.958 before. With a validation set the loss was 0.013.
 

@@ -1,6 +1,6 @@
 # LIAR-11. Sound clinics whose models have very few features are named
 
-State: open.
+State: a limit.
 
 **How it showed.** Found by an independent tester of the warnings. Five hospitals and 100 clinics trained logistic regression on one synthetic population with ChestX-ray14's prevalences, with right labels and the right order of classes.
 With 8 features and 500 cases, up to 3 clinics got `far_from_others`, and with 4 features and 300 cases, 48 did. None did in five runs with 16 to 64 features, nor with eight real models. The site is told too. No label changes.

@@ -1,6 +1,6 @@
 # LIAR-2. Having a later model scored removed a site's warning
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **How it showed.** A named hospital uploaded one shard from its next model. Its warning went, with 46 of 47 faulty uploads live. A hospital that knew the reference labels so took the AUROC from 0.738 to 0.621 without being named.
 

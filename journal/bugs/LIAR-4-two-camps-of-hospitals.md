@@ -1,6 +1,6 @@
 # LIAR-4. If half of the hospitals train with `pos_weight`, one clinic ruins every class that is not calibrated
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **How it showed.** With real models and no validation set, one lying clinic took the mean AUROC from 0.723 to 0.662, and four classes to about 0.51. With 500 validation items, hernia, which had under five cases, fell from 0.776 to 0.515.
 

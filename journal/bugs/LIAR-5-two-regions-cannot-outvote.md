@@ -1,6 +1,6 @@
 # LIAR-5. Twelve sound clinics in two regions cannot outvote one clinic
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **How it showed.** The hospitals abstained from edema, and only two regions saw it. One lying clinic took the class from an AUROC of 0.826 to 0.514. It was named, and the operator was warned of too few voices.
 

@@ -1,6 +1,6 @@
 # LIAR-8. A model whose classes are in the wrong order is often never named
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **How it showed.** When the mistake was in the validation predictions as well as the uploads, two swapped classes, one flipped class or even all 14 classes off by one gave no warning. The harm is about what the site's absence would cost.
 

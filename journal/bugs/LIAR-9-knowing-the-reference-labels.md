@@ -1,6 +1,6 @@
 # LIAR-9. A hospital that knows the reference labels can spoil the consensus
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **How it showed.** With real models, a hospital that pushes every item against the truth takes the AUROC from 0.738 to about 0.57.
 

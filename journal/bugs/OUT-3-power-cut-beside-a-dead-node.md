@@ -1,6 +1,6 @@
 # OUT-3. With one node of three dead, a power cut of a second stops a running majority
 
-State: open by default, where no rule can end it safely. One command now ends the wait, and a setting avoids it.
+State: a limit by default, where no rule can end it safely. One command now ends the wait, and a setting avoids it.
 
 **How it showed.** Both remaining nodes had good disks and reached each other, but gave no receipt until the dead one was started. It is so every time, if the rollback markers are in memory. `status` says why.
 

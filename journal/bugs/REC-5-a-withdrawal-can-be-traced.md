@@ -1,6 +1,6 @@
 # REC-5. A reader can tell which site was withdrawn
 
-State: open.
+State: a limit.
 
 **Found by** an independent check of clients' requests.
 

@@ -1,6 +1,6 @@
 # RULE-2. While the honest hospitals inherit their scores, a scored site with a plain fault is not named
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **How it showed.** Swapped classes, one shuffled class, a shift of one logit and planted findings were each named beside scored hospitals, and never once those had sent the same values under an inherited score.
 

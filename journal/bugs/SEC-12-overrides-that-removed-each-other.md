@@ -1,6 +1,6 @@
 # SEC-12. Two overrides that have each removed the other both serve
 
-State: partly fixed. No fix is possible for the rest.
+State: partly fixed, and the rest is a limit. No fix is possible for the rest.
 
 **How it showed.** An independent check found it by reading. The operator overrides at one node and removes the rest, and later does the same at another node while the first is down. Once both run, both answer.
 

@@ -1,6 +1,6 @@
 # SEC-5. A removed or replaced node's file still read everything, and could make the other nodes discard their ledgers
 
-State: partly fixed. No fix is possible for the rest.
+State: partly fixed, and the rest is a limit. No fix is possible for the rest.
 
 **How it showed.** After `node remove`, the holder of the node's file fetched the whole state and an upload from the peer port. Forged reports of an override then made both remaining nodes discard their ledgers.
 

@@ -1,6 +1,6 @@
 # STORE-9. A rebooted node whose disk is quite full cannot catch up on a long log
 
-State: partly fixed.
+State: partly fixed, and the rest is a limit.
 
 **How it showed.** Found by an independent tester of [STORE-8](STORE-8-replay-frees-a-needed-copy.md)'s fix, which caused it. Another program had filled a node's disk, ballast included, and left 2 MB.
 The node had missed 43 MB of log. After a reboot it stalled with 85 MB of erased uploads on its disk, in 2 runs of 2, where the code before that fix freed them. The other nodes served, and nothing was lost.
