@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"github.com/lanternway/logitx/internal/base/checksum"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -12,7 +13,7 @@ type Site struct {
 	Usage
 
 	// predictions is nil if the site has none for the present validation set.
-	predictions *Predictions
+	predictions *prediction.Predictions
 	recent      recentShards
 
 	// group is a hospital's, and pool is a clinic's: see pools.place. A hospital's pool is wire.HospitalPool.
@@ -141,12 +142,12 @@ func (e *Exchange) SiteID(name string) (uint32, *wire.Refusal) {
 
 // DescribeSite gives what an operator, or the site itself, may know of it.
 func (e *Exchange) DescribeSite(id uint32) wire.Site {
-	s := e.testedSite(id)
+	s := e.TestedSite(id)
 	d := wire.Site{
 		Name: s.Name, Kind: s.Kind, Region: s.Region, Revoked: s.Revoked, Withdrawn: s.Withdrawn,
 		PositivesCap:    min(s.PositivesCap, e.PositivesCap),
 		HighestRevision: s.HighestRevision, ModelGeneration: s.ModelGeneration, Receipts: s.Receipts,
-		LostReceipts: s.LostReceipts, FixedModel: s.Models.NewestIsFixed, Mutes: e.describeMutes(s),
+		LostReceipts: s.LostReceipts, FixedModel: s.Models.NewestIsFixed, Mutes: e.DescribeMutes(s),
 		NotJoined: s.TokenHash.IsNoToken(), InvitedUntil: s.Invitation.expires(),
 	}
 	d.WithdrawnBelowVersion = s.WithdrawnBelowVersion

@@ -9,6 +9,8 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -101,7 +103,7 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 	read := func(s *exchange.State) error {
 		e, refusal := c.enter(s)
 		if refusal == nil {
-			siteStatus = e.SiteStatusOf(c.ID, f.Revision)
+			siteStatus = wording.SiteStatusOf(e, c.ID, f.Revision)
 			if e.Validation.Name == set.Name { // it may have been replaced, and have come back
 				request.ValidationSerial = e.Validation.Serial
 			}
@@ -185,7 +187,7 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 
 	var fit scoring.Score
 	var doubted []uint16
-	var predictions *exchange.Predictions
+	var predictions *prediction.Predictions
 	err := n.fit(ctx, c, func() {
 		fit = scoring.Fit(level, set.Labels, content.Values(shape.Classes), content.Positives(shape.Classes))
 		if isFormer { // the other sites' predictions are for other items
