@@ -127,6 +127,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Fault injection](fault-injection.md): The lab wraps a node's file system, network and clock, and needs no privileges.
 - [Torture](torture.md): Seeded faults fall on real processes, to find what lies between the parts.
 - [Virtual time](virtual-time.md): Whole nodes and their clients run on a simulated clock.
+- [The Python tests' clock](python-clock.md): The client's timed tests have a clock that a busy machine cannot move.
 - [Planted bugs](planted-bugs.md): Each safeguard has a deliberate bug that a test must catch.
 - [Suite](suite.md): Tests run in lanes with cores of their own, and an expected failure must have its exact symptom.
 

@@ -1012,3 +1012,12 @@ It found no time limit of 80eb5a67 raised, no replaced seed and no changed workl
 | The crowd has a ceiling of 30 s on fewer than six cores. | **Still weaker there.** CI gives it 16 cores and 10 s. One run in virtual time had no gap over 0.03 s, but took five minutes of processor time and 12 GB, which is no help to a small machine. |
 | Reads were held under 10% while uploads were late. | **Still weaker.** The system fails the old limit by design, since reads have a share of 35%. |
 | Timed tests meet less noise in their own lanes. | **Still so** for those on real processes, which would otherwise fail by chance. |
+
+### Later changes
+
+| tests | finding |
+| --- | --- |
+| Eleven Python tests that moved to the clock of `lab/clock.py` | An independent check read them. Each keeps its limits, and five have gained one. `labels_come_from_the_cache` now models the silent link's time-outs. |
+| `test_a_restored_box_does_not_count_twice_what_is_past_the_horizon` | The same check: its reader now asks one node at a time, as the test meant. Its assertions are the same. |
+| The tests that moved to `test/lab/uploader`, `internal/node/status` and the wording of `exchange` | Their author reports no changed limit or assertion. Nobody else has read them yet. |
+| `TestAlertsUseMetricsThatExist` | It first has a model scored, since an AUROC that cannot be had is now left out. Nobody else has read that yet. |
