@@ -58,6 +58,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Blend](blend.md): Sums are exact integers, so an upload can be taken out of them again.
 - [Read path](read-path.md): Reads test payloads by CRC, and add them up where they lie in locked memory.
 - [One-way reads](one-way-reads.md): A read takes the list, obtains the payloads, and blends them.
+- [One job for each package](one-job-for-each-package.md): Wording, kept predictions and the lab's uploader have packages of their own.
 - [Reading changes](reading-changes.md): A node and its readers both handle only the receipts that came and went.
 - [Crowds](crowds.md): Checksums and other work that still grew with a list now go by its blocks and changes.
 - [Store larger than memory](store-larger-than-memory.md): The nodes divide the sums, and a storm is slowed to what the disks can seek.
@@ -126,6 +127,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Fault injection](fault-injection.md): The lab wraps a node's file system, network and clock, and needs no privileges.
 - [Torture](torture.md): Seeded faults fall on real processes, to find what lies between the parts.
 - [Virtual time](virtual-time.md): Whole nodes and their clients run on a simulated clock.
+- [The Python tests' clock](python-clock.md): The client's timed tests have a clock that a busy machine cannot move.
 - [Planted bugs](planted-bugs.md): Each safeguard has a deliberate bug that a test must catch.
 - [Suite](suite.md): Tests run in lanes with cores of their own, and an expected failure must have its exact symptom.
 
