@@ -34,6 +34,8 @@ These are the real Go draw and test, on the labels of ChestX-ray14: 208 new tabl
 
 ## Three muting rules
 
+The tables of this section and the next predate [the choice of judges](#a-flat-model-must-not-judge-a-sure-one), which gives the figures that have changed.
+
 With no verdict to fall back on, blind hospitals and liars can be the median, so a site is excused three times the *best* hospital's loss. That plain rule mutes overconfident hospitals in a class that has too few validation cases for a fit.
 We built two ways to spare them, and ran the Go code of all three on the same seeds. The figures are thousandths of AUROC lost, synthetic / real.
 
@@ -112,6 +114,39 @@ Of 41 scenes, 10 are better than in 0.3 by 5 or more, and 7 are worse in at leas
 - **A column that is left out has no audit,** so a blind site or a liar counts until it is corrected or confirmed. That is also most of the loss beside one hospital in a rare class, where up to 12% of the right columns needed the flag.
 
 Commit bc0279e3 has the simulator, as `journal/check_rows.py`. It takes about ten minutes on four cores. It plays the checkout's code; the column for 0.3 came from the same scenes, with the table given straight to 80eb5a67.
+
+## A flat model must not judge a sure one
+
+An independent check put one weak hospital beside four good ones, and let the reader skip a row. The check rows passed, all good hospitals were muted, and the AUROC fell from 0.96 to 0.67.
+The excuse was three times the lowest loss of any hospital. But wrong labels cost a model about in proportion to the variance of its values, so a flat one loses nothing, and nothing was excused. No scene above had a weak hospital beside wrong labels that were taken.
+
+So a site's loss is now compared only with those of its *judges*: sites whose values spread about as much, or go with the labels better and beyond luck. [The reference](../docs/reference/consensus.md#the-audit) has the rule. There is still no verdict on the labels.
+
+- **We did not spare every site whose `z` is near the best.** A shift or a gain leaves `z` as it is, so shifted models (CORE-30) would never be muted. Nor did we go by the validation score alone, since unscored sites have none.
+- **A site is reversed at `z <= -3`, and no longer at -2.** Good models agree, so unrelated labels would make all of them look reversed at once in one class of 44.
+- **A model with an excellent score may be excused four nats for each item.** With no limit for such models, three crude liars that had inflated their scores cost 201 in place of 115, in 16 runs on real predictions.
+
+The figures are thousandths of AUROC lost, synthetic / real, with the simulator and the 52 seeds of the table above. The first three scenes are new; "weak" has a signal of 0.3. The limit of four nats was chosen after a run on 16 of those seeds, and the other constants before any run.
+
+| scene | no audit | before | with judges |
+| --- | --- | --- | --- |
+| half of the rows off, 4 hospitals and a weak one | 0 / 0 | 46 / 25 | 5 / 1 |
+| a column off, but not in the check rows, the same sites | 0 / 0 | 201 / 75 | 5 / 0 |
+| the same slip, 1 expert and 7 blind hospitals | 0 / 1 | 298 / 172 | 29 / 1 |
+| the same slip, 8 hospitals and 12 clinics | 0 / 0 | 20 / 29 | 0 / 1 |
+| half of the rows off, 8 hospitals | 0 / 0 | 8 / 15 | 7 / 3 |
+| two quiet liars, 1 weak hospital | 306 / 227 | 12 / 50 | **55 / 82** |
+| the only teacher lies | 281 / 202 | 0 / 19 | **0 / 58** |
+| LIAR-9: a hospital knows the labels, 8,000 items | 85 / 142 | 19 / 13 | **27 / 19** |
+| L-61: 8 blind hospitals that agree, 12 clinics, a liar | 364 / 292 | 62 / 151 | **62 / 156** |
+| CORE-30: weak and shifted, nobody scored | 0 / 0 | −75 / −86 | **−75 / −77** |
+| LIAR-1: 1 expert, 7 blind, a liar, 400 items | 383 / 256 | 16 / 11 | 16 / 12 |
+| L-12: 3 of 8 collude, 400 items | 607 / 426 | 97 / 79 | 97 / 79 |
+
+The bold cells are the price. A shuffled liar beside one weak hospital, on right labels, looks much like a good hospital beside it on wrong ones, and a slip is the likelier of the two.
+The honest scenes and the other L-61 scenes lost no more than before. The other scenes were not all played again.
+
+`audit load` still takes many tables that have slipped from some row on. To name the row, it would have to test the check rows in the table's own order, which the request does not carry.
 
 ## What failed
 

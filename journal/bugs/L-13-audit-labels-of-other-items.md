@@ -37,3 +37,5 @@ These have none:
 ## In release 0.4
 
 A table is tested on its [check rows](../check-rows.md) before it is taken, and the three expected failures are ordinary tests. A slip that spares the check rows, or half of the rows, is [a stated limit](../../docs/reference/consensus.md#limits).
+
+An independent check then found that such a slip muted all good hospitals beside a weak one. Now [a flat model does not judge a sure one](../check-rows.md#a-flat-model-must-not-judge-a-sure-one); `TestSlippedAuditLabelsDoNotMuteGoodHospitalsInFavourOfAWeakOne` holds that.
