@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 )
 
@@ -47,7 +48,7 @@ func TestSlippedAuditLabelsDoNotMuteGoodHospitalsInFavourOfAWeakOne(t *testing.T
 						n.wait(promised)
 						n.wantLoss(before, 0.01)
 						muted := map[string]int{}
-						for _, site := range n.exchange().DescribeQuality().Sites {
+						for _, site := range wording.Quality(n.exchange()).Sites {
 							for _, m := range site.Mutes {
 								if site.Name != "h-weak" {
 									muted[m.Class]++
