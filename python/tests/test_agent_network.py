@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import fcntl
 import json
 import random
 import shutil
 import sqlite3
+import tempfile
 import time
 from collections import Counter
 from contextlib import ExitStack, closing
@@ -211,10 +213,16 @@ def train_alone(root: Path, sites: dict[str, tuple[Path, Task, str]]) -> dict[st
 
 
 def query_spool(credentials: Path, query: str) -> list[Any]:
-    """It only reads, so that what a kill left in the write-ahead log is still there for the agent to recover."""
+    """It reads a copy. A kill within a commit leaves a journal to roll back, and the agent must do that by itself."""
     file = Path(f"{credentials}.spool/spool.sqlite")
-    with closing(sqlite3.connect(f"{file.as_uri()}?mode=ro", uri=True)) as spool:
-        return spool.execute(query).fetchall()
+    with tempfile.TemporaryDirectory() as folder:
+        copy = Path(folder) / file.name
+        with file.open("rb") as original:
+            fcntl.lockf(original, fcntl.LOCK_SH)  # which keeps a running agent out
+            copy.write_bytes(original.read())
+            shutil.copy(f"{file}-journal", folder)
+        with closing(sqlite3.connect(copy)) as spool:
+            return spool.execute(query).fetchall()
 
 
 def spooled(credentials: Path) -> list[Upload]:
