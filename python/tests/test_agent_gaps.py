@@ -1,5 +1,6 @@
 """A lesson that lacked labels stays due, and `status` says why."""
 
+import json
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -119,6 +120,24 @@ def test_an_outage_among_the_first_items_finds_their_labels_here(cluster: Cluste
         assert "2 shards of 3, since their items were not here" in printed
         server.on_request, server.cut_after_bytes = lambda: None, None
         assert_is_made_up_once(clinic, lacking_at)
+    assert labelled_items(clinic) == SHARDS * ITEMS
+
+
+def test_an_agent_that_was_killed_uploads_what_it_owes_before_it_learns_again(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = learner_of(cluster, tmp_path, "cases")
+    listing = tmp_path / "reference/logitx-manifest/0000002.sha256"
+    aside = listing.rename(tmp_path / "aside")
+    turn(clinic)
+    aside.rename(listing)
+
+    def turn_after_a_kill_with_a_lesson_due() -> float:
+        record = agents.record(clinic.credentials) | {"doing": "fetching the items of shard 2", "trained_at": 1.0}
+        (tmp_path / "clinic.json.agent/record.json").write_text(json.dumps(record))
+        return turn(clinic)[0]
+
+    assert turn_after_a_kill_with_a_lesson_due() == 1.0
+    assert agents.record(clinic.credentials)["receipts"] == SHARDS
+    assert turn_after_a_kill_with_a_lesson_due() > 1.0
     assert labelled_items(clinic) == SHARDS * ITEMS
 
 
