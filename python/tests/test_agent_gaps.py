@@ -15,6 +15,7 @@ from lab import agents, files
 from lab.cluster import Cluster
 from lab.webserver import WebServer
 from logitx._agent import agent, settings, status
+from logitx._agent.context import Context
 from logitx._errors import UnavailableShardsError
 
 LEARNERS = {
@@ -121,6 +122,26 @@ def test_an_outage_among_the_first_items_finds_their_labels_here(cluster: Cluste
         server.on_request, server.cut_after_bytes = lambda: None, None
         assert_is_made_up_once(clinic, lacking_at)
     assert labelled_items(clinic) == SHARDS * ITEMS
+
+
+def test_an_agent_that_was_killed_at_its_first_contact_fetches_items_before_labels(
+    cluster: Cluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    clinic = learner_of(cluster, tmp_path, "cases")
+    record, left = tmp_path / "clinic.json.agent/record.json", []
+
+    def stop(_: Context) -> None:
+        left.append(record.read_text())
+        raise KeyboardInterrupt
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(Context, "contact", stop)
+        turn(clinic)
+    record.write_text(left[0])  # a kill would have saved nothing more
+    with closing(WebServer(clinic.pack())) as server, caplog.at_level("INFO", "logitx"):
+        cluster.run("exchange", "set", clinic.exchange, "--archives", server.url)
+        turn(clinic)
+    assert caplog.text.index("fetching the items") < caplog.text.index("fetching the consensus")
 
 
 def test_an_agent_that_was_killed_uploads_what_it_owes_before_it_learns_again(cluster: Cluster, tmp_path: Path) -> None:
