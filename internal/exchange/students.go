@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -76,7 +77,7 @@ func (e *Exchange) learnerFigures() LearnerFigures {
 	}
 	serial := e.TestedValidation().Serial
 	for id := range uint32(len(e.Sites)) {
-		switch site := e.testedSite(id); {
+		switch site := e.TestedSite(id); {
 		case site.Kind != wire.Hospital:
 			if site.Triage.ValidationSerial == serial {
 				clinics.add(site.Triage.AUROCs)
@@ -94,21 +95,21 @@ func (e *Exchange) learnerFigures() LearnerFigures {
 type ranking []AUROC
 
 func (r *ranking) add(classes []AUROC) {
-	if mean := meanAUROC(classes); mean != nil {
-		*r = append(*r, AUROC(math.Round(*mean*PerfectAUROC)))
+	if mean := prediction.MeanAUROC(classes); mean != nil {
+		*r = append(*r, AUROC(math.Round(*mean*prediction.PerfectAUROC)))
 	}
 }
 
 func (r ranking) best() AUROC {
 	if len(r) == 0 {
-		return NoAUROC
+		return prediction.NoAUROC
 	}
 	return slices.Max(r)
 }
 
 func (r ranking) median() AUROC {
 	if len(r) == 0 {
-		return NoAUROC
+		return prediction.NoAUROC
 	}
 	slices.Sort(r)
 	return (r[(len(r)-1)/2] + r[len(r)/2]) / 2
@@ -124,8 +125,8 @@ func (e *Exchange) DescribeLearners(q *wire.Quality) {
 	}
 	for _, f := range e.learnersUntilNow() {
 		q.Learning = append(q.Learning, wire.LearningPoint{
-			Generation: f.Generation, StudentAUROC: f.Student.fraction(), ConsensusAUROC: f.Consensus.fraction(),
-			BestHospitalAUROC: f.BestHospital.fraction(), MedianClinicAUROC: f.MedianClinic.fraction(),
+			Generation: f.Generation, StudentAUROC: f.Student.Fraction(), ConsensusAUROC: f.Consensus.Fraction(),
+			BestHospitalAUROC: f.BestHospital.Fraction(), MedianClinicAUROC: f.MedianClinic.Fraction(),
 		})
 	}
 }

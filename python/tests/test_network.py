@@ -13,7 +13,8 @@ import pytest
 from steps import assert_holds, drain, outcomes, submit
 
 import logitx
-from lab.cluster import Cluster, rewrite
+from lab.clock import Clock
+from lab.cluster import Cluster, rewrite, wait_for
 from lab.proxy import Forward, Proxy
 
 
@@ -51,6 +52,24 @@ def test_a_revoked_token_is_an_error_and_loses_nothing(cluster: Cluster, exchang
         assert outcomes(drain(site)) == [(0, 1)]
 
 
+def test_a_fault_that_ends_a_flush_is_raised_though_another_sender_takes_the_turn(
+    cluster: Cluster, exchange: str, file: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster.run("site", "revoke", "clinic", "--exchange", exchange)
+    with logitx.Site(file) as site:
+        take_answers = site._spool.take_answers
+
+        def lose_the_turn_first() -> list[logitx.Answer]:
+            monkeypatch.setattr(site._sender._turn, "take", lambda: False)
+            wait_for("the sender to forget its fault", lambda: site._sender.fault is None)
+            return take_answers()
+
+        monkeypatch.setattr(site._spool, "take_answers", lose_the_turn_first)
+        submit(site, 1, [0])
+        with pytest.raises(logitx.CredentialsError, match="bad_token"):
+            site.flush(timeout_s=120)
+
+
 def test_a_token_revoked_during_a_request_is_no_verdict_on_its_uploads(file: Path, proxy: Proxy) -> None:
     def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
         response = forward()
@@ -81,7 +100,9 @@ def test_a_withdrawn_site_is_told_and_can_try_again(cluster: Cluster, exchange: 
         assert outcomes(drain(site)) == [(0, 1)]
 
 
-def test_the_cluster_s_wait_is_obeyed_and_a_proxy_s_page_is_not_an_answer(file: Path, proxy: Proxy) -> None:
+def test_the_cluster_s_wait_is_obeyed_and_a_proxy_s_page_is_not_an_answer(
+    file: Path, proxy: Proxy, clock: Clock
+) -> None:
     overloaded = {"reason": "overloaded", "final": False, "retry_after_ms": 700}
     canned = [
         httpx.Response(429, json=overloaded, headers={"Content-Type": "application/problem+json"}),
@@ -92,14 +113,14 @@ def test_the_cluster_s_wait_is_obeyed_and_a_proxy_s_page_is_not_an_answer(file: 
     times: list[tuple[float, bool]] = []
 
     def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
-        times.append((time.monotonic(), request.url.path.endswith("/uploads")))
+        times.append((clock.now(), request.url.path.endswith("/uploads")))
         return canned.pop(0) if canned and times[-1][1] else forward()
 
     proxy.meddle = meddle
     with logitx.Site(file) as site:
         submit(site, 1, [0])
         assert outcomes(drain(site)) == [(0, 1)]
-    assert next(after - at for (at, uploads), (after, _) in itertools.pairwise(times) if uploads) >= 0.7
+    assert 0.7 <= next(after - at for (at, uploads), (after, _) in itertools.pairwise(times) if uploads) < 1.2
 
 
 def test_an_address_that_leads_nowhere(cluster: Cluster, file: Path) -> None:

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import math
 import threading
-import time
 
+from . import _clock
 from ._addresses import Addresses
 from ._pace import chance
 
@@ -41,6 +41,7 @@ class Choice:
         self._home = chance.choice(addresses.current)
         self._away_s = _FIRST_AWAY_S
         self._look_home_at = math.inf
+        self._returned_at = -math.inf
         self.node = self._home
 
     def in_order(self, first: str) -> list[str]:
@@ -58,20 +59,20 @@ class Choice:
         return list(dict.fromkeys([first, *sorted(elsewhere, key=rank)[:1], *others]))
 
     def is_slow(self, node: str) -> bool:
-        return time.monotonic() < self._slow_until.get(node, 0.0)
+        return _clock.now() < self._slow_until.get(node, 0.0)
 
     def hear(self, node: str, *, slow: bool) -> None:
         """Takes a node's word on its own speed."""
-        self._slow_until[node] = time.monotonic() + _ADVICE_S if slow else 0.0
+        self._slow_until[node] = _clock.now() + _ADVICE_S if slow else 0.0
 
     def pass_over(self, node: str) -> None:
         """Puts a silent node last, so that the next request does not wait for it too."""
-        self._slow_until[node] = time.monotonic() + _SILENT_S
+        self._slow_until[node] = _clock.now() + _SILENT_S
         self.overtake(node)
 
     def overtake(self, node: str) -> None:
         """Notes that a node which was asked later has answered first."""
-        self._overtaken_at[node] = time.monotonic()
+        self._overtaken_at[node] = _clock.now()
 
     def kept_up(self, node: str, since: float) -> bool:
         """If not, the time that a request to it has taken says nothing of the link."""
@@ -80,6 +81,17 @@ class Choice:
     def use(self, node: str) -> None:
         with self._lock:
             self._use(node)
+
+    def return_home(self) -> None:
+        with self._lock:
+            self._returned_at = _clock.now()
+            self._use(self._home)
+
+    def follow_answer(self, node: str, asked_at: float) -> None:
+        """Goes to a node that has answered, unless the link has gone home while the answer was on its way."""
+        with self._lock:
+            if self._returned_at < asked_at:
+                self._use(node)
 
     def leave(self, node: str) -> None:
         """Goes on to the next node, unless another request already has. Failures in a row visit every address."""
@@ -100,7 +112,7 @@ class Choice:
     def home_to_try(self) -> str | None:
         """The home node, if it is time to look whether it is well again."""
         with self._lock:
-            if time.monotonic() < self._look_home_at or self._home not in self._addresses.current:
+            if _clock.now() < self._look_home_at or self._home not in self._addresses.current:
                 return None
             self._away_s = min(2 * self._away_s, _LONGEST_AWAY_S)
             self._stay_away()
@@ -115,4 +127,4 @@ class Choice:
         self.node = node
 
     def _stay_away(self) -> None:
-        self._look_home_at = time.monotonic() + self._away_s * chance.uniform(0.5, 1.5)
+        self._look_home_at = _clock.now() + self._away_s * chance.uniform(0.5, 1.5)
