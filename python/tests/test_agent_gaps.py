@@ -134,9 +134,10 @@ def test_an_agent_that_was_killed_at_its_first_contact_fetches_items_before_labe
         left.append(record.read_text())
         raise KeyboardInterrupt
 
-    with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
+    with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Context, "contact", stop)
-        turn(clinic)
+        with pytest.raises(KeyboardInterrupt):
+            turn(clinic)
     record.write_text(left[0])  # a kill would have saved nothing more
     with closing(WebServer(clinic.pack())) as server, caplog.at_level("INFO", "logitx"):
         cluster.run("exchange", "set", clinic.exchange, "--archives", server.url)
