@@ -1,5 +1,6 @@
 """A lesson that lacked labels stays due, and `status` says why."""
 
+import json
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -14,6 +15,7 @@ from lab import agents, files
 from lab.cluster import Cluster
 from lab.webserver import WebServer
 from logitx._agent import agent, settings, status
+from logitx._agent.context import Context
 from logitx._errors import UnavailableShardsError
 
 LEARNERS = {
@@ -119,6 +121,45 @@ def test_an_outage_among_the_first_items_finds_their_labels_here(cluster: Cluste
         assert "2 shards of 3, since their items were not here" in printed
         server.on_request, server.cut_after_bytes = lambda: None, None
         assert_is_made_up_once(clinic, lacking_at)
+    assert labelled_items(clinic) == SHARDS * ITEMS
+
+
+def test_an_agent_that_was_killed_at_its_first_contact_fetches_items_before_labels(
+    cluster: Cluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    clinic = learner_of(cluster, tmp_path, "cases")
+    record, left = tmp_path / "clinic.json.agent/record.json", []
+
+    def stop(_: Context) -> None:
+        left.append(record.read_text())
+        raise KeyboardInterrupt
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Context, "contact", stop)
+        with pytest.raises(KeyboardInterrupt):
+            turn(clinic)
+    record.write_text(left[0])  # a kill would have saved nothing more
+    with closing(WebServer(clinic.pack())) as server, caplog.at_level("INFO", "logitx"):
+        cluster.run("exchange", "set", clinic.exchange, "--archives", server.url)
+        turn(clinic)
+    assert caplog.text.index("fetching the items") < caplog.text.index("fetching the consensus")
+
+
+def test_an_agent_that_was_killed_uploads_what_it_owes_before_it_learns_again(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = learner_of(cluster, tmp_path, "cases")
+    listing = tmp_path / "reference/logitx-manifest/0000002.sha256"
+    aside = listing.rename(tmp_path / "aside")
+    turn(clinic)
+    aside.rename(listing)
+
+    def turn_after_a_kill_with_a_lesson_due() -> float:
+        record = agents.record(clinic.credentials) | {"doing": "fetching the items of shard 2", "trained_at": 1.0}
+        (tmp_path / "clinic.json.agent/record.json").write_text(json.dumps(record))
+        return turn(clinic)[0]
+
+    assert turn_after_a_kill_with_a_lesson_due() == 1.0
+    assert agents.record(clinic.credentials)["receipts"] == SHARDS
+    assert turn_after_a_kill_with_a_lesson_due() > 1.0
     assert labelled_items(clinic) == SHARDS * ITEMS
 
 
