@@ -1021,3 +1021,4 @@ It found no time limit of 80eb5a67 raised, no replaced seed and no changed workl
 | `test_a_restored_box_does_not_count_twice_what_is_past_the_horizon` | The same check: its reader now asks one node at a time, as the test meant. Its assertions are the same. |
 | The tests that moved to `test/lab/uploader`, `internal/node/status` and the wording of `exchange` | Their author reports no changed limit or assertion. Nobody else has read them yet. |
 | `TestAlertsUseMetricsThatExist` | It first has a model scored, since an AUROC that cannot be had is now left out. Nobody else has read that yet. |
+| `test_sites_with_no_code_end_up_with_better_models` | An independent check read it. It reads a copy of a killed agent's spool, since a read-only open fails beside a hot journal. Its limits and assertions are the same. |
