@@ -30,3 +30,12 @@ No independent check has tried the fixes of the second one's finds.
   Six more passed as copies that run `logitx open`, or that leave out the check rows and pass `--unchecked`.
   Five were not run again: three need a client of release 0.1, one needs the signature that has gone, and one restores.
 - `make test` took 20 minutes on 32 cores. Its lanes ask for about 530 core-minutes and keep 365 busy, so no order of them reaches 15 minutes. Fewer cores for the lanes that mostly wait, or fewer tests under the race detector, might.
+
+## What level 3 costs
+
+`logitx bench workloads/headline.toml --duration 20s` ran three times for each commit, in turn, on a quiet machine of 32 AMD EPYC cores. The differences are within the noise.
+
+| commit | counted a second | p99, ms | processor time of the nodes, s |
+| --- | --- | --- | --- |
+| 80eb5a67 | 23,077 · 23,820 · 23,825 | 3,184 · 2,002 · 2,205 | 263 · 189 · 171 |
+| 92dcf004 | 25,312 · 23,892 · 23,695 | 853 · 2,156 · 2,515 | 199 · 173 · 179 |
