@@ -1,5 +1,6 @@
 """A table of cases is read rightly or refused, and a case is new whenever one of its files is."""
 
+import json
 import os
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import pytest
 
 import logitx
 from lab import files
-from logitx._agent import cases
+from logitx._agent import cases, sheet
 from logitx._agent.problems import ProblemError
 
 XRAY = logitx.Exchange("xray", ("nodule", "effusion"), 1, 1)
@@ -147,6 +148,20 @@ def test_stray_quotes_that_close_each_other_are_refused(tmp_path: Path, text: st
 def test_a_remark_may_have_several_lines_and_commas(tmp_path: Path) -> None:
     (tmp_path / "cases.csv").write_text('file,label,note\na,nodule,"small, round, left\nsee again, soon"\nb,,\n')
     assert len(cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("nodule",), 1, 1))) == 2
+
+
+QUOTES = json.loads((Path(__file__).parents[2] / "internal/cli/sheet/testdata/quotes.json").read_text())
+
+
+@pytest.mark.parametrize("name", QUOTES["stray"])
+def test_quotes_around_text_that_looks_like_cells_are_refused(name: str) -> None:
+    with pytest.raises(ProblemError, match="quote"):
+        sheet.parse(Path("cases.csv"), QUOTES["stray"][name].encode(), ["name"])
+
+
+@pytest.mark.parametrize("name", QUOTES["sound"])
+def test_quotes_around_a_remark_or_a_number_are_taken(name: str) -> None:
+    assert len(sheet.parse(Path("cases.csv"), QUOTES["sound"][name].encode(), ["name"]).rows) == 2
 
 
 def test_rows_of_deleted_files_and_thumbnails_are_left_out_and_named(tmp_path: Path) -> None:

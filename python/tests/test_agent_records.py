@@ -75,6 +75,22 @@ def test_names_in_other_scripts_are_known_and_other_signals_are_not_taken_for_le
     assert leads.find("I", ["ECG I filtered", "ECG I"]) == (1, 1)
 
 
+@pytest.mark.parametrize(
+    ("sign", "names"),
+    [
+        (1, ["V1 -Ref", "ECG V1_-WCT", "V1 (-Ref)", "aVL (-30\u00b0)", "V1 -V2", "EEG Fz -Ref", "C1 -Ref", "ECG-II"]),
+        (-1, ["-V1 -Ref", "ECG -aVR -Ref", "ch4 -aVR", "Lead (-aVR)", "ECG -X", "aVR-", "aVR (-)", "aVR (-1)"]),
+    ],
+)
+def test_a_hyphen_that_joins_a_leads_name_to_a_later_word_is_no_minus(sign: int, names: list[str]) -> None:
+    assert {name: leads.sign(name) for name in names} == dict.fromkeys(names, sign)
+
+
+def test_leads_that_name_their_reference_are_read_upright(tmp_path: Path) -> None:
+    path = record(tmp_path / "a.hea", [f"{lead} -Ref" for lead in USUAL])
+    assert items.load(path, Preprocess(leads=tuple(USUAL))) == pytest.approx(heart(), abs=1e-3)
+
+
 @pytest.mark.parametrize("style", ["ch{}", "ECG {}", "record 7, signal {}", ""])
 def test_leads_that_are_only_numbered_are_tested_on_the_signal(
     tmp_path: Path, style: str, caplog: pytest.LogCaptureFixture

@@ -40,10 +40,8 @@ type Row struct {
 	// Line is the line of the file on which the row begins.
 	Line  int
 	cells []string
-	// untrimmed is nil unless the row has several lines.
+	// untrimmed has the empty cells at the end too.
 	untrimmed []string
-	// width counts the empty cells at the end too.
-	width int
 }
 
 // Cell gives a cell without the spaces around it. It is empty if the column is -1, or the row ends before it.
@@ -86,7 +84,8 @@ func Read(content io.Reader, path string, keys ...string) (*Table, error) {
 		first, _, _ := strings.Cut(text, "\n")
 		return nil, fmt.Errorf("%s has no column %q; it begins with %.80q\nNext: put headings above the columns, and save it as \"CSV UTF-8\"", path, keys[0], first)
 	}
-	t.readRows(rest, headingRow)
+	t.readRows(rest)
+	t.checkQuotes(headingRow, strings.SplitN(text, "\n", t.headingLine)[t.headingLine-1], string(rest.Comma))
 	return t, nil
 }
 
@@ -121,43 +120,30 @@ func nextRow(r *csv.Reader) (Row, error) {
 	if err != nil {
 		return Row{}, err
 	}
-	var untrimmed []string
-	if slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\n") }) {
-		untrimmed = slices.Clone(cells)
-	}
+	untrimmed := slices.Clone(cells)
 	for i, cell := range cells {
 		cells[i] = trimmed(cell)
 	}
-	width := len(cells)
 	for len(cells) > 0 && cells[len(cells)-1] == "" {
 		cells = cells[:len(cells)-1]
 	}
 	line, _ := r.FieldPos(0)
-	return Row{line, cells, untrimmed, width}, nil
+	return Row{line, cells, untrimmed}, nil
 }
 
 func trimmed(cell string) string {
 	return strings.TrimFunc(cell, func(c rune) bool { return unicode.IsSpace(c) || unicode.Is(unicode.Cf, c) })
 }
 
-func (t *Table) readRows(r *csv.Reader, headings Row) {
-	var long []Row
-	if headings.untrimmed != nil {
-		long = append(long, headings)
-	}
+func (t *Table) readRows(r *csv.Reader) {
 	for {
 		row, err := nextRow(r)
-		if row.untrimmed != nil {
-			long = append(long, row)
-		}
 		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
 			t.Fault(broken.StartLine, "%v", broken.Err)
 			continue
 		}
 		switch {
 		case err != nil:
-			t.checkQuotes(long, string(r.Comma))
-			t.checkQuotesInOneRow(headings.width, string(r.Comma))
 			return
 		case len(row.cells) == 0 || slices.Equal(row.cells, t.Headings): // tables that were joined repeat their headings
 		case len(row.cells) > len(t.Headings):

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -137,6 +138,28 @@ func TestStrayQuotesThatJoinTheCellsOfARowAreAFault(t *testing.T) {
 	} {
 		if table, err := open(t, text); err != nil || (table.Err() != nil) != isFault {
 			t.Errorf("%q: %v, %+v", text, err, table)
+		}
+	}
+}
+
+// The agent's tests read the same tables.
+func TestQuotesAreStrayOnlyIfTheTextBetweenThemLooksLikeCells(t *testing.T) {
+	content, err := os.ReadFile("testdata/quotes.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var tables struct{ Stray, Sound map[string]string }
+	if err := json.Unmarshal(content, &tables); err != nil {
+		t.Fatal(err)
+	}
+	for name, text := range tables.Stray {
+		if table, err := open(t, text); err != nil || table.Err() == nil || !strings.Contains(table.Err().Error(), "quote") {
+			t.Errorf("stray quotes %s: %v, %+v", name, err, table)
+		}
+	}
+	for name, text := range tables.Sound {
+		if table, err := open(t, text); err != nil || table.Err() != nil || len(table.Rows) != 2 {
+			t.Errorf("%s: %v, %+v", name, err, table)
 		}
 	}
 }

@@ -24,9 +24,11 @@ _FIRST_CODE_OF_11073 = 2 << 16
 _LIMB = re.compile(r"(?:ECG|EKG)?(?:L|LEAD)([123])|L{1,3}")
 _CHEST = re.compile(r"(?:ECG|EKG)?(?:LEAD)?C([1-9]R?)")
 _MINUS = re.compile(
-    r"(?i)^\s*[-\u2212\u2013]|[ _(][-\u2212\u2013]\w|\w\s*[-\u2212\u2013]\s*$"
+    r"(?i)^\s*[-\u2212\u2013]|\w\s*[-\u2212\u2013]\s*$|\([-\u2212\u2013]1?\)"
     r"|(?:neg(?:ative|ated)?|minus|inv(?:erted|erse)?)(?:(?![a-z])|(?=avr))"
 )
+_INNER_HYPHEN = re.compile(r"[ _(][-\u2212\u2013](?=\w)")
+_NO_NAME = re.compile(r"(?i)(?:ECG|EKG|EEG|LEAD|[\W_])*")
 _OF_I_AND_II = {"III": (-1, 1), "AVR": (-0.5, -0.5), "AVL": (1, -0.5), "AVF": (-0.5, 1)}
 """By the laws of Einthoven and Goldberger."""
 _MOST_ERROR = 0.2
@@ -75,8 +77,15 @@ def _alone(lead: str) -> str:
 
 
 def sign(lead: str) -> int:
-    """The Cabrera layout has -aVR, or aVR-, or aVRneg. The hyphen of ECG-II is no minus."""
-    return -1 if _MINUS.search(lead.split(OR)[0]) else 1
+    """The Cabrera layout has -aVR, or aVR-, or aVRneg. The hyphens of ECG-II and of "V1 -Ref" are no minus."""
+    name = lead.split(OR)[0]
+    inner = ((name[: hyphen.start()], name[hyphen.end() :]) for hyphen in _INNER_HYPHEN.finditer(name))
+    return -1 if _MINUS.search(name) or any(_name_follows(*sides) for sides in inner) else 1
+
+
+def _name_follows(before: str, after: str) -> bool:
+    """Whether the lead's own name comes only after a hyphen, as in "ECG -aVR"."""
+    return bool(_NO_NAME.fullmatch(before)) or (is_standard(_alone(after)) and not is_standard(_alone(before)))
 
 
 def find(wanted: str, leads: Sequence[str]) -> tuple[int, int]:

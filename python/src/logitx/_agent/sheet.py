@@ -12,6 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from . import quotes
 from .problems import ProblemError
 
 _SEPARATORS = ",;\t|"
@@ -90,11 +91,9 @@ def parse(file: Path, content: bytes, keys: Sequence[str]) -> Sheet:
             f'{file} has no column "{keys[0]}"; it begins with {text[:60]!r}. Put headings above the columns, and '
             'save it as "CSV UTF-8".'
         )
-    rows, long, widths = {}, {}, {}
+    rows, written = {}, {}
     for line, untrimmed in _rows(file, lines, separator, heading_line):
-        if any("\n" in cell for cell in untrimmed):
-            long[line] = untrimmed
-        cells, widths[line] = _trimmed(untrimmed), len(untrimmed)
+        cells = _trimmed(untrimmed)
         if len(cells) > len(headings):
             raise ProblemError(
                 f"Row {line} of {file} has {cells[-1]!r:.40} with no heading above it. Several findings go into one "
@@ -102,30 +101,17 @@ def parse(file: Path, content: bytes, keys: Sequence[str]) -> Sheet:
             )
         if cells and cells != headings:  # tables that were joined repeat their headings
             rows[line] = cells + [""] * (len(headings) - len(cells))
-    values = {placed for cells in rows.values() for placed in enumerate(cells) if placed[1]} if long else set()
-    for line, untrimmed in long.items():
-        if _has_rows(untrimmed, separator, len(headings), values):
-            raise _open_quote(file, line)
-    # Two stray quotes in one row leave it short by the separators between them. That tells only if no other is short.
-    lacking = {line: widths[heading_line] - widths[line] for line in rows if widths[line] < widths[heading_line]}
-    if lacking and all("".join(rows[line]).count(separator) == cells for line, cells in lacking.items()):
+        if line in rows or line == heading_line:
+            written[line] = untrimmed
+    widths = len(headings), len(written[heading_line])
+    if stray := quotes.first_stray(written, "".join(lines[heading_line - 1 :]), separator, widths):
+        if any("\n" in cell for cell in written[stray]):
+            raise _open_quote(file, stray)
         raise ProblemError(
-            f'In row {min(lacking)} of {file}, two quotes (") seem to join several cells. Remove them, or give the '
-            "row as many cells as the others have."
+            f'In row {stray} of {file}, two quotes (") seem to join several cells. Remove them, or give the row as '
+            "many cells as the others have."
         )
     return Sheet(file, headings, rows)
-
-
-def _has_rows(cells: Sequence[str], separator: str, columns: int, values: set[tuple[int, str]]) -> bool:
-    """Two stray quotes close each other. A remark may have several lines too, but those do not look like rows.
-
-    Rows are as wide as the table, or have `values` that other rows have in the same column.
-    """
-    lines = separator.join(cells).split("\n")
-    inner = (line.split(separator) for cell in cells for line in cell.split("\n")[1:] if separator in line)
-    return sum(bool(line.strip()) and line.count(separator) >= columns - 1 for line in lines) > 1 or any(
-        not values.isdisjoint(enumerate(_trimmed(parts))) for parts in inner
-    )
 
 
 def _trimmed(row: Sequence[str]) -> list[str]:
