@@ -39,7 +39,7 @@ type tokenTurns struct {
 	mu sync.Mutex
 	// sending has the lapse of each turn whose request has ended.
 	sending map[Socket]*time.Timer
-	// waiting counts the requests that wait for a turn. While there are any, one goroutine polls the sockets.
+	// waiting counts the requests that wait for a turn. While there are any, one timer polls the sockets.
 	waiting   int
 	isPolling bool
 }
@@ -98,18 +98,17 @@ func (t *tokenTurns) addWaiting(n int) {
 	t.waiting += n
 	if t.waiting > 0 && !t.isPolling {
 		t.isPolling = true
-		go t.poll()
+		time.AfterFunc(deliveryPoll, t.poll)
 	}
 }
 
 func (t *tokenTurns) poll() {
-	for isNeeded := true; isNeeded; {
-		time.Sleep(deliveryPoll)
-		t.mu.Lock()
-		t.endDelivered()
-		isNeeded = t.waiting > 0
-		t.isPolling = isNeeded
-		t.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.endDelivered()
+	t.isPolling = t.waiting > 0
+	if t.isPolling {
+		time.AfterFunc(deliveryPoll, t.poll)
 	}
 }
 

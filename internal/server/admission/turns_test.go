@@ -46,7 +46,6 @@ func TestATurnEndsWhenItsAnswerHasArrivedAndAConnectionHoldsOnlyOne(t *testing.T
 		if first, second := serve(stalled()), serve(stalled()); first > lapseAfter/2+deliveryPoll || first+second != lapseAfter {
 			t.Errorf("a request waited %v for an answer to arrive, and the next %v more for one to lapse", first, second)
 		}
-		time.Sleep(2 * deliveryPoll)
 	})
 }
 
@@ -73,7 +72,6 @@ func TestAConnectionThatAsksAgainBeforeItsAnswerHasArrivedFreesNoTurn(t *testing
 			})
 		}
 		calling.Wait()
-		time.Sleep(2 * deliveryPoll)
 		if served.Load() != TokenTurns {
 			t.Errorf("%d connections have had answers on the link at once", served.Load())
 		}
@@ -116,7 +114,6 @@ func shareALink(t *testing.T, answersFitInBuffers bool) {
 			}
 		}
 		calling.Wait()
-		time.Sleep(2 * deliveryPoll)
 		if modest, greedy := pieces[0].Load(), pieces[1].Load(); greedy > (TokenTurns+1)*modest || modest+greedy < 20_000 {
 			t.Errorf("one connection got %d pieces, and 900 of another token got %d", modest, greedy)
 		}
