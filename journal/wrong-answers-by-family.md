@@ -22,7 +22,7 @@ The cause was that a restore rebuilt the lost history from a list, the operator'
 | OPS-53, OPS-55 | fixed | `TestAfterAReplayAReplacedSetScoresNothingAndTheScoresOnTheNewOneStay`, `TestASetThatHadBeenReplacedScoresNoNewModel` |
 | OPS-35 | fixed | `TestAfterAReplayAnUnscoredSiteHasNoWeight`, `TestAnUnscoredSiteGetsNoWeightAfterARestoreHasUndoneTheFirstSet` |
 | REC-21 | fixed | `TestAnUploadThatWasMutedAfterTheListStaysSoWhenTheMuteEnds` |
-| SITE-134 | fixed, for this release's client | `test_saved_predictions_are_not_scored_on_another_validation_set` |
+| SITE-134 | fixed; a limit for the client of 0.3, with no log backup | `test_saved_predictions_are_not_scored_on_another_validation_set`; `test_a_client_of_0_3_is_scored_on_whatever_labels_take_an_undone_sets_name` |
 | REST-37, OPS-72 | fixed: the plan names what it leaves out, to be repeated while closed | `TestWhatAnOverrideLeavesOutOfItsListIsNamed`, `TestThePlanOfAnOverrideNamesWhatItWillNotApplyOfItsList` |
 | SITE-115 | fixed: a rehearsal has a new authority | `test_a_rehearsed_restore_gets_no_site_that_never_heard_of_the_move` |
 | An override's list is at most 16 MiB | a limit, with a way round it while the cluster is closed | none |
@@ -51,8 +51,8 @@ These needed a client of 0.1 or 0.2, or a cluster below level 2. [Neither is ser
 | SITE-96, REST-32, REST-36, REST-44, LEAD-13 | fixed: the client is refused | `TestOutdatedSitesAreNamedAndThenRefusedAndLoseNoUpload`, `TestAnOutdatedSiteIsRefusedAtLevel2WhileUndoneUploadsMayReturn` |
 | KNOWN-B11, L-45 | fixed likewise; a limit for a client that sends no `made` | `TestModelsThatDoNotSayWhenTheyWereMadeCountInOrderOfArrival` |
 | API-9, PAGE-8, L-29, and lists and replaced tokens from below level 2 | fixed: nothing is served below level 2 | `TestAClusterBelowLevel2IsBackedUpMendedAndFinalizedBeforeItServes` |
-| L-9 | open, after the spool came to stamp its models with the cluster's authority. That stamp has no test of its own | `TestAnExchangeFromLevel0RefusesWhatWasMadeForSomethingElse` |
-| LIB-26 | open, after a lock, a look at `/proc` and a lease. It ends when the old program is updated | `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` |
+| L-9 | fixed; a limit between two exchanges of 0.1, for a client that names no authority | `test_predictions_do_not_go_to_a_new_cluster`, `TestAnExchangeFromLevel0RefusesWhatNamesSomethingElse` |
+| LIB-26 | fixed: the client waits if it cannot tell. What the old program does to its own spool is a limit | `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` |
 
 ## The audit and the vote
 

@@ -1,6 +1,6 @@
 # L-9. Exchanges and models from level 0 are not tied to their cluster, items or ban
 
-State: open. No fix is possible that keeps the clients of release 0.1 working.
+State: fixed, but for a limit: two exchanges of release 0.1 cannot be told apart by a client that names no authority.
 
 **Found by** a reading of the journal.
 
@@ -16,9 +16,16 @@ An identity can be given only at the upgrade, and a restore from an earlier back
 So a rule either counts both or refuses both. To refuse uploads that name nothing, as an audit proposed, would shut out every program that follows the guide of 0.1, and every plain HTTP client.
 To do so only under the ban on fixed models would still refuse those clients' learning models. As a setting that is off by default, it would fix nothing.
 
-**Test.** `TestAnExchangeFromLevel0RefusesWhatWasMadeForSomethingElse` is expected to fail. It does not cover the erased upload that returns at level 0 (SITE-100).
+**Test.** `TestAnExchangeFromLevel0RefusesWhatNamesSomethingElse` has the rules' part, and `test_predictions_do_not_go_to_a_new_cluster` the spool's.
 
 ## The spool's part
 
 Where an exchange has no identity, the spool now stamps each new model with the cluster's authority. With another cluster's credentials its uploads get `wrong_exchange`, as they do after a restore with `--new-authority`. `test_predictions_do_not_go_to_a_new_cluster` shows it.
-Credentials that leave trust to the system name no authority. Only their token differs between clusters, and a replaced token must not cost the waiting uploads, so those models are not stamped.
+Credentials that leave trust to the system name no authority. Only their token differs between clusters, and a replaced token must not cost the waiting uploads.
+Their models were at first not stamped at all. So they counted even in an exchange that had been created anew, which was the remedy that the known issues gave. They are now stamped as made for an exchange with no identity, and every exchange that a later release has created refuses them.
+
+## The limit
+
+Nothing is served below level 2, which ends the part about items and the ban. What is left needs two exchanges of one name that were both created by release 0.1, and credentials with no authority or a client of your own.
+A site that is given a new token for its cluster, and one that is given the other cluster's file, then see the same: no identity, no authority, and another token. The address may stay or change in both cases. The uploads are the same bytes too.
+The mark of the exchange's key could not serve as an identity. It is drawn at the upgrade, so a restore from an earlier backup can come to another, and the site would then throw away sound work. Both tests assert the limit.

@@ -1,6 +1,6 @@
 # LIB-26. A spool that release 0.2 had open too lost uploads
 
-State: partly fixed.
+State: fixed on Linux. That a program of 0.2 can lose uploads by copying its own spool is a limit.
 
 **Found by** an independent check of the fixes for sites.
 
@@ -33,4 +33,8 @@ A program of 0.2 that copies its own folder still has LIB-1. Only a file's owner
 
 **Test.** `test_spool_beside_earlier_release.py` forces each case with the real earlier releases. The first check's mixed runs count a refused `Site` as a failure, so they were judged by their uploads: of 2,753, none was lost or answered twice.
 
-**What stays open.** `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` passes for the same user. For another it is expected to fail: the upload that the program of 0.2 submits next is lost.
+**Another user's program.** The client used to take such a log for that of a killed program, and the upload that the program of 0.2 submitted next was lost.
+No look can tell the two apart, so the client now waits: each use raises `SpoolError`, which says to end that program and to take over the log with `chown`. That advice is safe even if the program still runs, since the new owner may ask for the lease.
+The price is one such step after another user's program of 0.2 was killed. One that ends cleanly leaves no log. `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` passes for both users.
+
+**The limit.** No later release can change what a program of 0.2 does to its own spool. And on macOS, the BSDs, NFS and SMB there is no lease to believe, so one that has dropped its locks, and that `/proc` does not show, looks like one that was killed. To wait there would have no end.

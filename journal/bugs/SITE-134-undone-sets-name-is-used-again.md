@@ -1,6 +1,6 @@
 # SITE-134. After a restore, another validation set can take an undone one's name
 
-State: fixed at level 3.
+State: fixed at level 3, and a limit for clients of release 0.3.
 
 **Found by** a check of whether anything that a site saves can be used with the wrong validation set.
 
@@ -25,3 +25,10 @@ A set has a mark: a MAC of its labels under the exchange's key, which a backup h
 The manifest is not part of it, since that is pinned later than the set is given. The mark also names its key, so that an exchange which a list has created again refuses nothing wrongly.
 The first version made a first set's mark before the exchange had its key, so a site could have tested guesses by it. `TestASetsMarkNeedsTheExchangesKey` caught that.
 `test_saved_predictions_are_not_scored_on_another_validation_set` now passes in every case. A client of release 0.3 sends no mark.
+
+## Clients of release 0.3
+
+This is a limit. Take two lost histories, in which `spring` had different labels, and one backup from before both. The operator gives the first history's labels again under that name.
+The restored cluster has the same state in both cases, and the client of 0.3 sends the same bytes, since its spool holds only the name. The predictions must be scored in the first case, and must not be in the second.
+To refuse every unmarked score on a set that was given after a restore would cost each sound site its weight whenever the operator repeats a set, as the guide tells them to. A refused site has no weight until its next model either, so nobody would gain.
+With a log backup the name stays taken. `test_a_client_of_0_3_is_scored_on_whatever_labels_take_an_undone_sets_name` asserts both cases with the real client of 0.3.

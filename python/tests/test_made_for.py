@@ -17,6 +17,7 @@ from steps import drain, outcomes, submit
 from test_migration import as_release_0_2
 
 import logitx
+from lab import releases
 from lab.cluster import Cluster
 from logitx import _reader, _sender
 from logitx._made_for import Fit, Verdict
@@ -52,6 +53,10 @@ class Scene:
 
     def set(self, *flags: object) -> None:
         self.cluster.run("exchange", "set", self.exchange, *flags)
+
+    def give_validation_set(self, name: str, labels: Any) -> None:
+        np.save(file := self.folder / "labels.npy", labels.astype(np.uint8))
+        self.cluster.run("exchange", "replace-validation", self.exchange, "--set", name, "--validation-labels", file)
 
     def back_up(self) -> None:
         (self.folder / "backup").unlink(missing_ok=True)
@@ -451,13 +456,8 @@ def test_no_value_appears_under_another_name_and_no_upload_goes_unanswered(
 def test_saved_predictions_are_not_scored_on_another_validation_set(scene: Scene, change: str) -> None:
     rng = np.random.default_rng(0)
     first, other = (rng.random((200, 3)) < 0.3 for _ in range(2))
-
-    def give(name: str, labels: Any) -> None:
-        np.save(file := scene.folder / "labels.npy", labels.astype(np.uint8))
-        scene.cluster.run("exchange", "replace-validation", scene.exchange, "--set", name, "--validation-labels", file)
-
     scene.back_up()
-    give("spring", first)
+    scene.give_validation_set("spring", first)
     with logitx.Site(scene.file) as site:
         submit(site, 1, [0], site.new_model(site.generation(), None, 4.0 * first - 2, validation_set="spring"))
         drain(site)
@@ -470,7 +470,44 @@ def test_saved_predictions_are_not_scored_on_another_validation_set(scene: Scene
         scene.cluster.enrol(scene.exchange, scene.file)
     else:
         scene.restore()
-    give("summer" if change == "restore" else "spring", first if "repeat" in change else other)
+    scene.give_validation_set("summer" if change == "restore" else "spring", first if "repeat" in change else other)
     scene.connect()
     with logitx.Site(scene.file) as site:
         assert bool(site.standing().scored_revision) == ("repeat" in change), "it is scored only on its own set"
+
+
+SCORE_AND_TELL = """
+import sys
+import logitx
+import numpy as np
+
+with logitx.Site(sys.argv[1]) as site:
+    if len(sys.argv) > 2:
+        model = site.new_model(site.generation(), None, np.load(sys.argv[2]), validation_set="spring")
+        site.submit(model, 0, logits=np.zeros((4, 3)))
+    site.standing()
+    site.flush(120)
+    print(bool(site.standing().scored_revision))
+"""
+
+
+@pytest.mark.parametrize("labels", ["the same", "others"])
+def test_a_client_of_0_3_is_scored_on_whatever_labels_take_an_undone_sets_name(scene: Scene, labels: str) -> None:
+    """A limit (SITE-134). The backup and the request are the same in both cases, and the first needs the score."""
+    rng = np.random.default_rng(0)
+    first, other = (rng.random((200, 3)) < 0.3 for _ in range(2))
+    np.save(predictions := scene.folder / "predictions.npy", 4.0 * first - 2)
+    environment = {"PYTHONPATH": releases.unpack("0.3", scene.folder)}
+
+    def is_scored(*arguments: Path) -> bool:
+        program = sys.executable, "-c", SCORE_AND_TELL, scene.file, *arguments
+        return subprocess.check_output(program, env=environment, text=True, timeout=150) == "True\n"
+
+    scene.back_up()
+    scene.give_validation_set("spring", first)
+    assert is_scored(predictions)
+    scene.restore()
+    scene.give_validation_set("spring", first if labels == "the same" else other)
+    assert is_scored()
+    with logitx.Site(scene.file, spool=scene.folder / "elsewhere") as site:
+        assert any(weight.quality_weight for weight in site.standing().weights) == (labels == "the same")

@@ -15,7 +15,6 @@ from steps import drain, outcomes, submit
 import logitx
 from lab import releases
 from lab.cluster import Link
-from lab.known_bug import known_bug
 
 OBEY = """
 import shutil, sys
@@ -112,19 +111,7 @@ def test_an_open_site_writes_nothing_to_a_spool_that_has_replaced_its_own(file: 
                 submit(site, 1, [0], model)
 
 
-@pytest.mark.parametrize(
-    "user",
-    [
-        "the same",
-        pytest.param(
-            "another",
-            marks=known_bug(
-                "LIB-26: another user's program with no lock looks like a killed one",
-                symptom=r"^the uploads for \[[\d, ]+\] are lost",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("user", ["the same", "another"])
 def test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool(
     file: Path, link: Link, monkeypatch: pytest.MonkeyPatch, user: str
 ) -> None:
@@ -149,6 +136,10 @@ def test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_sp
                 submitted.add(2)
             earlier.do(3)
             earlier.kill()
+            if user == "another":
+                with pytest.raises(logitx.SpoolError, match=r"owner of \S+spool.sqlite-wal with chown"):
+                    submit(site, 1, [4], model)
+                monkeypatch.setattr(fcntl, "fcntl", control)  # as after that chown
         link.do("up")
         lost = sorted(submitted - {shard for shard, _ in outcomes(drain(site))})
         assert not lost, f"the uploads for {lost} are lost"

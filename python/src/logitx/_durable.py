@@ -65,8 +65,13 @@ class Durable(Database):
         file.seek(_MODE_AT)
         if file.read(1) == _WRITE_AHEAD_LOG:
             log = Path(f"{self._path}-wal")
-            if not is_locked or locks.is_open_for_writing(log) or locks.is_seen_open(log):
+            if not is_locked or (is_open := locks.is_open_for_writing(log)) or locks.is_seen_open(log):
                 raise self._shared_error()
+            if is_open is None:  # a program that has lost its locks looks like one that was killed
+                raise SpoolError(
+                    f"a program of an earlier release may have {self._path} open, and only the owner of {log.name} "
+                    f"can tell; end that program, make this user the owner of {log} with chown, and try again"
+                )
         return is_locked
 
     def _use_rollback_journal(self) -> None:

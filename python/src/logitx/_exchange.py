@@ -27,6 +27,10 @@ def origin_of(identity: int) -> str:
     return f"exchange {identity:012x}" if identity else ""
 
 
+def names_an_identity(origin: str) -> bool:
+    return origin.startswith("exchange ")
+
+
 class Shard(int):
     """A shard's number, which also knows its rows of the reference set."""
 

@@ -94,8 +94,11 @@ def is_seen_open(path: Path) -> bool:
     return False
 
 
-def is_open_for_writing(path: Path) -> bool:
-    """Whether Linux refuses a lease for that reason, as it does in any container. It tells only the file's owner."""
+def is_open_for_writing(path: Path) -> bool | None:
+    """Whether Linux refuses a lease for that reason, as it does in any container.
+
+    None says that Linux would tell only the file's owner.
+    """
     if sys.platform != "linux":
         return False
     with suppress(OSError), path.open("rb", buffering=0) as file:
@@ -104,6 +107,8 @@ def is_open_for_writing(path: Path) -> bool:
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
         except BlockingIOError:
             return not _is_on_a_network(os.fstat(file.fileno()).st_dev)
+        except PermissionError:
+            return None
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)  # a forked child may share the open file
     return False
 

@@ -12,11 +12,13 @@ from enum import Enum
 from functools import lru_cache
 from typing import NamedTuple
 
-from ._exchange import Credentials, mark_of
+from ._exchange import Credentials, mark_of, names_an_identity
 from ._frames import checksum
 
 UNKNOWN = ""
 """In place of an origin or the name of a class. It fits any."""
+NO_IDENTITY = "no identity"
+"""In place of an origin. It fits any exchange that release 0.1 created, and none that a later one did."""
 
 
 class Fit(Enum):
@@ -85,7 +87,8 @@ class MadeFor:
 
     def compare(self, now: MadeFor) -> Verdict:
         """`now` is the whole exchange as it is."""
-        if self.name != now.name or self.origin not in (UNKNOWN, now.origin):
+        vaguely = UNKNOWN if names_an_identity(now.origin) else NO_IDENTITY
+        if self.name != now.name or self.origin not in (UNKNOWN, vaguely, now.origin):
             return Verdict(Fit.NEVER, "wrong_exchange", f"it was made for another exchange named {self.name}")
         for own, present in zip(self.classes, now.classes, strict=False):
             if own not in (UNKNOWN, present):
