@@ -500,7 +500,7 @@ def test_a_client_of_0_3_is_scored_on_whatever_labels_take_an_undone_sets_name(s
     environment = {"PYTHONPATH": releases.unpack("0.3", scene.folder)}
 
     def is_scored(*arguments: Path) -> bool:
-        program = sys.executable, "-c", SCORE_AND_TELL, scene.file, *arguments
+        program = [sys.executable, "-c", SCORE_AND_TELL, *map(str, (scene.file, *arguments))]
         return subprocess.check_output(program, env=environment, text=True, timeout=150) == "True\n"
 
     scene.back_up()
