@@ -1,7 +1,11 @@
 """Files become the input that a viewer shows. DICOM is held to the formulas of the standard's part 3."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import numpy as np
 import pydicom
@@ -11,7 +15,7 @@ from PIL import Image
 
 from lab import agents, files
 from lab.cluster import Cluster
-from logitx._agent import items, records
+from logitx._agent import items, jpeg, records
 from logitx._agent.problems import UnreadableError
 from logitx._agent.settings import Preprocess
 
@@ -119,6 +123,22 @@ def test_an_inverse_presentation_shape_inverts_an_image_once(tmp_path: Path, pho
 
 def test_no_pydicom_is_allowed_that_downloads_files_when_it_is_imported() -> None:
     assert '"pydicom>=3.0.1"' in (Path(__file__).parents[1] / "pyproject.toml").read_text()
+
+
+def test_threads_that_read_their_first_dicom_files_together_add_the_decoder_once() -> None:
+    """pydicom refuses a second one, so the other thread's files would all count as unreadable."""
+    both = threading.Barrier(2)
+
+    def wait_for_the_other(*_: object) -> None:
+        with suppress(threading.BrokenBarrierError):  # it has been kept out
+            both.wait(timeout=0.2)
+
+    package = Mock()
+    add_plugin = package.pixels.get_decoder.return_value.add_plugin
+    add_plugin.side_effect = wait_for_the_other
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(jpeg.register, [package, package]))
+    assert add_plugin.call_count == len(jpeg.DECODER_DEPENDENCIES)
 
 
 def test_a_photograph_is_turned_upright(tmp_path: Path) -> None:

@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-import functools
 import re
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
-from .problems import need
+from .problems import need, once
 
 _LOSSLESS = ("1.2.840.10008.1.2.4.57", "1.2.840.10008.1.2.4.70")
 _LS = ("1.2.840.10008.1.2.4.80", "1.2.840.10008.1.2.4.81")
@@ -30,7 +29,7 @@ def is_available(syntax: str) -> bool:
     return syntax in DECODER_DEPENDENCIES
 
 
-@functools.cache
+@once
 def register(pydicom: Any) -> None:
     """pydicom tries it after any decoder of its own that is installed."""
     for syntax in DECODER_DEPENDENCIES:

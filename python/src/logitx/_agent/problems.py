@@ -1,7 +1,10 @@
 """What goes wrong, in words for someone who does not program: each names the file, and says what to do."""
 
 import errno
+import functools
 import importlib
+import threading
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +37,17 @@ def need(module: str, extra: str, purpose: str) -> Any:
             f"{purpose} needs the Python package {module.partition('.')[0]}, which is not installed ({error}). "
             f"Install logitx again with [{extra}] after its name, as in: pip install 'logitx[{extra}]'"
         ) from error
+
+
+def once(set_up: Callable[[Any], None]) -> Callable[[Any], None]:
+    """For setting up an optional package. Threads read their first items together, and each must wait for the whole."""
+    lock, cached = threading.Lock(), functools.cache(set_up)
+
+    def locked(package: Any) -> None:
+        with lock:
+            cached(package)
+
+    return locked
 
 
 def explain(error: Exception, credentials: Path) -> str:
