@@ -105,7 +105,7 @@ The cause was that the agent judged its teachers by their labels and counts, and
 | SITE-131 | fixed, within a limit | `test_versions_that_have_been_through_json_give_the_rows_in_the_same_order`; `test_a_reader_that_did_not_make_a_dataset_does_not_guess_its_order` |
 | AGENT-77 | fixed, within a limit | `test_a_function_grows_older_while_it_cannot_be_loaded`; `test_a_function_is_no_older_than_weights_that_come_late` |
 | FILE-44 | fixed, within a limit | `test_a_negative_of_14_bits_with_a_black_marker_is_not_misread`; `test_a_negative_of_14_bits_with_a_black_line_across_it_is_read_as_paper` |
-| CORE-63 | fixed for the leader and the refusal; the rest is a limit, with no test | `TestALeaderWhoseDiskIsFullHandsOverTheLead`, `TestNodesWithNoRoomForTheirLogsSaySo` |
+| CORE-63 | fixed for the leader and the refusal; the rest is a limit | `TestALeaderWhoseDiskIsFullHandsOverTheLead`, `TestNodesWithNoRoomForTheirLogsSaySo`, `TestAStateDoesNotOpenWithNoFreeInodesAndIsWholeOnceThereAreSome`, `TestANodeWithNoRoomForItsStateAppliesNoMoreUntilThereIsRoom`, `TestAnEntryTakesAboutAHundredBytes` |
 | Erased uploads in damaged files | fixed | `TestAnErasureDeletesTheDamagedFilesOnceTheirRepairHasEnded` |
 | Sites' knowledge of new addresses | fixed | `TestTheAddressesThatASiteWasGivenLastCountWhicheverNodeGaveThem` |
 
@@ -124,9 +124,9 @@ The cause was that the agent judged its teachers by their labels and counts, and
 | L-7 | The survivor cannot know whether its last entries were committed. | `TestAnOverrideGivesAReceiptFromTheLastMomentAHigherVersion` |
 | L-3 | Live uploads must be kept, and stale ones refused. | `TestDisksFullOfLiveUploadsMakeRoomByThemselves` |
 | L-10 | Labels cannot be recomputed from erased or lost content. | `TestAnErasureOrARestoreEndsTheTimeInWhichAVersionCanBeRecomputed` |
-| L-11 | A disk can fail just after any look. | `TestStatusIsRightBesideAHungDisk`, for a disk that hangs; none for unread damage |
+| L-11 | A disk can fail just after any look. | `TestStatusIsRightBesideAHungDisk`, for a disk that hangs; `TestStatusDoesNotKnowOfDamageThatNothingHasRead` |
 | L-51 | A node can go back just after its last answer. | `TestANodeThatGoesBackJustBeforeTheFinalizingStopsAndLosesNothing` |
-| STORE-9 | A node with no room cannot store the log that says what to free. | `TestANodeThatCannotCatchUpFreesAnErasedPayloadAndKeepsOneThatIsUsedAgain`; none for the bound |
+| STORE-9 | A node with no room cannot store the log that says what to free. | `TestANodeThatCannotCatchUpFreesAnErasedPayloadAndKeepsOneThatIsUsedAgain`; `TestAFollowerThatCannotWriteItsLogAppliesOnlyTheFirst32MiBThatItHasMissed` |
 | KNOWN-C1 | Some check is the last, and the answer is copied after it. | `TestABitThatFlipsAfterTheLastTestIsServed` |
 | L-17, L-46 | The same bytes are a sound image of another depth. | `test_a_dark_image_of_14_bits_has_the_bytes_of_one_of_12_and_is_read_as_that`, `test_15_bits_beside_16_have_the_bytes_of_a_dark_image_and_are_read_as_one` |
 | FILE-80 | A large finding and wrong units are the same numbers. | `test_a_finding_that_is_a_very_large_signal_is_named_and_left_out` |

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"testing"
+	"unsafe"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -47,6 +48,20 @@ func TestEntriesAgreeWithAMap(t *testing.T) {
 		}
 		if got.count != len(want) || len(got.pages) > got.count/pageRows+2 {
 			t.Errorf("%d keys: %d entries in %d pages, want %d", keys, got.count, len(got.pages), len(want))
+		}
+	}
+}
+
+// This is the bound of CORE-63 on the memory of a node that can free no payloads.
+func TestAnEntryTakesAboutAHundredBytes(t *testing.T) {
+	var table entries
+	for i := range 20_000 {
+		var d wire.Digest
+		le.PutUint32(d[:], uint32(i))
+		table.obtain(&d)
+		bytes := len(table.slots)*8 + len(table.pages)*(8+int(unsafe.Sizeof([pageRows]row{})))
+		if i >= 2000 && bytes > 105*table.count {
+			t.Fatalf("%d entries take %d bytes", table.count, bytes)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replicate_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -142,4 +143,33 @@ func TestNearlyFullDisksRefuseUploadsServeReadsAndRecover(t *testing.T) {
 	l.uploadSome(2, 1)
 	l.must(first.End())
 	l.awaitCopies(1)
+}
+
+// This is the second half of the limit L-11.
+func TestStatusDoesNotKnowOfDamageThatNothingHasRead(t *testing.T) {
+	l := startLab(t, 3)
+	l.uploadSome(1, 1)
+	for node := 1; node <= 3; node++ {
+		l.awaitCopies(node)
+	}
+	l.corrupt(2, l.shards-1)
+	l.corrupt(3, l.shards-1)
+	l.eventually("status to say that any disk may be lost, although only node1's has the payload", func() error {
+		status, err := l.admin.Status(l.ctx)
+		if err != nil || !status.Healthy || status.Tolerates.DiskLosses != 1 {
+			return fmt.Errorf("%+v, %w", status, err)
+		}
+		return nil
+	})
+	for node := 2; node <= 3; node++ {
+		l.eachSegment(node, func(_ *os.File, data []byte) {
+			if bytes.Contains(data, l.receipted[l.shards-1]) {
+				t.Errorf("node %d has repaired its copy before any read", node)
+			}
+		})
+	}
+	for node := 2; node <= 3; node++ {
+		l.readAll(node)
+		l.awaitCopies(node)
+	}
 }
