@@ -150,7 +150,7 @@ func (p *Path) reviewColdness() {
 	switch is := p.cold.on.Load(); {
 	case is && !was:
 		// The mappings count in full, since readers may lock whatever a sweep brings into the page cache.
-		bytes := max(p.lists.FollowedBytes, coldSumsBytes(memory.Total(), memory.Needed(), payload.UsualMappedBytes()))
+		bytes := max(p.lists.FollowedBytes, coldSumsBytes(p.lists.MemoryBytes, memory.Needed(), payload.UsualMappedBytes()))
 		p.log.Info("the payloads are not all in memory, so this node keeps the sums of its share of the shards", "most_bytes", bytes)
 		p.cache.resizeSums(bytes)
 	case was && !is:

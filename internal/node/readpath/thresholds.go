@@ -19,16 +19,20 @@ type Thresholds struct {
 	FollowedBytes int64
 	// AheadEvery is how often the node looks for shards to blend before their readers come.
 	AheadEvery time.Duration
+	// MemoryBytes is that of the machine, or of the control group.
+	MemoryBytes int64
 	// PageCacheBytes is how much of the payloads the machine can keep in memory. A store with more of them is cold.
 	PageCacheBytes int64
 }
 
 func (t Thresholds) withDefaults() Thresholds {
+	t.MemoryBytes = cmp.Or(t.MemoryBytes, memory.Total())
 	return Thresholds{
+		MemoryBytes:    t.MemoryBytes,
 		SentAsChanges:  cmp.Or(t.SentAsChanges, fewestSentAsChanges),
 		Followed:       cmp.Or(t.Followed, fewestFollowed),
 		FollowedBytes:  cmp.Or(t.FollowedBytes, followedBytes),
 		AheadEvery:     cmp.Or(t.AheadEvery, time.Second),
-		PageCacheBytes: cmp.Or(t.PageCacheBytes, memory.Total()/2, math.MaxInt64),
+		PageCacheBytes: cmp.Or(t.PageCacheBytes, t.MemoryBytes/2, math.MaxInt64),
 	}
 }

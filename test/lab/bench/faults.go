@@ -28,6 +28,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	o.DiskBytesPerS = r.w.Cluster.DiskMBPerS * 1e6
 	o.DiskOperationsPerS = r.w.Cluster.DiskOperationsPerS
 	o.CacheBytes = int64(r.w.Cluster.CacheMB * 1e6)
+	o.MemoryBytes = int64(r.w.Cluster.MemoryMB * 1e6)
 	o.DiskBytes = int64(r.w.Cluster.DiskMB * 1e6)
 	if r.Configure != nil {
 		r.Configure(&o)

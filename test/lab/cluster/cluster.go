@@ -48,6 +48,8 @@ type Options struct {
 	// These add to that limit if they are not 0: see disk.Speed.
 	DiskOperationsPerS float64
 	CacheBytes         int64
+	// MemoryBytes, if not 0, is the memory of each node's machine, in place of CacheBytes. The page cache has what the process leaves.
+	MemoryBytes int64
 	// DiskBytes, if not 0, is the size of each node's disk. What a fault takes from a disk is not given back to its free space.
 	DiskBytes int64
 	// Plan has every kind of fault that may be injected, and the greatest Age. Nodes get only the hooks that these

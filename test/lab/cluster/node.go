@@ -81,7 +81,7 @@ func (n *node) start() (err error) {
 		Lists:                c.options.Lists,
 		SegmentBytes:         c.options.SegmentBytes, MarkerPlace: c.markerPlace(),
 		Link: c.options.Link, Seed: c.options.Seed, DiskBytesPerS: c.options.DiskBytesPerS, DiskBytes: c.options.DiskBytes,
-		DiskOperationsPerS: c.options.DiskOperationsPerS, CacheBytes: c.options.CacheBytes,
+		DiskOperationsPerS: c.options.DiskOperationsPerS, CacheBytes: c.options.CacheBytes, MemoryBytes: c.options.MemoryBytes,
 	}
 	n.note("starting")
 	trouble := &c.switches.trouble[n.number]

@@ -39,3 +39,20 @@ func TestOnlyReadsThatMissTheCacheTakeAnOperation(t *testing.T) {
 		}
 	})
 }
+
+func TestACacheThatShrinksKeepsItsNewestPagesAndCanGrowAgain(t *testing.T) {
+	const page = cachePageBytes
+	c := NewCache(4 * page)
+	c.use("a", 0, 4*page)
+	c.Resize(2 * page)
+	if missed := c.use("a", 2*page, 2*page); missed != 0 {
+		t.Errorf("%d bytes of the newest pages have gone", missed)
+	}
+	c.Resize(100 * page)
+	if missed := c.use("a", 0, 4*page); missed != 2*page {
+		t.Errorf("%d bytes had gone", missed)
+	}
+	if missed := c.use("a", 0, 5*page) + c.use("a", 0, page); missed != 2*page {
+		t.Errorf("%d bytes were missed by a cache that should have four pages again", missed)
+	}
+}

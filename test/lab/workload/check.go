@@ -28,8 +28,9 @@ func (w *Workload) Check() error {
 	p.link("cluster", w.Cluster.Link)
 	p.need(w.Cluster.DiskMB >= 0, "cluster: disk_mb must not be negative")
 	p.need(w.Cluster.DiskMBPerS >= 0, "cluster: disk_mb_s must not be negative")
-	p.need(min(w.Cluster.DiskOperationsPerS, w.Cluster.CacheMB) >= 0, "cluster: disk_iops and cache_mb must not be negative")
-	p.need(max(w.Cluster.DiskOperationsPerS, w.Cluster.CacheMB) <= 0 || w.Cluster.DiskMBPerS > 0, "cluster: disk_iops and cache_mb need disk_mb_s")
+	p.need(min(w.Cluster.DiskOperationsPerS, w.Cluster.CacheMB, w.Cluster.MemoryMB) >= 0, "cluster: disk_iops, cache_mb and memory_mb must not be negative")
+	p.need(max(w.Cluster.DiskOperationsPerS, w.Cluster.CacheMB, w.Cluster.MemoryMB) <= 0 || w.Cluster.DiskMBPerS > 0, "cluster: disk_iops, cache_mb and memory_mb need disk_mb_s")
+	p.need(min(w.Cluster.CacheMB, w.Cluster.MemoryMB) <= 0, "cluster: give cache_mb or memory_mb, and not both")
 	p.need(x.Shards >= 1 && x.ItemsPerShard >= 1 && x.Classes >= 1, "exchange: shards, items_per_shard and classes must be at least 1")
 	p.need(x.Generation >= 0 && x.Horizon >= 0 && x.StalenessBound >= 0 && x.Prefill >= 0,
 		"exchange: generation, horizon, staleness_bound and prefill must not be negative")

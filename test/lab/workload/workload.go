@@ -40,6 +40,8 @@ type Cluster struct {
 	DiskOperationsPerS float64 `toml:"disk_iops"`
 	// CacheMB, if not 0, is how much of its files a node has in memory. Other reads share the disk's limits.
 	CacheMB float64 `toml:"cache_mb"`
+	// MemoryMB, if not 0, is the memory of each node's machine, in place of CacheMB.
+	MemoryMB float64 `toml:"memory_mb"`
 	// DiskMB, if not 0, is the size of each node's disk, in 1,000,000 bytes.
 	DiskMB float64 `toml:"disk_mb"`
 }
