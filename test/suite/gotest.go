@@ -76,6 +76,8 @@ type result struct {
 	action string
 	took   time.Duration
 	output string
+	// gists say in a few lines why it failed, one for each cause. A test that a crash kept from starting has none.
+	gists [][]string
 	// began and ended are zero if they are not known. A parallel test waits for a part of that time.
 	began, ended time.Time
 }
@@ -112,10 +114,15 @@ func (p goPackage) results(events []event, exit error) (results []result) {
 			r.output += "it gave no verdict\n"
 			missing = errors.New("some of its tests gave no verdict")
 		}
+		if r.action == "fail" && !began[test].IsZero() {
+			r.gists = [][]string{p.goGist(test, events)}
+		}
 		results = append(results, r)
 	}
 	if missing != nil || exit != nil && !explained {
-		results = append(results, result{name: p.dir, action: "fail", output: fmt.Sprintln(strings.Join(said[""], ""), errors.Join(missing, exit))})
+		output := fmt.Sprintln(strings.Join(said[""], ""), errors.Join(missing, exit))
+		crash, _ := p.messages(output)
+		results = append(results, result{name: p.dir, action: "fail", output: output, gists: [][]string{append(crash, lastLines(output)...)}})
 	}
 	return results
 }

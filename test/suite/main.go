@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -120,17 +119,17 @@ func summarize(runs []*run, took time.Duration, cores int) (passed bool) {
 	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.startedAfter, b.startedAfter) })
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nlane\tcores\tbusy\tstart\ttook\tresult")
-	var failures []string
+	var gists [][]string
+	failures := 0
 	for _, r := range runs {
 		busy := r.processorTime.Seconds() / r.took.Seconds()
 		fmt.Fprintf(table, "%s\t%d\t%.1f\t%s\t%s\t%s\n", r.name, len(r.given), busy, clock(r.startedAfter), clock(r.took), r.verdict())
-		for _, failure := range r.with("fail") {
-			failures = append(failures, fmt.Sprintf("FAIL %s: %s (%s)\n", r.name, failure.name, filepath.Join(logDir, r.name+".log")))
-		}
+		failures += len(r.with("fail"))
+		gists = append(gists, r.gists()...)
 	}
 	_ = table.Flush()
-	fmt.Printf("\n%s%d failures, in %s on %d cores\n", strings.Join(failures, ""), len(failures), clock(took), cores)
-	return len(failures) == 0
+	fmt.Printf("%s\n%d failures, in %s on %d cores\n", causes(gists), failures, clock(took), cores)
+	return failures == 0
 }
 
 func clock(d time.Duration) string {

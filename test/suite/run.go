@@ -50,7 +50,7 @@ func (r *run) play(all []goPackage) {
 	r.took = time.Since(began)
 	r.noteHost(began)
 	if err := r.saveLog(); err != nil {
-		r.add(result{name: "saving the log", action: "fail", output: err.Error()})
+		r.add(result{name: "saving the log", action: "fail", output: err.Error(), gists: [][]string{{err.Error()}}})
 	}
 }
 
@@ -82,6 +82,7 @@ func (r *run) playTarget() {
 	if err != nil {
 		made.action = "fail"
 		made.output += fmt.Sprintln(err)
+		made.gists = targetGists(made.output)
 		for line := range strings.Lines(made.output) { // pytest's summary names the tests
 			if words := strings.Fields(line); len(words) > 1 && (words[0] == "FAILED" || words[0] == "ERROR") {
 				made.name += "\n    " + words[1]
@@ -119,6 +120,19 @@ func (r *run) with(action string) (results []result) {
 	return results
 }
 
+// gists has those of the lane's failures, each under a heading.
+func (r *run) gists() (gists [][]string) {
+	for _, failure := range r.with("fail") {
+		name, _, _ := strings.Cut(failure.name, "\n")
+		for _, gist := range failure.gists {
+			gists = append(gists, append([]string{fmt.Sprintf("FAIL %s: %s (%s)", r.name, name, r.logFile())}, gist...))
+		}
+	}
+	return gists
+}
+
+func (r *run) logFile() string { return filepath.Join(logDir, r.name+".log") }
+
 func (r *run) verdict() string {
 	verdict := fmt.Sprint(len(r.with("pass")), " passed")
 	if skipped := len(r.with("skip")); skipped > 0 {
@@ -135,5 +149,5 @@ func (r *run) saveLog() error {
 	for _, result := range r.results {
 		fmt.Fprintf(&log, "=== %s %.1f s %s\n%s", result.action, result.took.Seconds(), result.name, result.output)
 	}
-	return os.WriteFile(filepath.Join(logDir, r.name+".log"), log.Bytes(), 0o644)
+	return os.WriteFile(r.logFile(), log.Bytes(), 0o644)
 }
