@@ -22,7 +22,7 @@ The cause was that a restore rebuilt the lost history from a list, the operator'
 | OPS-53, OPS-55 | fixed | `TestAfterAReplayAReplacedSetScoresNothingAndTheScoresOnTheNewOneStay`, `TestASetThatHadBeenReplacedScoresNoNewModel` |
 | OPS-35 | fixed | `TestAfterAReplayAnUnscoredSiteHasNoWeight`, `TestAnUnscoredSiteGetsNoWeightAfterARestoreHasUndoneTheFirstSet` |
 | REC-21 | fixed | `TestAnUploadThatWasMutedAfterTheListStaysSoWhenTheMuteEnds` |
-| SITE-134 | fixed, for this release's client | `test_saved_predictions_are_not_scored_on_another_validation_set` |
+| SITE-134 | fixed; a limit for the client of 0.3, with no log backup | `test_saved_predictions_are_not_scored_on_another_validation_set`; `test_a_client_of_0_3_is_scored_on_whatever_labels_take_an_undone_sets_name` |
 | REST-37, OPS-72 | fixed: the plan names what it leaves out, to be repeated while closed | `TestWhatAnOverrideLeavesOutOfItsListIsNamed`, `TestThePlanOfAnOverrideNamesWhatItWillNotApplyOfItsList` |
 | SITE-115 | fixed: a rehearsal has a new authority | `test_a_rehearsed_restore_gets_no_site_that_never_heard_of_the_move` |
 | An override's list is at most 16 MiB | a limit, with a way round it while the cluster is closed | none |
@@ -51,8 +51,8 @@ These needed a client of 0.1 or 0.2, or a cluster below level 2. [Neither is ser
 | SITE-96, REST-32, REST-36, REST-44, LEAD-13 | fixed: the client is refused | `TestOutdatedSitesAreNamedAndThenRefusedAndLoseNoUpload`, `TestAnOutdatedSiteIsRefusedAtLevel2WhileUndoneUploadsMayReturn` |
 | KNOWN-B11, L-45 | fixed likewise; a limit for a client that sends no `made` | `TestModelsThatDoNotSayWhenTheyWereMadeCountInOrderOfArrival` |
 | API-9, PAGE-8, L-29, and lists and replaced tokens from below level 2 | fixed: nothing is served below level 2 | `TestAClusterBelowLevel2IsBackedUpMendedAndFinalizedBeforeItServes` |
-| L-9 | open, after the spool came to stamp its models with the cluster's authority. That stamp has no test of its own | `TestAnExchangeFromLevel0RefusesWhatWasMadeForSomethingElse` |
-| LIB-26 | open, after a lock, a look at `/proc` and a lease. It ends when the old program is updated | `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` |
+| L-9 | fixed; a limit between two exchanges of 0.1, for a client that names no authority | `test_predictions_do_not_go_to_a_new_cluster`, `TestAnExchangeFromLevel0RefusesWhatNamesSomethingElse` |
+| LIB-26 | fixed: the client waits if it cannot tell. What the old program does to its own spool is a limit | `test_no_upload_is_lost_beside_a_hidden_program_of_0_2_that_has_copied_its_spool` |
 
 ## The audit and the vote
 
@@ -105,7 +105,7 @@ The cause was that the agent judged its teachers by their labels and counts, and
 | SITE-131 | fixed, within a limit | `test_versions_that_have_been_through_json_give_the_rows_in_the_same_order`; `test_a_reader_that_did_not_make_a_dataset_does_not_guess_its_order` |
 | AGENT-77 | fixed, within a limit | `test_a_function_grows_older_while_it_cannot_be_loaded`; `test_a_function_is_no_older_than_weights_that_come_late` |
 | FILE-44 | fixed, within a limit | `test_a_negative_of_14_bits_with_a_black_marker_is_not_misread`; `test_a_negative_of_14_bits_with_a_black_line_across_it_is_read_as_paper` |
-| CORE-63 | fixed for the leader and the refusal; the rest is a limit, with no test | `TestALeaderWhoseDiskIsFullHandsOverTheLead`, `TestNodesWithNoRoomForTheirLogsSaySo` |
+| CORE-63 | fixed for the leader and the refusal; the rest is a limit | `TestALeaderWhoseDiskIsFullHandsOverTheLead`, `TestNodesWithNoRoomForTheirLogsSaySo`, `TestAStateDoesNotOpenWithNoFreeInodesAndIsWholeOnceThereAreSome`, `TestANodeWithNoRoomForItsStateAppliesNoMoreUntilThereIsRoom`, `TestAnEntryTakesAboutAHundredBytes` |
 | Erased uploads in damaged files | fixed | `TestAnErasureDeletesTheDamagedFilesOnceTheirRepairHasEnded` |
 | Sites' knowledge of new addresses | fixed | `TestTheAddressesThatASiteWasGivenLastCountWhicheverNodeGaveThem` |
 
@@ -124,9 +124,9 @@ The cause was that the agent judged its teachers by their labels and counts, and
 | L-7 | The survivor cannot know whether its last entries were committed. | `TestAnOverrideGivesAReceiptFromTheLastMomentAHigherVersion` |
 | L-3 | Live uploads must be kept, and stale ones refused. | `TestDisksFullOfLiveUploadsMakeRoomByThemselves` |
 | L-10 | Labels cannot be recomputed from erased or lost content. | `TestAnErasureOrARestoreEndsTheTimeInWhichAVersionCanBeRecomputed` |
-| L-11 | A disk can fail just after any look. | `TestStatusIsRightBesideAHungDisk`, for a disk that hangs; none for unread damage |
+| L-11 | A disk can fail just after any look. | `TestStatusIsRightBesideAHungDisk`, for a disk that hangs; `TestStatusDoesNotKnowOfDamageThatNothingHasRead` |
 | L-51 | A node can go back just after its last answer. | `TestANodeThatGoesBackJustBeforeTheFinalizingStopsAndLosesNothing` |
-| STORE-9 | A node with no room cannot store the log that says what to free. | `TestANodeThatCannotCatchUpFreesAnErasedPayloadAndKeepsOneThatIsUsedAgain`; none for the bound |
+| STORE-9 | A node with no room cannot store the log that says what to free. | `TestANodeThatCannotCatchUpFreesAnErasedPayloadAndKeepsOneThatIsUsedAgain`; `TestAFollowerThatCannotWriteItsLogAppliesOnlyTheFirst32MiBThatItHasMissed` |
 | KNOWN-C1 | Some check is the last, and the answer is copied after it. | `TestABitThatFlipsAfterTheLastTestIsServed` |
 | L-17, L-46 | The same bytes are a sound image of another depth. | `test_a_dark_image_of_14_bits_has_the_bytes_of_one_of_12_and_is_read_as_that`, `test_15_bits_beside_16_have_the_bytes_of_a_dark_image_and_are_read_as_one` |
 | FILE-80 | A large finding and wrong units are the same numbers. | `test_a_finding_that_is_a_very_large_signal_is_named_and_left_out` |
