@@ -13,7 +13,7 @@ The other tried further files, and tried to mislead the audit and the contest. I
 | After a restore, the first site that was back aged out the rest. | Fixed: [who holds a generation](who-holds-a-generation.md#after-a-restore). |
 | The guide preferred an override that undid acts which the log backup had, and opened the cluster before the backup job ran. | The plan says so now, and the guide is corrected. |
 | Coming straight from release 0.2, finalizing named no old client. | Fixed. |
-| A shard's version falls after an override at a node that lags. | Open: [REST-60](bugs/REST-60-version-falls-at-a-restore.md). |
+| A shard's version falls after an override at a node that lags. | Fixed since: [REST-60](bugs/REST-60-version-falls-at-a-restore.md). |
 | A slip in the audit's table muted every good hospital, and took the AUROC from 0.96 to 0.67. | Fixed, at a price against some liars: [check rows](check-rows.md). |
 | The contest overruled the guard for a table that had lost its rows. | Fixed: [the contest](contest-of-heads.md#a-table-that-has-lost-its-rows). |
 | A clinic's labels that slip by a row ruin its model, as in release 0.3. | Open: AGENT-100. |

@@ -26,7 +26,7 @@ The cause was that a restore rebuilt the lost history from a list, the operator'
 | REST-37, OPS-72 | fixed: the plan names what it leaves out, to be repeated while closed | `TestWhatAnOverrideLeavesOutOfItsListIsNamed`, `TestThePlanOfAnOverrideNamesWhatItWillNotApplyOfItsList` |
 | SITE-115 | fixed: a rehearsal has a new authority | `test_a_rehearsed_restore_gets_no_site_that_never_heard_of_the_move` |
 | An override's list is at most 16 MiB | a limit, with a way round it while the cluster is closed | none |
-| REST-60, which was found since | open; no fix has been tried | `TestAShardsVersionDoesNotFallAtARestore` |
+| REST-60, which was found since | fixed: an incarnation begins with a version of every shard | `TestAShardsVersionDoesNotFallAtARestore` |
 
 ## Clocks
 

@@ -69,6 +69,11 @@ func TestABackupUnderLoadRestoresAsANewHistory(t *testing.T) {
 			t.Fatalf("history %d follows %d with uploads %v; a site had %d before the backup", m.Exchange.Incarnation, lastIncarnation, counts, before)
 		}
 		lastIncarnation = m.Exchange.Incarnation
+		for shard, number := range m.Versions {
+			if number != uint64(lastIncarnation)<<22 {
+				t.Errorf("shard %d has version %d, which is not the first of history %d", shard, number, lastIncarnation)
+			}
+		}
 
 		// The site's old credentials work. What the backup has keeps its receipt, and what came later gets a new one.
 		keptShard, keptRevision := upload(counts[site.name])

@@ -118,6 +118,7 @@ func (s *State) Found(g Genesis) {
 		_ = s.repeatRevocations(g.Time)
 		_ = s.mergeRevocations(g.Revocations, "the override", g.Time, g.KeepsCorrections)
 		s.doubtExchanges(false)
+		s.publishFirstVersions()
 	}
 }
 
@@ -136,6 +137,7 @@ func (s *State) beginIncarnation(c *BeginIncarnation) *wire.Refusal {
 	if endsRestore {
 		s.doubtExchanges(true)
 	}
+	s.publishFirstVersions()
 	return refusal
 }
 

@@ -98,7 +98,7 @@ func (e *Exchange) relyOnAuditLabels(c *wire.AuditChange) string {
 }
 
 func (e *Exchange) hasAuditedUploads() bool {
-	return slices.ContainsFunc(e.audit.Items, func(item uint64) bool { return e.NewestNumber(uint32(item/uint64(e.ItemsPerShard))) != 0 })
+	return slices.ContainsFunc(e.audit.Items, func(item uint64) bool { return e.hasHadUpload(uint32(item / uint64(e.ItemsPerShard))) })
 }
 
 // recordAuditVerdict also ends the mutes that misfitting labels had led to before there were enough uploads to show them up.

@@ -88,6 +88,7 @@ func (s *State) open() string {
 	for _, e := range s.Existing() {
 		e.extendMutes()
 	}
+	s.publishFirstVersions() // for the exchanges that the operator has created again
 	return Opened
 }
 

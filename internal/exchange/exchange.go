@@ -131,6 +131,9 @@ type Progress struct {
 	Excluded *wire.Exclusions `json:",omitempty"`
 	// LapsedBelow is the oldest generation that was accepted at the end of the last replay of a log backup. It is 0 below level 3.
 	LapsedBelow uint32 `json:",omitempty"`
+	// FirstVersions has, in rising order, the number with which each incarnation began all the shards: see first_versions.go.
+	// It is nil below level 3. It is replaced, never modified.
+	FirstVersions *[]uint64 `json:",omitempty"`
 }
 
 // Shape is that of one upload.

@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -20,9 +22,11 @@ type Past struct {
 	trails               []Trail
 	pastPayloadRetention func(*Trail, *Receipt) bool
 	// untrimmedBelow is as in Meta.
-	untrimmedBelow uint64
-	freed          FreedOfShard
-	// storedChecksum covers that and the trails, which wait for the archive.
+	untrimmedBelow  uint64
+	freed           FreedOfShard
+	firstVersions   []uint64
+	firstClassCount int
+	// storedChecksum covers those three and the trails, which wait for the archive.
 	storedChecksum checksum.Sum
 }
 
@@ -38,8 +42,14 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 		p.trails = append(p.trails, e.trailOf(e.row(shard, i)))
 	}
 	p.freed = e.freedOf(&e.shards[shard])
-	p.storedChecksum = trailsLayout.Of(p.freed.checksum(), &p.trails)
+	e.testSettings()
+	p.firstVersions, p.firstClassCount = e.firstVersions(), e.firstClassCount()
+	p.storedChecksum = p.checksum()
 	return p, nil
+}
+
+func (p *Past) checksum() checksum.Sum {
+	return trailsLayout.Of(p.freed.checksum().With(p.firstVersions...).With(uint64(p.firstClassCount)), &p.trails)
 }
 
 // Before gives the number of the version that precedes another, or 0. Numbers have a gap wherever an incarnation began.
@@ -48,12 +58,15 @@ func (p *Past) Before(a Archive, number uint64) (before uint64, err error) {
 	if before != 0 && number <= before {
 		return 0, refuseForgotten("this version")
 	}
+	if earlier, _ := slices.BinarySearch(p.firstVersions, number); earlier > 0 {
+		before = max(before, p.firstVersions[earlier-1])
+	}
 	rows, err := atVersion(a, p.trails, number-1)
 	for _, r := range rows {
 		if r == nil {
 			continue
 		}
-		// Every version adds, ends or mutes a receipt.
+		// Every other version adds, ends or mutes a receipt.
 		made, _ := mutingsBy(r.Mutings, number-1)
 		before = max(before, changedIn(&r.Receipt, made))
 		if r.Status != Live && r.End < number {
@@ -79,8 +92,8 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 			v.Classes = max(v.Classes, len(r.positives()))
 		}
 	}
-	// Every version adds, ends or mutes a receipt. It has the rule of the last that was added, and the generation
-	// in which one was last added or ended.
+	// Every version but an incarnation's first adds, ends or mutes a receipt. Each has the rule of the last that was added,
+	// and the generation in which one was last added or ended.
 	lastAdded, lastChanged := p.freed.Version, p.freed.End
 	for i, r := range rows {
 		if r == nil {
@@ -105,11 +118,14 @@ func (p *Past) Version(a Archive, number uint64) (*Version, error) {
 		v.PastPayloadRetention = v.PastPayloadRetention || p.pastPayloadRetention(&p.trails[i], &r.Receipt)
 		v.Ended = AppendEnded(v.Ended, &r.Receipt)
 	}
-	if p.storedChecksum != trailsLayout.Of(p.freed.checksum(), &p.trails) {
+	if p.storedChecksum != p.checksum() {
 		return nil, ErrRowChanged
 	}
-	if lastChanged == 0 || lastChanged != number {
+	if number == 0 || lastChanged != number && !slices.Contains(p.firstVersions, number) {
 		return nil, wire.Refuse(wire.NoVersion, "shard %d has no version %d", p.shard, number)
+	}
+	if lastAdded == 0 {
+		v.Generation, v.Rule, v.Classes = generationBeforeUploads, ruleBeforeUploads, p.firstClassCount
 	}
 	return v, nil
 }

@@ -172,6 +172,7 @@ func (e *Exchange) succeed(old *Exchange) {
 // lengthen follows the appending of shards. The sites keep their plans, since they have fetched those shards' items.
 func (e *Exchange) lengthen(before uint32) {
 	e.shards = slices.Concat(e.shards, make([]shard, e.Shards-before))
+	e.raiseToFirstVersion(e.shards[before:])
 	for id, site := range e.Sites {
 		if len(site.Plan) > 0 {
 			e.changeSite(uint32(id), func(s *Site) {

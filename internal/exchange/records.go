@@ -64,6 +64,7 @@ func (p Progress) withLocal(own Progress) Progress {
 	p.Resumed, p.GivenBack = own.Resumed, own.GivenBack
 	p.Unsettled = own.Unsettled
 	p.LapsedBelow = own.LapsedBelow
+	p.FirstVersions = own.FirstVersions
 	p.FirstBucket, p.NextToFree = own.FirstBucket, own.NextToFree
 	p.CrowdedIn, p.CrowdedFor = own.CrowdedIn, own.CrowdedFor
 	p.QualityRecords, p.LastCalibration = own.QualityRecords, own.LastCalibration

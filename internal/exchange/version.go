@@ -44,7 +44,7 @@ func (v *Version) add(site string, r *Receipt, weights []byte, mutings []Muting)
 	v.ChangedIn = append(v.ChangedIn, changedIn(r, mutings))
 }
 
-// NewestNumber is 0 for a shard that has had no upload.
+// NewestNumber is 0 for a shard that has no version yet.
 func (e *Exchange) NewestNumber(shard uint32) uint64 {
 	e.testVersion(&e.shards[shard])
 	return e.shards[shard].version
@@ -107,7 +107,9 @@ func (e *Exchange) Newest(shard uint32, v *Version) *wire.Refusal {
 func (e *Exchange) CommonBase(shard uint32, held uint64) uint64 {
 	sh := &e.shards[shard]
 	newest := sh.version
-	if held == newest || max(e.state.versionFloor(), e.VersionFloor) < held && held < newest && held >= max(e.freedOf(sh).End, sh.widenedBy) {
+	floor := e.state.versionFloor()
+	isOfThisIncarnation := held > max(floor, e.VersionFloor) || held == floor && held == e.lastFirstVersion()
+	if held == newest || isOfThisIncarnation && held < newest && held >= max(e.freedOf(sh).End, sh.widenedBy) {
 		return held
 	}
 	return 0

@@ -94,6 +94,7 @@ var plants = []struct {
 	{"API a new model is raised above all before it", numbered, func(o *op) { o.Revision, o.Given = 7, 7 }},
 	{"API answers name the nodes' addresses", numbered, func(o *op) { o.Addresses = []int{-1} }},
 	{"API answers name the nodes' addresses", aged, func(o *op) { o.Addresses = nil }},
+	{"afterwards: a new history gives no shard's old version as the newest", afterwards(is(record.Instant, "")), func(o *op) { o.Versions = make([]int, len(o.Versions)) }},
 	{"afterwards: P1 a receipt is never denied", afterwards(is(record.LookUp, "")), refuse("not_received", 404, false)},
 	{"afterwards: P2 labels follow from the list, bit for bit", afterwards(labelled), func(o *op) { o.Labels = "other" }},
 	{"API answers have the documented form", is(record.Send, ""), refuse(record.Garbled, 0, false)},

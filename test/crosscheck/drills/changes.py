@@ -368,6 +368,11 @@ def changes(rig):
     bases = list({version["shard"]: version for version in kept if version}.values())
     whole = {(version["shard"], version["number"]): version for version in record["versions"]}
     record.update(sends=[], reads=[], clocks=[], bases=[whole[base["shard"], base["number"]] for base in bases])
+    first = rig.ask(f"{C}/generation")["history"] << 22
+    firsts = [rig.ask(f"{C}/shards/{shard}/versions/{first}?labels=exact") for shard in range(SHARDS)]
+    repeated = all(meaning(firsts[base["shard"]]) == meaning(base) for base in record["bases"])
+    rig.expect(repeated and all(firsts), "A26 a restore begins each shard with the backup's version, numbered anew", first)
+    record["bases"] = firsts
     with recorder.running():
         beside(rig, "power", recorder.mute, "b", 1)
         beside(rig, "blackout", recorder.change, "bound", 3, "--staleness-bound", 3)

@@ -12,6 +12,7 @@ const (
 	keepsAll   = "a new history has all that was seen before its backup or override began"
 	oneInstant = "a new history begins at one instant of the old"
 	newNumbers = "a new history uses no number twice"
+	beginsAnew = "a new history gives no shard's old version as the newest"
 	inDoubt    = "an override numbers apart only what its node got in its last moment"
 
 	// The docs speak of "the last moment before the loss", and give no time, so this one is ours.
@@ -57,10 +58,11 @@ func (s *sequel) check(exchange int, old *history) {
 		case op.Reason != "":
 		case op.Version < record.IncarnationSpan:
 			kept[op.Shard] = max(kept[op.Shard], op.Version)
-		case s.Struck && s.FirstInDoubt() <= op.Version && op.Version <= s.Incarnation*record.IncarnationSpan:
+		case s.Struck && s.FirstInDoubt() <= op.Version && op.Version < s.Incarnation*record.IncarnationSpan:
 			doubted[op.Shard] = max(doubted[op.Shard], op.Version-s.FirstInDoubt()+1)
 		}
 	}
+	s.checkBeginning(ops)
 	if !s.checkEnds(old, kept, doubted) {
 		return
 	}
@@ -70,6 +72,19 @@ func (s *sequel) check(exchange int, old *history) {
 	s.checkInstant(h, kept, ops)
 	h.absorb(renumbered)
 	h.check()
+}
+
+// checkBeginning requires that every shard, with or without uploads, is at the incarnation's first version or beyond.
+func (s *sequel) checkBeginning(ops []*record.Op) {
+	first := s.Incarnation * record.IncarnationSpan
+	for _, op := range ops {
+		switch {
+		case op.Kind == record.Newest && (op.Reason == "" || op.Reason == record.NotModified || op.Reason == "no_version"):
+			s.expect(op.Version >= first, beginsAnew, op, "the first is %d", first)
+		case op.Kind == record.Instant && op.Reason == "":
+			s.expect(slices.Min(op.Versions) >= first, beginsAnew, op, "the first is %d", first)
+		}
+	}
 }
 
 // certain is the time up to which all that had been seen must be kept, under some number.
@@ -210,12 +225,13 @@ func (s *sequel) inherit(old *history, kept, doubted []int) *history {
 }
 
 // renumber closes the gaps in each shard's numbers, in which nothing may lie.
+// The incarnation's first version takes the place of the one before it, and so must have the same list, generation and labels.
 func (s *sequel) renumber(h *history, ops []*record.Op) (closed []*record.Op) {
 	for _, was := range ops {
 		op, clear := *was, true
 		place := func(i, number int) int {
 			switch shard := &h.shards[i]; {
-			case number > shard.base:
+			case number >= shard.base:
 				return number - shard.base + shard.kept + shard.doubted
 			case shard.firstInDoubt <= number && number < shard.firstInDoubt+shard.doubted:
 				return number - shard.firstInDoubt + shard.kept + 1

@@ -226,7 +226,7 @@ func (l *Load) following(exchange, shard, number int) int {
 		number = l.sequel().FirstInDoubt() - 1
 	}
 	if number == l.sequel().FirstInDoubt()-1+l.doubted[exchange][shard] {
-		number = l.sequel().Incarnation * record.IncarnationSpan
+		return l.sequel().Incarnation * record.IncarnationSpan
 	}
 	return number + 1
 }

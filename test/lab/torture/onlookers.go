@@ -121,7 +121,7 @@ func (o *onlookers) awaitReceipt(ctx context.Context) error {
 
 // judgeSightings returns the first breach of the promises across an override that had been confirmed by some time.
 //
-// The override may take a shard's newest version back, and nothing else may. Every receipt after it lies above all that
+// The override may undo uploads, but no shard's newest version falls. Every receipt after it lies above all that
 // was seen before, and no number ever has two meanings.
 func judgeSightings(sightings []sighting, overridden time.Time) error {
 	for _, a := range sightings {
@@ -138,8 +138,8 @@ func judgeSightings(sightings []sighting, overridden time.Time) error {
 			if b.receipt && b.version <= a.version {
 				return fmt.Errorf("a receipt after the override is not above an earlier version: %v, and then %v", a, b)
 			}
-			if a.began.After(overridden) && b.version < a.version {
-				return fmt.Errorf("the newest version has fallen since the override: %v, and then %v", a, b)
+			if b.version < a.version {
+				return fmt.Errorf("the newest version has fallen: %v, and then %v", a, b)
 			}
 		}
 	}

@@ -17,9 +17,10 @@ func TestSightingsAreJudgedAcrossAnOverride(t *testing.T) {
 		return s
 	}
 	for breach, after := range map[string][]sighting{
-		"":             {read(11, 4, 4), receipt(12, newIncarnation+1, 7), read(13, newIncarnation+1, 7)},
+		"":             {read(11, newIncarnation, 4), receipt(12, newIncarnation+1, 7), read(13, newIncarnation+1, 7)},
 		"two meanings": {read(11, 5, 7)},
 		"not above":    {receipt(11, 3, 7)},
+		"fallen:":      {read(11, 4, 4)},
 		"has fallen":   {receipt(11, newIncarnation+1, 7), read(12, 5, 5)},
 	} {
 		err := judgeSightings(append([]sighting{receipt(1, 4, 4), receipt(2, 5, 5)}, after...), time.Unix(overriddenAt, 0))
