@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -99,8 +100,10 @@ func TestAnAuditMutesALiarAndAllOfItOutlastsARestartAndARestore(t *testing.T) {
 	restored.run("status --wait --timeout 2m")
 	restored.run("exchange quality xray", "protects every class", "clinic1 (clinic): class0 (by the audit")
 	restored.run("export --exchange xray after")
-	if restored.read("after/versions.jsonl") != d.read("after/versions.jsonl") || restored.read("after/probabilities.npy") != d.read("after/probabilities.npy") {
-		t.Error("a restore has changed the versions")
+	number := regexp.MustCompile(`"number":\d+`)
+	lists := func(d desk) string { return number.ReplaceAllString(d.read("after/versions.jsonl"), "") }
+	if lists(restored) != lists(d) || restored.read("after/probabilities.npy") != d.read("after/probabilities.npy") {
+		t.Error("a restore has changed more than the numbers of the versions")
 	}
 
 	d.fails("exchange audit clear xray", "--confirm")

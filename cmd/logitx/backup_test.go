@@ -57,7 +57,7 @@ func TestABackupUnderLoadRestoresAsANewHistory(t *testing.T) {
 			d.run(fmt.Sprintf("create --config node%d.json --backup %s", node+1, old.file("monday")))
 		}
 		nodes := d.serveAll()
-		d.run("verify", "6 versions", "18 uploads")
+		d.run("verify", "7 versions", "18 uploads") // the shard with no upload has an empty one
 		d.run("audit-log", "began a backup", "restored from backup")
 		d.run("open --timeout 2m")
 		d.run("export --exchange x cut")
@@ -109,7 +109,7 @@ func TestABackupUnderLoadRestoresAsANewHistory(t *testing.T) {
 				stdout, _, _ := d.try("status")
 				return strings.Contains(stdout, "application protocol")
 			})
-			d.run("verify", "6 versions")
+			d.run("verify", "7 versions")
 		}
 		endAll(nodes)
 	}

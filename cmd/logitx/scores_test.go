@@ -170,8 +170,13 @@ func TestShiftedModelsAreCalibratedAndStaySoThroughAnExportAndARestore(t *testin
 	}
 	d.serveAll()
 	d.run("open --timeout 2m")
-	if restored := d.published(0); !reflect.DeepEqual(restored, before) {
-		t.Errorf("the restore has changed the newest version")
+	if kept := d.published(before.Version.Number); !reflect.DeepEqual(kept, before) {
+		t.Errorf("the restore has changed version %d", before.Version.Number)
+	}
+	restored := d.published(0)
+	restored.Version.Number = before.Version.Number
+	if !reflect.DeepEqual(restored, before) {
+		t.Errorf("the restore has changed more than the number of the newest version")
 	}
 	d.score(hospitals[0], wire.InitialValidationSet, validation.predict(2, 2*posWeightShift))
 	d.sendFrame(hospitals[0], shard.predict(2, 2*posWeightShift))

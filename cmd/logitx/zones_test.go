@@ -96,7 +96,7 @@ func TestAClusterWithZonesIsExportedBackedUpAndRestored(t *testing.T) {
 	d.run(fmt.Sprintf("restore --dir . --data-dir {name} --authority %s --backup %s%s", old.file("authority.json"), old.file("monday"), hosts))
 	nodes = found(d, " --backup "+old.file("monday"))
 	endAll(nodes[:2])
-	d.run("verify --timeout 2m", "6 versions", "18 uploads")
+	d.run("verify --timeout 2m", "7 versions", "18 uploads")
 }
 
 func TestOverrideAfterTwoZonesLoseTheirVoters(t *testing.T) {

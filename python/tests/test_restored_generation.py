@@ -80,7 +80,8 @@ def test_lost_and_waiting_uploads_count_after_each_restore(
                 assert are_receipts(drain(site)) == [0, 1, 2, 3, 7]
                 assert_holds(site, 1, seed=1, number=site.version(1).number)
                 assert_holds(site, 3, seed=2, number=site.version(3).number)
-                assert_holds(site, 5, seed=9, number=1)  # the backup's own, whose site has been offline throughout
+                first = ask(file, "").json()["history"] << 22
+                assert_holds(site, 5, seed=9, number=first)  # the backup's own, whose site has been offline throughout
 
 
 def test_the_time_since_the_backup_ages_nobody(own: Cluster, tmp_path: Path) -> None:

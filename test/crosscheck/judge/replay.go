@@ -12,7 +12,7 @@ import (
 func (h *history) replay() {
 	for i := range h.shards {
 		s := &h.shards[i]
-		s.versions = []version{{generation: 1}}
+		s.versions = []version{{generation: 1, sum: listSum(nil)}}
 		revisions := map[int]int{}
 		for n := 1; n <= s.seen.at(math.Inf(1)); n++ {
 			if !h.expect(s.clocks[n] > 0, "P2 every version can be had", nil, "shard %d, version %d", i, n) || !h.step(i, n, revisions) {

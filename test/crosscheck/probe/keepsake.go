@@ -19,6 +19,7 @@ type Keepsake struct {
 	weights      []byte
 	calibration  rule.Calibration
 	shard        int
+	number       int // of the version that it was left with
 }
 
 // NewKeepsake makes one. What goes wrong in that is reported by Check.
@@ -33,6 +34,7 @@ func NewKeepsake(ctx context.Context, admin *api.Client) *Keepsake {
 		t.send(t.a, frame(0, 7, 1))
 		t.send(t.b, frame(0, 7, 1))
 		t.want("assignments", t.ask(t.a, "POST", "/assignments", api.Object{"shards": 5, "held": []int{3, 14, 15, 26, 53, 58, 97}}, nil), "yes")
+		k.number = t.newest(0).Number
 		k.answers, k.auditEntries, k.weights = k.look(), k.auditLog(), t.newest(0).List[1].Quality
 		k.calibration = t.calibration(t.newest(0).List[1].Calibration)
 		// Otherwise a score that was lost could pass for one that was kept.
@@ -73,8 +75,15 @@ func (k *Keepsake) look() map[string]any {
 		return answer
 	}
 	answers["the exchange"], answers["the manifest"] = ask(t.reader, "GET", "", nil), ask(t.reader, "GET", "/manifest", nil)
-	answers["a version"] = ask(t.admin, "GET", "/shards/0?list=true", nil)
-	answers["a reader's version"] = ask(t.reader, "GET", "/shards/0?list=true", nil)
+	var now struct{ History int }
+	t.turn = turn
+	t.want("the generation", t.ask(t.reader, "GET", "/generation", nil, &now), "yes")
+	for what, who := range map[string]*api.Client{"a version": t.admin, "a reader's version": t.reader} {
+		version := ask(who, "GET", "/shards/0?list=true", nil)
+		t.want("the number of "+what, version["number"], float64(max(k.number, now.History*record.IncarnationSpan)))
+		delete(version, "number") // a new incarnation changes that, and nothing else
+		answers[what] = version
+	}
 	siteStatus := ask(t.b, "GET", "/site", nil)
 	// Each Check adds one live upload, and a restore can take those away again. So the site's figures must follow the shards.
 	live := float64(k.liveUploads(turn))
