@@ -92,7 +92,7 @@ func (w *withdrawal) restores(file []byte, uploads int) {
 	w.run(fmt.Sprintf("restore --dir . --data-dir {name} --new-authority --backup backup %s,%s", address.Public, address.Peer))
 	w.run("create --config node1.json --backup backup")
 	w.serve(1)
-	w.run("verify", fmt.Sprint(copiedShards, " versions"), fmt.Sprint(uploads, " uploads"))
+	w.run("verify", fmt.Sprint(2*copiedShards, " versions"), fmt.Sprint(uploads, " uploads")) // half of them are empty
 }
 
 // uploadsIn reads an export to its end.

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"encoding/json"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -77,11 +78,29 @@ func inABackup(path string, a answer) bool {
 	return isReceipt || newestVersion.MatchString(path) || slices.Contains([]string{"sites", "readers", "manifest", "lost"}, filepath.Base(path))
 }
 
+// renumberNewest makes each shard's newest version the first of a new incarnation, which is empty if the shard had none.
+func (r recorded) renumberNewest(number uint64) {
+	for path, a := range r.Answers {
+		if !newestVersion.MatchString(path) {
+			continue
+		}
+		version := decode(a.JSON).(map[string]any)
+		if a.Status == http.StatusNotFound {
+			version = map[string]any{"receipt_count": 0}
+		}
+		version["number"] = number
+		r.Answers[path] = answer{Status: http.StatusOK, JSON: must(json.Marshal(version))}
+	}
+}
+
 func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
 	forEachLevel(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		n, old := serveBackupAt(t, filepath.Join(dir, "backup"), wire.NewestLevel), readJSON[recorded](t, dir, "disk/answers.json")
 		n.expectLevel(t, wire.NewestLevel)
+		var now wire.Generation
+		require(t, json.Unmarshal(n.get(bounded(t), "/v1/exchanges/xray/generation").JSON, &now))
+		old.renumberNewest(uint64(now.Incarnation) << 22)
 		n.expect(t, old, inABackup, "history", "used_bytes")
 		n.expectAuditEntries(t, old)
 		n.expectVerified(t)

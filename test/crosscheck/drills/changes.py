@@ -371,7 +371,9 @@ def changes(rig):
     first = rig.ask(f"{C}/generation")["history"] << 22
     firsts = [rig.ask(f"{C}/shards/{shard}/versions/{first}?labels=exact") for shard in range(SHARDS)]
     repeated = all(meaning(firsts[base["shard"]]) == meaning(base) for base in record["bases"])
-    rig.expect(repeated and all(firsts), "A26 a restore begins each shard with the backup's version, numbered anew", first)
+    rig.expect(
+        repeated and all(firsts), "A26 a restore begins each shard with the backup's version, numbered anew", first
+    )
     record["bases"] = firsts
     with recorder.running():
         beside(rig, "power", recorder.mute, "b", 1)
