@@ -167,6 +167,29 @@ def test_sound_images_of_16_bits_need_no_setting(tmp_path: Path, name: str) -> N
         assert read[0] == pytest.approx(grey, abs=1e-4)
 
 
+def signed(path: Path, stored: Any, bits: int, **tags: Any) -> Path:
+    tags = {"BitsStored": bits, "HighBit": bits - 1, "PixelRepresentation": 1, "inverted": False, **tags}
+    return files.write_dicom(path, GREY, PixelData=np.rint(stored).astype("<i2").tobytes(), **tags)
+
+
+@pytest.mark.parametrize("bits", [10, 12, 13, 15])
+def test_a_signed_image_with_no_value_below_0_is_read_as_its_unsigned_twin(tmp_path: Path, bits: int) -> None:
+    white = 2 ** (bits - 1) - 1
+    assert_is_grey(signed(tmp_path / "a.dcm", GREY * white, bits))
+    assert_is_grey(signed(tmp_path / "a.dcm", (1 - GREY) * white, bits, inverted=True))
+    assert_is_grey(signed(tmp_path / "a.dcm", GREY * (2 * white + 1) - white - 1, bits))
+    with pytest.raises(UnreadableError, match=f"of {white}, .*bits = "):
+        items.load(signed(tmp_path / "a.dcm", GREY * white / 8, bits), Preprocess())
+
+
+@pytest.mark.parametrize("stored", [GREY * 4000 - 20, np.where(GREY < 0.1, -2000, GREY * 4095)])
+def test_a_signed_image_with_only_noise_or_padding_below_0_needs_a_window(tmp_path: Path, stored: Any) -> None:
+    with pytest.raises(UnreadableError, match="export it with a window"):
+        items.load(signed(tmp_path / "a.dcm", stored, 13), Preprocess())
+    read = items.load(signed(tmp_path / "a.dcm", stored, 13, WindowCenter=2048, WindowWidth=4096), Preprocess())
+    assert read[0] == pytest.approx(stored.clip(0) / 4095, abs=1e-3)
+
+
 def test_a_signed_image_that_ends_at_its_white_spans_its_range(tmp_path: Path) -> None:
     for lowest in (0, -32768):
         assert_is_grey(declaring_16(tmp_path / "a.dcm", lowest + GREY * (32767 - lowest), PixelRepresentation=1))

@@ -71,8 +71,8 @@ def test_names_in_other_scripts_are_known_and_other_signals_are_not_taken_for_le
     foreign = "\u2161\u5bfc\u8054", "\uff56\uff11", "\u043e\u0442\u0432. \u0406\u0406\u0406", "Derivaci\u00f3n D1"
     assert leads.plain(foreign) == ["II", "V1", "III", "I"]
     assert not any(map(leads.is_standard, leads.plain(["V1-V2", "EMG II", "C3", "MCL1", "Lead 3"])))
-    assert leads.find("aVR", ["I", "MDC_ECG_LEAD_AVRNEG"]) == (1, -1)
-    assert leads.find("I", ["ECG I filtered", "ECG I"]) == (1, 1)
+    assert leads.find("aVR", ["I", "MDC_ECG_LEAD_AVRNEG"]) == leads.Found(1, -1)
+    assert leads.find("I", ["ECG I filtered", "ECG I"]) == leads.Found(1, 1)
 
 
 @pytest.mark.parametrize(

@@ -25,6 +25,7 @@ _SLIGHT = 0.005
 _MOST_CLIPPED = 0.95
 _FEW_GREYS, _FEW_SHARE = 256, 1 / 4
 """A plain background may be clipped, however large it is."""
+_MASK_GREYS, _NOISE = 16, 1 / 16
 _SYNTAXES = {
     (True, True): "1.2.840.10008.1.2",
     (False, True): "1.2.840.10008.1.2.1",
@@ -99,6 +100,14 @@ def _of_greys(path: Path, dataset: Any, stored: Doubles, preprocess: Preprocess)
     is_unchanged = np.allclose(grey, plain, atol=_SLIGHT)
     if dataset.BitsStored == 16 and np.allclose(grey, stored / (_WORD - 1), atol=2 / _WORD):
         return depth.of_16_bits(path, stored, preprocess)
+    if dataset.PixelRepresentation and _shows_whole_range(dataset):
+        if stored.min() >= 0 and dataset.BitsStored < 16:  # the bit of the sign is not used
+            return partial(_without_window, dataset, bits=depth.used_by(stored, dataset.BitsStored - 1, preprocess))
+        if _is_barely_signed(stored) and not preprocess.standardise:
+            raise ValueError(
+                "it has a sign and no window, and only its padding or its noise is below 0, so black would be read as "
+                "grey: export it with a window, or without a sign"
+            )
     if (depth.is_flat(grey) and not _makes_up(grey, plain)) or (is_unchanged and stored.min() >= 0):
         bits = depth.used_by(stored, dataset.BitsStored, preprocess)
         if bits < dataset.BitsStored:
@@ -109,6 +118,27 @@ def _of_greys(path: Path, dataset: Any, stored: Doubles, preprocess: Preprocess)
     if clipped.size > _MOST_CLIPPED * stored.size and len(np.unique(clipped)) > few_greys:
         raise ValueError("its window leaves nearly all of it white or black: correct the window, or remove it")
     return reading
+
+
+def _shows_whole_range(dataset: Any) -> bool:
+    """Whether no table and no window says which values are black and white."""
+    tags = _group(dataset, "FrameVOILUTSequence")
+    has_table = tags.get("VOILUTSequence") or _group(dataset, "PixelValueTransformationSequence").get(
+        "ModalityLUTSequence"
+    )
+    return not has_table and not _window(tags)
+
+
+def _window(tags: Any) -> tuple[float, float] | None:
+    """Its centre and its width. Some machines write 0 for no window."""
+    centre, width = _first(tags, "WindowCenter", np.nan), _first(tags, "WindowWidth", np.nan)
+    return None if np.isnan(centre + width) or width == 0 else (centre, width)
+
+
+def _is_barely_signed(stored: Doubles) -> bool:
+    """The lowest value is left out, since it may be the padding."""
+    greys = np.unique(stored)
+    return bool(greys[0] < 0 and len(greys) > _MASK_GREYS and -greys[1] < _NOISE * greys[-1])
 
 
 def _makes_up(grey: Doubles, plain: Doubles) -> bool:
@@ -168,9 +198,9 @@ def _of_interest(dataset: Any, values: Doubles, lowest: float, highest: float) -
     if tags.get("VOILUTSequence"):
         entries, white = _looked_up(dataset, tags.VOILUTSequence[0], values, lowest, by_entries=True)
         return entries / white
-    centre, width = _first(tags, "WindowCenter", np.nan), _first(tags, "WindowWidth", np.nan)
-    if np.isnan(centre + width) or width == 0:  # some machines write 0 for no window
+    if not (window := _window(tags)):
         return (values - lowest) / (highest - lowest)
+    centre, width = window
     function = str(tags.get("VOILUTFunction") or "LINEAR").upper()
     if function == "LINEAR" and width == 1:
         return (values > centre - 0.5).astype(np.float64)

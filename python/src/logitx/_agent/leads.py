@@ -6,9 +6,7 @@ import re
 import unicodedata
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
-from typing import Any
-
-import numpy as np
+from typing import NamedTuple
 
 _STANDARD = re.compile(r"I{1,3}|AV[RLF]|V[1-9]R?")
 _WORD = re.compile(
@@ -23,15 +21,16 @@ _CODE = re.compile(r"(?:5\.6\.3-9-|2:)(\d{1,2})|(131[01]\d\d)")
 _FIRST_CODE_OF_11073 = 2 << 16
 _LIMB = re.compile(r"(?:ECG|EKG)?(?:L|LEAD)([123])|L{1,3}")
 _CHEST = re.compile(r"(?:ECG|EKG)?(?:LEAD)?C([1-9]R?)")
+_DASHES = str.maketrans(dict.fromkeys("\u2010\u2011\u2012\u2013\u2014\u2015\u2212\ufe63\uff0d", "-"))
 _MINUS = re.compile(
-    r"(?i)^\s*[-\u2212\u2013]|\w\s*[-\u2212\u2013]\s*$|\([-\u2212\u2013]1?\)"
-    r"|(?:neg(?:ative|ated)?|minus|inv(?:erted|erse)?)(?:(?![a-z])|(?=avr))"
+    r"(?i)^\W*-|\w\s*-\s*$|[(\[]-1?[)\]]"
+    r"|(?<!no[nt])(?<!no[nt][-_ ])(?:neg(?:ative|ated)?|minus|inv(?:erted|erse)?)(?:(?![a-z])|(?=avr))"
 )
-_INNER_HYPHEN = re.compile(r"[ _(][-\u2212\u2013](?=\w)")
+_INNER_HYPHEN = re.compile(r"[\W_]-(?=[^\W_])")
 _NO_NAME = re.compile(r"(?i)(?:ECG|EKG|EEG|LEAD|[\W_])*")
-_OF_I_AND_II = {"III": (-1, 1), "AVR": (-0.5, -0.5), "AVL": (1, -0.5), "AVF": (-0.5, 1)}
-"""By the laws of Einthoven and Goldberger."""
-_MOST_ERROR = 0.2
+_MARK = re.compile(r"[^\W\d_]+|(?<![^\W_])-|-(?![^\W_])")
+"""A word, or a hyphen that does not join two."""
+_NEUTRAL = frozenset(("MDC", "ECG", "EKG", "LEAD", "CH", "MV", "UV", "REF", "A", "VR"))
 OR = "|"
 """In the settings it stands between the names of one lead."""
 
@@ -78,7 +77,7 @@ def _alone(lead: str) -> str:
 
 def sign(lead: str) -> int:
     """The Cabrera layout has -aVR, or aVR-, or aVRneg. The hyphens of ECG-II and of "V1 -Ref" are no minus."""
-    name = lead.split(OR)[0]
+    name = lead.split(OR)[0].translate(_DASHES)
     inner = ((name[: hyphen.start()], name[hyphen.end() :]) for hyphen in _INNER_HYPHEN.finditer(name))
     return -1 if _MINUS.search(name) or any(_name_follows(*sides) for sides in inner) else 1
 
@@ -88,23 +87,73 @@ def _name_follows(before: str, after: str) -> bool:
     return bool(_NO_NAME.fullmatch(before)) or (is_standard(_alone(after)) and not is_standard(_alone(before)))
 
 
-def find(wanted: str, leads: Sequence[str]) -> tuple[int, int]:
-    """The place of a lead that the settings name, and the sign with which to take it."""
-    spellings = [name.strip() for name in wanted.split(OR)]
-    written = [lead.upper() or str(number) for number, lead in enumerate(leads, 1)]
-    for name in spellings:
-        if name.upper() in written:
-            return written.index(name.upper()), 1
+def signs(leads: Sequence[str]) -> list[int | None]:
+    """The sign of each of a record's leads, or None if its name leaves that open.
+
+    Only aVR is commonly inverted. So a minus in "ECG -I" may be a style, and any mark that only aVR has may be a minus.
+    """
     names = plain(leads)
-    for name in spellings:
+    others = [lead for lead, name in zip(leads, names, strict=True) if is_standard(name) and name != "AVR"]
+
+    def told(lead: str, name: str) -> int | None:
+        if not is_standard(name) or lead.translate(_DASHES).startswith("-"):
+            return sign(lead)
+        if sign(lead) < 0:
+            return -1 if name == "AVR" and all(sign(other) > 0 for other in others) else None
+        return None if name == "AVR" and _marks(lead).difference(*map(_marks, others)) else 1
+
+    return [*map(told, leads, names)]
+
+
+def _marks(lead: str) -> set[str]:
+    found = _MARK.findall(unicodedata.normalize("NFKC", lead).upper().translate(_DASHES))
+    return {mark for mark in found if not _WORD.fullmatch(mark)} - _NEUTRAL
+
+
+class Found(NamedTuple):
+    place: int
+    sign: int | None
+    """That with which to take it, by the names alone. It is None if they leave that open."""
+    is_alias: bool = False
+
+
+def find(wanted: str, leads: Sequence[str]) -> Found | None:
+    """Where a record has a lead that the settings name. In "aVR|-ch4" the minus says that ch4 is inverted."""
+    first, *aliases = (name.strip() for name in wanted.split(OR))
+    written = [lead.upper() or str(number) for number, lead in enumerate(leads, 1)]
+    names, told = _known(tuple(leads))
+    for alias in aliases:
+        _check_is_one_lead(wanted, _alone(alias))
+    if first.upper() in written:
+        return Found(written.index(first.upper()), 1)
+    for alias in map(str.upper, aliases):
+        for name, stated in ((alias, 1), (alias.removeprefix("-"), -1)):
+            if name in written:
+                place = written.index(name)
+                _check_is_one_lead(wanted, names[place])
+                says_itself = is_standard(names[place]) and told[place] == -1
+                return Found(place, -sign(first) if says_itself else stated, is_alias=True)
+    for name in (first, *aliases):
         places = [place for place, own in enumerate(names) if own == _alone(name)]
         # "II" is rather "ECG II" than "ECG II filtered".
-        if places := sorted(places, key=lambda place: (sign(leads[place]) != sign(name), len(leads[place]))):
-            return places[0], sign(leads[places[0]]) * sign(name)
-    raise ValueError(
-        f"it has no lead {wanted}, only {', '.join(leads)}. If one of those is that lead, give both names under "
-        f'leads, as in "{spellings[0]}{OR}{written[0]}"'
-    )
+        if places := sorted(places, key=lambda place: (told[place] != sign(first), len(leads[place]))):
+            own = told[places[0]]
+            return Found(places[0], own and own * sign(first))
+    return None
+
+
+@lru_cache(maxsize=256)
+def _known(leads: tuple[str, ...]) -> tuple[list[str], list[int | None]]:
+    return plain(leads), signs(leads)
+
+
+def _check_is_one_lead(wanted: str, other: str) -> None:
+    [name] = plain([wanted])
+    if is_standard(name) and is_standard(other) and name != other:
+        raise ValueError(
+            f'"{wanted}" under leads names two different leads. Write only "{wanted.split(OR)[0]}": a limb lead that '
+            "a record lacks is worked out from two others"
+        )
 
 
 def differ(leads: Sequence[str], others: Sequence[str]) -> bool:
@@ -123,7 +172,7 @@ def in_doubt(leads: Sequence[str], others: Sequence[str]) -> dict[int, str]:
         fewer, more = sorted((set(re.findall(r"[^\W_]+", name)) for name in (our, their)), key=len)
         if not fewer or not fewer <= more:  # "Fz" is "EEG Fz-Ref"
             found[place] = our
-    return found if len(found) > 1 else {}  # a single one has no other place to be in
+    return found
 
 
 def are_only_numbered(names: Mapping[int, str]) -> bool:
@@ -132,13 +181,3 @@ def are_only_numbered(names: Mapping[int, str]) -> bool:
     origins = {name and (name[1], int(name[2]) - place) for place, name in counted.items()}
     is_counted = len(origins) == 1 and None not in origins and not any(map(is_standard, names.values()))
     return is_counted or len(set(names.values())) == 1
-
-
-def obeys_limb_laws(signal: Any, leads: Sequence[str]) -> bool | None:
-    """Whether the rows of a signal can be these leads. It is None if no limb lead follows from two others."""
-    rows = {name: sign(lead) * (row - row.mean()) for name, lead, row in zip(plain(leads), leads, signal, strict=True)}
-    derived = rows.keys() & _OF_I_AND_II.keys()
-    if not derived or not {"I", "II"} <= rows.keys():
-        return None
-    limbs = np.array([rows["I"], rows["II"]])
-    return all((rows[name] - _OF_I_AND_II[name] @ limbs).std() <= _MOST_ERROR * limbs.std() for name in derived)

@@ -9,6 +9,7 @@ import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from fractions import Fraction
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +19,7 @@ from .. import _disk as disk
 from .._errors import ManifestError
 from .._reference import FOLDER, File, Item
 from .._values import Floats
-from . import depth, leads
+from . import depth, leads, limbs
 from .problems import ProblemError, need
 from .settings import ExchangeSettings, Preprocess
 
@@ -81,17 +82,29 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
     # By default wfdb gives the mean of each frame's samples.
     record = need("wfdb", "wfdb", f"Reading {path}").rdrecord(str(path.with_suffix("")), smooth_frames=per_frame == 1)
     names = _names(record)
-    chosen = [leads.find(lead, names) for lead in preprocess.leads or ()] or [(i, 1) for i in range(len(names))]
-    _check_gains(path, [] if preprocess.standardise else [names[i] for i, _ in chosen])
-    units, rows = _units(path, record), []
+    units, plain = _units(path, record), leads.plain(names)
+
+    @cache
+    def row(place: int) -> Any:
+        stored = record.p_signal[:, place] if per_frame == 1 else record.e_p_signal[place]
+        return stored * _millivolts(units[place], names[place], is_of_ecg=leads.is_standard(plain[place]))
+
+    def row_if_known(place: int) -> Any:
+        with suppress(ValueError):  # that is reported if the lead is used
+            return row(place)
+
+    mixes = limbs.mixes(preprocess.leads or (), names, row_if_known) or [{place: 1} for place in range(len(names))]
+    _check_gains(path, [] if preprocess.standardise else [names[place] for mix in mixes for place in mix])
     rate_hz = preprocess.rate_hz or record.fs * _samples_per_frame(headers, preprocess.leads)
-    for i, sign in chosen:
-        lead = record.p_signal[:, i] if per_frame == 1 else record.e_p_signal[i]
-        lead = lead * _millivolts(units[i], names[i], is_of_ecg=leads.is_standard(leads.plain(names)[i])) * sign
-        if np.isnan(lead).all():
-            raise ValueError(f"its lead {names[i] or i + 1} has no valid sample")
-        own_hz = record.fs * (1 if per_frame == 1 else record.samps_per_frame[i])
-        rows.append((lead, own_hz))
+    rows = []
+    for mix in mixes:
+        for place in mix:
+            if np.isnan(row(place)).all():
+                raise ValueError(f"its lead {names[place] or place + 1} has no valid sample")
+        own_hz, *other_hz = {record.fs * (1 if per_frame == 1 else record.samps_per_frame[place]) for place in mix}
+        if other_hz:
+            raise ValueError(f"it lacks a limb lead, and {' and '.join(names[i] for i in mix)} have different rates")
+        rows.append((np.sum([row(place) * factor for place, factor in mix.items()], axis=0), own_hz))
     # A lead that came off for a moment is NaN.
     alike = [_resampled(np.nan_to_num(lead)[None], rate_hz / own_hz) for lead, own_hz in rows]
     length = min(lead.shape[1] for lead in alike)
@@ -151,11 +164,9 @@ def _names(header: Any) -> list[str]:
 
 def _places(used: Sequence[str] | None, names: Sequence[str]) -> list[int]:
     """Those of the `used` leads that a record has, or of all its leads."""
-    places = []
-    for lead in used or ():
-        with suppress(ValueError):  # that is reported when it is read
-            places.append(leads.find(lead, names)[0])
-    return places if used else [*range(len(names))]
+    with suppress(ValueError):  # that is reported when it is read
+        return limbs.places(used, names) if used else [*range(len(names))]
+    return []
 
 
 def _lines(header: Path) -> list[list[str]]:
@@ -358,7 +369,10 @@ def _compare(records: Iterable[tuple[Form | None, Path]], preprocess: Preprocess
     examples: dict[object, tuple[Form, Path]] = {}
     for form, path in records:
         if form:
-            examples.setdefault((*leads.plain(form[0]), *map(leads.sign, form[0]), form[1]), (form, path))
+            names, rate_hz = form
+            examples.setdefault(
+                (*leads.plain(names), *map(leads.sign, names), *leads.signs(names), rate_hz), (form, path)
+            )
     for ((names, rate_hz), path), ((its_names, its_rate_hz), other) in itertools.combinations(examples.values(), 2):
         if not preprocess.leads and not _are_in_one_order((names, path), (its_names, other)):
             setting, what, its = "leads", f"the leads {', '.join(names)}", ", ".join(its_names)
@@ -379,10 +393,16 @@ def _are_in_one_order(*pair: tuple[Sequence[str], Path]) -> bool:
     (unknown, path), (known, other) = sorted(pair, key=lambda one: sum(map(leads.is_standard, leads.plain(one[0]))))
     if leads.differ(unknown, known):
         return False
-    if not (doubtful := leads.in_doubt(unknown, known)):
+    doubtful = leads.in_doubt(unknown, known)
+    if not doubtful and leads.signs(unknown) == leads.signs(known):
         return True
-    obeys = _obeys_limb_laws(path, known) if _obeys_limb_laws(other, known) else None
-    if obeys is False or not (obeys or leads.are_only_numbered(doubtful)):
+    ours, theirs = (_obeys_limb_laws(one, known) for one in (path, other))
+    if ours and theirs is False and None in leads.signs(known):
+        return False
+    obeys = ours if theirs else None
+    if obeys is False or len(doubtful) <= 1:  # a single one has no other place to be in, but it may be inverted
+        return obeys is not False
+    if not (obeys or leads.are_only_numbered(doubtful)):
         return False
     depth.tell(path, _TAKEN_IN_ORDER)
     return True
@@ -390,6 +410,6 @@ def _are_in_one_order(*pair: tuple[Sequence[str], Path]) -> bool:
 
 def _obeys_limb_laws(path: Path, names: Sequence[str]) -> bool | None:
     try:
-        return leads.obeys_limb_laws(read(path, Preprocess()), names)
+        return limbs.obey_laws(read(path, Preprocess()), names)
     except Exception:
         return None  # it is of a shard that is not here, or is reported when it is read
