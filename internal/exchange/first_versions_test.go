@@ -45,9 +45,10 @@ func TestAShardsVersionDoesNotFallAtARestore(t *testing.T) {
 		level   wire.Level
 		succeed func(*cluster, backupOf) *cluster
 	}{
-		"a restore":   {wire.Level3, func(c *cluster, b backupOf) *cluster { return c.restore(b, nil) }},
-		"with a list": {wire.Level3, func(c *cluster, b backupOf) *cluster { return c.restore(b, c.list()) }},
-		"an override": {wire.Level3, func(c *cluster, b backupOf) *cluster { return c.override(b, nil) }},
+		"a restore":                {wire.Level3, func(c *cluster, b backupOf) *cluster { return c.restore(b, nil) }},
+		"with a list":              {wire.Level3, func(c *cluster, b backupOf) *cluster { return c.restore(b, c.list()) }},
+		"an override":              {wire.Level3, func(c *cluster, b backupOf) *cluster { return c.override(b, nil) }},
+		"a log backup that lagged": {wire.Level3, func(c *cluster, b backupOf) *cluster { return c.load(b).replay(b) }},
 		"a backup of level 2": {wire.Level2, func(c *cluster, b backupOf) *cluster {
 			next, genesis := c.succeededBy(b, nil)
 			genesis.AdminTokenHash, genesis.Provisional, genesis.Level = digestOf("admin"), true, wire.Level3

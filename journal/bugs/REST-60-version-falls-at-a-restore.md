@@ -2,7 +2,7 @@
 
 State: fixed at level 3.
 
-**How it showed.** An independent check overrode at a node that lagged. A reader got version 25 and then version 21, which listed replaced receipts again, until the shard's next upload. Release 0.3 does the same.
+**How it showed.** An independent check overrode at a node that lagged. A reader got version 25 and then version 21, which listed replaced receipts again, until the shard's next upload. Release 0.3 does the same. A second check saw it after a restore from a log backup whose job had been behind.
 
 **Cause.** A new incarnation numbered only the versions that it made. A shard that had had no upload since the backup kept the backup's version.
 
@@ -18,6 +18,7 @@ A fork gets the same step, since the node that forked may have served higher num
 | Leave the shards with no upload alone. | A reader that had version 1 would get `no_version`, which is a fall to 0. |
 
 **What remains.** The undone uploads are missing until their sites send them again. That is [the limit of a restore](../../docs/known-issues.md#a-restore-undoes-what-came-after-the-end-of-what-it-is-given). An override of a cluster that is still at level 2 follows that level's rules.
+A backup from before level 0 did not trim the clinics. Its own versions keep their labels, and the new one follows the present rule, as any later version does.
 
 **Tests.** `TestAShardsVersionDoesNotFallAtARestore` and its neighbours in `internal/exchange/first_versions_test.go`. On real processes, the test of a restore in `cmd/logitx/backup_test.go` requires the number.
 The crosscheck's judge requires that the version equals the last one that was kept, and that no older one is given as the newest. The lab's onlookers no longer let a version fall at an override.
