@@ -10,6 +10,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from logitx._agent import misplaced, settings
+
 from .cluster import Link
 
 PROGRAM = str(Path(sys.executable).with_name("logitx-site"))
@@ -22,6 +24,12 @@ def command(folder: Path, *arguments: object, ok: bool = True) -> str:
     assert done.returncode == (0 if ok else 1), printed
     assert "Traceback" not in printed, printed
     return printed
+
+
+def confirm_cases(folder: Path) -> None:
+    """As `confirm-cases` does, but before the agent has doubted the table, which saves a turn."""
+    [x] = settings.load(folder / "site.toml").exchanges
+    misplaced.confirmation_of(x).write_bytes(misplaced._digest(x))
 
 
 def start(folder: Path) -> subprocess.Popen[bytes]:

@@ -28,7 +28,7 @@ from numpy.typing import NDArray
 from sklearn.metrics import roc_auc_score
 
 import logitx
-from logitx._agent import keeper, learner, scoring, strength, student
+from logitx._agent import keeper, learner, scoring, strength, student, vetting
 from logitx._agent.cases import HELD_OUT_SHARE
 from logitx._agent.contest import Contest
 from logitx._agent.head import Consensus, Head
@@ -186,6 +186,7 @@ class Site:
         self._world, self._program = world, referee
         self.heads: dict[str, Head] = {}
         self._saved: dict[str, Head] = {}
+        self._vetted: vetting.Vetted | None = None
         self._notes: dict[str, Any] = {}
         settings = SimpleNamespace(is_scored=True, model=SimpleNamespace(gives_probabilities=False))
         self.context: Any = SimpleNamespace(
@@ -210,6 +211,18 @@ class Site:
         referee.stdin.write(json.dumps(request).encode() + b"\n")
         referee.stdin.flush()
         return SimpleNamespace(json=partial(json.loads, referee.stdout.readline()))
+
+    def takes(self, cases: tuple[Array, Array, Array], teaching: strength.Teaching, consensus: Consensus) -> bool:
+        fault, table = vetting.vet(
+            *cases[:2],
+            consensus,
+            EXCHANGE,
+            in_use=self.heads.get("triage"),
+            last=self._vetted,
+            reliable=teaching.reliable_classes(),
+        )
+        self._vetted = self._vetted if fault else table
+        return not fault
 
     def choose(self, choose: Any, features: Array) -> None:
         rows = self._world.features[self._world.validation]
@@ -238,7 +251,7 @@ def play(job: Job) -> list[float]:
             counts = len(now.hospitals) + bool(now.clinics), len(now.hospitals), len(now.clinics)
             with closing(RoundLabels(EXCHANGE, [0], folder)) as labels:
                 labels.add(0, n + 1, world.consensus(now, cases))
-                consensus = None
+                consensus = lesson = None
                 for site in sites:
                     if now.cases == "afresh":
                         site.context.record.lesson = {}
@@ -253,8 +266,8 @@ def play(job: Job) -> list[float]:
                         not consensus,
                         student.sum_up(teaching, table, lambda *_: table, world.features.shape[1]),
                     )
-                    if world.count:
-                        if is_first:
+                    if world.count and site.takes(cases, teaching, consensus):
+                        if lesson is None:
                             lesson, judge = learner.learn(*cases, consensus, EXCHANGE)
                             offered += [lesson.triage, lesson.from_cases["triage"]]
                         site.choose(partial(keeper.choose, site.context, lesson, judge, teaching), judge.features)

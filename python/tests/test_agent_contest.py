@@ -18,7 +18,6 @@ import logitx
 from lab import agents, contests, files
 from lab.cluster import Cluster, rewrite
 from lab.contest_scenes import scenes
-from lab.known_bug import known_bug
 from logitx import _frames as frames
 from logitx._agent import scoring
 from logitx._link import Link
@@ -359,7 +358,6 @@ def test_simulated_sites_lose_no_more_than_the_known_limits(tmp_path: Path) -> N
         assert np.mean(lost) < bound, title
 
 
-@known_bug("AGENT-100: the agent believes the site's own labels", symptom=r"slipped labels have cost")
 def test_labels_that_have_slipped_by_a_row_do_not_ruin_the_model(tmp_path: Path) -> None:
     referee = contests.build_referee(tmp_path)
     (scene,) = (scene for scene in scenes() if scene.title == "the table's labels slip by a row")

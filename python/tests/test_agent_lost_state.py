@@ -123,6 +123,7 @@ def test_an_earlier_releases_softmax_is_not_frozen_by_a_class_of_its_own(cluster
     file.write_text(json.dumps(record))
     clinic.own = {path: (1, 0, 2)[kind] for path, kind in clinic.own.items()}
     clinic.label()
+    agents.confirm_cases(tmp_path)
     for _ in range(2):
         printed = clinic.once()
     assert clinic.flagged(0, among=0) > 0.9, printed

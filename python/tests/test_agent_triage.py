@@ -78,6 +78,7 @@ def test_corrected_labels_reach_the_triage_model_whatever_the_files_are_called(
     clinic.init("--receive-only")
     clinic.once()
     paths, truth = write_patients(tmp_path, name, wrong=False)
+    agents.confirm_cases(tmp_path)
     printed = clinic.once()
     assert ((triage(tmp_path / "triage.onnx", paths)[:, 0] > 0.5) == truth).mean() > 0.9, printed
     assert "kept back for testing" in printed
@@ -95,6 +96,7 @@ def test_a_model_that_is_wrong_on_the_cases_goes_whatever_its_recorded_loss(clus
     clinic = make_learner(cluster, tmp_path)
     clinic.once()
     paths, truth = write_patients(tmp_path, "{}.png", wrong=False, prefix="new")
+    agents.confirm_cases(tmp_path)
     clinic.once()
     assert accuracy(tmp_path / "triage.onnx", paths, truth) > 0.9
 
@@ -113,6 +115,7 @@ def test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names(
     files.write_cases(table, paths, ["c0"], truth[:, None])
     held_out = [case.held_out for case in cases.read(table, logitx.Exchange("x", ("c0",), 1, 1))]
     files.write_cases(table, paths, ["c0"], np.where(held_out, truth, 1 - truth)[:, None])
+    agents.confirm_cases(tmp_path)
     printed = clinic.once()
     assert "an earlier one stays" in printed
     assert ("cannot be tested again" not in printed) == is_retested, "is_retested is wrong"
@@ -139,6 +142,7 @@ def test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones(
     clinic.once()
     if event == "rollback":
         write(prefix, wrong=True)
+        agents.confirm_cases(tmp_path)
         (tmp_path / "triage.onnx").unlink()
         clinic.once()
         for flags in (["--to", "1"], ["--resume"]):
@@ -146,6 +150,7 @@ def test_a_head_whose_cases_are_not_noted_is_tested_again_only_on_the_same_ones(
     else:
         (tmp_path / "clinic.json.agent/record.json").unlink()
     write(prefix, wrong=True)
+    agents.confirm_cases(tmp_path)
     printed = clinic.once()
     assert "an earlier one stays" in printed
     assert ("cannot be tested again" in printed) == is_divided_afresh, "it is tested on its own cases"
@@ -165,6 +170,7 @@ def test_a_worse_head_does_not_replace_the_kept_one_on_other_patients(
     clinic = make_learner(cluster, tmp_path)
     clinic.once()
     files.write_cases(table, [paths[n] for n in later], ["c0"], np.where(held_out, truth, 1 - truth)[later])
+    agents.confirm_cases(tmp_path)
     assert "an earlier one stays" in clinic.once()
     assert accuracy(tmp_path / "triage.onnx", paths, truth) > 0.95
 

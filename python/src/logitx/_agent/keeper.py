@@ -24,6 +24,7 @@ import base64
 import io
 import logging
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from itertools import compress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -408,10 +409,21 @@ def heads_key(context: Context, backbone: Network) -> str:
 
 
 def saved_heads(context: Context, backbone: Network) -> dict[str, Head]:
-    """Those of the last round, which may have been before classes were appended."""
+    """Those of the last round."""
+    return _heads_of_any_time(context, backbone, partial(load_heads, context.settings.state / "heads.npz"))
+
+
+def head_in_use(context: Context, backbone: Network, file: Path) -> Head | None:
+    """That of the exported file, if it is for this backbone."""
+    noted = (export.notes_of(file) or {}).get("heads", "")
+    return _heads_of_any_time(context, backbone, partial(unpacked, noted)).get("triage")
+
+
+def _heads_of_any_time(context: Context, backbone: Network, load: Callable[[str], dict[str, Head]]) -> dict[str, Head]:
+    """They may be from before classes were appended. `load` takes a key."""
     x = context.exchange
     for own in (x.classes[:count] for count in (len(x.classes), *x.earlier_class_counts)):
-        if heads := load_heads(context.settings.state / "heads.npz", fingerprint(backbone.identity, own)):
+        if heads := load(fingerprint(backbone.identity, own)):
             return _for_exchange(context, heads, own)
     return {}
 

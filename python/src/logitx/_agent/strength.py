@@ -43,6 +43,7 @@ _LEAST_SHARE_OF_SHARDS = 1 / 2
 _ALL_CLINICS = 0.5
 """However many they are, clinics count as less than one hospital. The vote gives them no more say than one."""
 _CLINICS_FOR_HALF_OF_THAT = 4
+_OUTVOTING = 3
 _UNSKILLED = 0.01
 """Sites with no skill count for so little that one skilled clinic is about as strong as 14 such hospitals."""
 _PROBATION_S = 2 * 86400.0
@@ -340,6 +341,11 @@ class Teaching:
             for c, name in enumerate(classes)
             if support is not None and labels.labelled[:, c].any()
         }
+
+    def reliable_classes(self) -> NDArray[np.bool_]:
+        """Those in which the validation set has found so many voices skilled that one faulty site is outvoted."""
+        strengths = map(self._strengths.get, self._classes)
+        return np.array([bool(of and of.spread is not None and of.voices >= _OUTVOTING) for of in strengths])
 
     def verdict(self, taught: Taught, name: str, **known: Any) -> Verdict:
         """`known` has the fields of `Evidence` that are about the model."""
