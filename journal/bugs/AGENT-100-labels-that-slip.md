@@ -42,7 +42,7 @@ with a model in use and a consensus / with a model only / with a consensus only,
 | one column shuffled | 96 / 50 / 0 | 100 / 88 / 0 | 100 / 92 / 0 | - | 92 / 88 / 0 |
 | one column inverted | 100 / 50 / 92 | 100 / 88 / 100 | 100 / 92 / 58 | - | 100 / 96 / 100 |
 
-"A new scanner" permutes the features, so that the model and the consensus have no skill left. It is refused only if the table cannot teach itself either.
+"A new scanner" permutes the features, so that the model and the consensus have no skill left. It is refused if the table cannot teach itself either, or if the permutation happens to look like a swap of classes.
 In the scene of the report the clinic now loses 0.003 of AUROC, over 12 runs. Real images were not tried.
 
 ## Limits
