@@ -160,7 +160,8 @@ func BenchmarkReadBatch(b *testing.B) {
 	s.quiesce()
 	for n := range count {
 		e := s.table.get(new(numbered(n)))
-		s.noteMatch(numbered(n), e.segment, e.offset)
+		s.noteMatch(numbered(n), e.segment, e.offset, 0)
+		must(b, s.View(numbered(n), func(content []byte) { s.noteMatch(numbered(n), e.segment, e.offset, sumOf(content)) }))
 	}
 	digests := make([]wire.Digest, 60)
 	read := func(b *testing.B) {
@@ -180,4 +181,47 @@ func BenchmarkReadBatch(b *testing.B) {
 		s.extendMapping(g)
 	}
 	b.Run("from mappings", read)
+}
+
+func TestNoFlippedBitInARecordReachesABlend(t *testing.T) {
+	content := wire.NewContent(3, []byte{1, 2}, bytes.Repeat([]byte{0, 3, 1, 250, 2}, 40))
+	for _, stored := range [][]byte{content, Pack(slices.Clone(content), 2)} {
+		for _, known := range []contentSum{sumOf(content), 0, sumOf(content) ^ 1} {
+			record := append(make([]byte, headerBytes), stored...)
+			obtain := func() wire.Content {
+				b := newBatch(1)
+				defer b.Release()
+				b.obtain(0, content.Digest(), record, known)
+				return slices.Clone(b.contents[0])
+			}
+			if !bytes.Equal(obtain(), content) {
+				t.Fatalf("with the checksum %x, an intact record was not opened", known)
+			}
+			for bit := 8 * headerBytes; bit < 8*len(record); bit++ {
+				record[bit/8] ^= 1 << (bit % 8)
+				if got := obtain(); got != nil && !bytes.Equal(got, content) {
+					t.Fatalf("with the checksum %x, bit %d gave another content", known, bit)
+				}
+				record[bit/8] ^= 1 << (bit % 8)
+			}
+		}
+	}
+}
+
+func TestABlendLearnsTheChecksumOfAContentAndMendsAWrongOne(t *testing.T) {
+	s, digests, contents := openMapped(t)
+	for range 2 {
+		b, _ := s.ReadBatch(digests, Preloaded{})
+		requireBatch(t, b, contents)
+		b.Release()
+		for i, d := range digests {
+			p := s.table.lock(&d)
+			e := p.entries.find(&d)
+			if e.content != sumOf(contents[i]) {
+				t.Errorf("payload %d has the checksum %x", i, e.content)
+			}
+			e.content ^= 4
+			p.mu.Unlock()
+		}
+	}
 }

@@ -71,6 +71,8 @@ type record struct {
 	offset, size, group uint32
 	// matchesDigest is set if the record was hashed as it was written. It is not saved.
 	matchesDigest bool
+	// content is not saved either.
+	content contentSum
 }
 
 func (r *record) bytes() int { return headerBytes + int(r.size) }
@@ -92,7 +94,7 @@ type described struct {
 }
 
 func describeItem(item *Item, stamp uint64) described {
-	r := record{digest: item.Digest, stamp: stamp, size: uint32(len(item.Data)), group: item.Group}
+	r := record{digest: item.Digest, stamp: stamp, size: uint32(len(item.Data)), group: item.Group, content: contentSum(item.Checksum)}
 	var description [descriptionBytes]byte
 	checksum := crc32c.Update(0, r.appendDescription(description[:0]))
 	return described{record: r, checksum: crc32c.Update(checksum, item.Data), item: item}
@@ -113,6 +115,11 @@ func parseRecord(b []byte, offset uint32) (r record, ok bool) {
 	r = parseDescription(b[markBytes+checksumBytes:], offset)
 	return r, r.size <= MaxItemBytes && r.bytes() <= len(b) &&
 		le.Uint32(b[markBytes:]) == crc32c.Update(0, b[markBytes+checksumBytes:r.bytes()])
+}
+
+func isIntact(record []byte) bool {
+	_, ok := parseRecord(record, 0)
+	return ok
 }
 
 // scanRecords returns every intact record in a segment, whatever lies between them.

@@ -208,7 +208,7 @@ func (s *Store) useTogether(sweep *Sweep, some []found) (intact bool) {
 		var matching []wire.Content
 		for i, digest := range multisha.Sum(contents) {
 			f := some[i]
-			if contents[i] != nil && digest == sweep.Lists[f.list][f.index] && s.noteMatch(digest, f.segment, f.offset) {
+			if contents[i] != nil && digest == sweep.Lists[f.list][f.index] && s.noteMatch(digest, f.segment, f.offset, b.checksums[i].checksum) {
 				indices, matching = append(indices, int(f.index)), append(matching, contents[i])
 			}
 			if endsItsList := i+1 == len(some) || some[i+1].list != f.list; endsItsList && len(indices) > 0 {

@@ -54,13 +54,14 @@ func TestABitThatFlipsJustAfterItWasUnpackedIsFound(t *testing.T) {
 	record := append(make([]byte, headerBytes), Pack(slices.Clone(want), classes)...)
 	le.PutUint32(record[markBytes:], crc32c.Update(0, record[markBytes+checksumBytes:]))
 
-	b := &Batch{memory: crossedMemory(t, 5)[:0]}
-	got, sum, ok := b.open(record)
-	b.contents, b.checksums = []wire.Content{got}, []batchChecksum{sum}
-	switch intact := ok && b.Use(func([]wire.Content) {}); {
-	case intact && bytes.Equal(got, flipped):
-		t.Error("a content with a flipped bit passes for intact")
-	case intact && !bytes.Equal(got, want):
-		t.Error("the memory has changed more than the one bit")
+	for _, known := range []contentSum{sumOf(want), 0} {
+		b := &Batch{memory: crossedMemory(t, 5)[:0], contents: make([]wire.Content, 1), checksums: make([]batchChecksum, 1)}
+		ok := b.obtain(0, want.Digest(), record, known)
+		switch got, intact := b.contents[0], ok && b.Use(func([]wire.Content) {}); {
+		case intact && bytes.Equal(got, flipped):
+			t.Error("a content with a flipped bit passes for intact")
+		case intact && !bytes.Equal(got, want):
+			t.Error("the memory has changed more than the one bit")
+		}
 	}
 }
