@@ -195,6 +195,7 @@ func (c *Conn) Write(b []byte) (int, error) {
 func (c *Conn) Close() error {
 	c.endTurn()
 	c.port.mu.Lock()
+	c.port.judgeTrials()
 	c.port.forget(c)
 	c.port.linger(c, 0)
 	c.port.mu.Unlock()

@@ -129,10 +129,7 @@ func (p *Port) apply(c *Conn, change func()) (grew bool) {
 		change()
 		p.regroup(c)
 	}
-	for _, overdue := range p.reputations.judge(time.Now()) {
-		overdue.suspect = true
-		p.regroup(overdue)
-	}
+	p.judgeTrials()
 	dropped := p.dropStandbys()
 	for p.unprotected > 0 && p.lacksRoom() {
 		victim := p.nextToClose()
@@ -153,6 +150,13 @@ func (p *Port) apply(c *Conn, change func()) (grew bool) {
 		_ = victim.Conn.Close() // its goroutines find out, and end
 	}
 	return grew
+}
+
+func (p *Port) judgeTrials() {
+	for _, overdue := range p.reputations.judge(time.Now()) {
+		overdue.suspect = true
+		p.regroup(overdue)
+	}
 }
 
 func (p *Port) lacksRoom() bool {
@@ -196,7 +200,7 @@ func (p *Port) forget(c *Conn) {
 	if c.cancel != nil {
 		c.cancel()
 	}
-	c.trial.conn = nil
+	p.reputations.leave(c.trial, time.Now())
 	// A protected connection is charged nothing. In a failover every site hangs up on a request that is waiting
 	// for the ledger, and that must not make the port pause just as they all connect again.
 	p.linger(c, c.charged)

@@ -24,7 +24,7 @@ type trial struct {
 	ends    time.Time
 	// conn is nil once the port has forgotten the connection.
 	conn *Conn
-	// void is set if the connection showed a token, or if the port closed it before it had had a fair chance to.
+	// void is set once it has been counted, if the connection showed a token, or if the port closed it before it had had a fair chance to.
 	void bool
 }
 
@@ -34,6 +34,7 @@ type trial struct {
 // worse than any single address of the flood. But the flood's connections never show one, and that takes only seconds
 // to find out. An address is suspect for a while after one of its connections has outstayed its trial, or two have
 // hung up during theirs. An honest client hangs up on the nodes that lose its race, so one proves nothing.
+// The first counts only when its trial ends, so that the address has that long to show a token. The second counts at once.
 // An address from which some token last came is never suspect, however slow its handshakes. The port's lock guards all of this.
 type reputations struct {
 	// trials has those that have not been judged, the first to end first.
@@ -83,6 +84,28 @@ func (r *reputations) acquit(c *Conn, holder groupKey) {
 	r.tokens[c.address]++
 }
 
+// leave is for a connection that has gone. If its address has failed a whole trial already, this one has nothing left to show.
+func (r *reputations) leave(t *trial, now time.Time) {
+	t.conn = nil
+	if !t.void && now.Before(t.ends) && r.hasFailed(t.address, now) {
+		r.fail(t, now)
+	}
+}
+
+func (r *reputations) hasFailed(address netip.Addr, at time.Time) bool {
+	return at.Before(r.failures[address].until)
+}
+
+func (r *reputations) fail(t *trial, at time.Time) {
+	t.void = true // it counts once
+	if len(r.failures) < maxSuspects {
+		r.failures[t.address] = failures{
+			until:   at.Add(minSuspicion + rand.N(maxSuspicion-minSuspicion)),
+			suspect: t.conn != nil || r.hasFailed(t.address, at),
+		}
+	}
+}
+
 // judge settles the trials that have ended, and returns the open connections that have become suspect.
 func (r *reputations) judge(now time.Time) (failed []*Conn) {
 	for len(r.trials) > 0 && !now.Before(r.trials[0].ends) {
@@ -92,13 +115,7 @@ func (r *reputations) judge(now time.Time) (failed []*Conn) {
 		if t.void {
 			continue
 		}
-		if len(r.failures) < maxSuspects {
-			failedBefore := t.ends.Before(r.failures[t.address].until)
-			r.failures[t.address] = failures{
-				until:   t.ends.Add(minSuspicion + rand.N(maxSuspicion-minSuspicion)),
-				suspect: failedBefore || t.conn != nil,
-			}
-		}
+		r.fail(t, t.ends)
 		if t.conn != nil && r.tokens[t.address] == 0 {
 			failed = append(failed, t.conn)
 		}

@@ -168,3 +168,24 @@ func TestSuspicionEndsAndOneTokenClearsOnlyOneAddress(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondHangUpCountsAtOnceButOnlyAfterAWholeTrial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newPortRig(t, Limits{Connections: 100, Bytes: 1 << 30})
+		const stranger, stays = "10.0.0.1", trialLength * 3 / 5
+		for range 3 {
+			r.connect(carrier, helloBytes).Close()
+		}
+		if r.connect(carrier, helloBytes).suspect {
+			t.Error("an address is suspect before any of its sites has had the time to show a token")
+		}
+		for range 2 {
+			c := r.connect(stranger, helloBytes)
+			time.Sleep(stays)
+			c.Close()
+		}
+		if !r.connect(stranger, helloBytes).suspect {
+			t.Error("an address that has failed a trial, and has hung up again, is not suspect")
+		}
+	})
+}
