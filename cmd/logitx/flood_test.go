@@ -377,6 +377,9 @@ func (r *floodRig) checkReported(t *testing.T, limit string, newLog func() strin
 	if !strings.Contains(metrics, series) || strings.Contains(metrics, series+"0\n") {
 		t.Fatalf("the metrics count no hit of the limit %s (error: %v)", limit, err)
 	}
+	_, after, _ := strings.Cut(metrics, series)
+	hits, _, _ := strings.Cut(after, "\n")
+	t.Logf("the limit %s was hit %s times", limit, hits)
 	logged := fmt.Sprintf(`"limit":%q`, limit)
 	await(t, "the limit to be logged", func() bool { return strings.Contains(newLog(), logged) })
 	const mostLines = 3 // one a minute
