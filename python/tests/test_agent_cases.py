@@ -53,6 +53,8 @@ def read(folder: Path, text: str, encoding: str = "utf-8") -> list[cases.Case]:
         "\n\nfile;patient;label\r\né.png;1;Nodule | effusion\r\nb.png;2;\r\n",
         'sep=;\rOur "best, cases\r;;\rFile name;Patient ID;NODULE;Effusion\ré.png;1;1,0;Y\rb.png;2;0E+00;no\r',
         'file\tpatient\tlabel\tRemarks\né.png\t1\tnodule|effusion\t"seen\ntwice"\nb.png\t2\t\tno nodule\n',
+        "file,patient,label\né.png,1,nodule|effusion\nb.png,2,",
+        "file,patient,label\né.png,1,nodule|effusion\nb.png,2\nb.png,2",
         "file, patient, label\né.png, 1, nodule|effusion\nfile, patient, label\nb.png, 2\n",
     ],
 )
@@ -67,6 +69,8 @@ def test_a_table_gives_the_same_cases_however_it_was_saved(tmp_path: Path, text:
     [
         ("file,nodule\na,1\nb,0\na,0\n", "Rows 2 and 4 .* denies"),
         ("file,label\na,nodule\na,\n", "Rows 2 and 3 .* denies"),
+        ("file,patient,label\na,1,nodule\nb,2,\nc,3", "cut short: its last row, 4,"),
+        ("file,nodule,effusion\na,1", "cut short: its last row, 2,"),
         ("file,patient,label\na,1,\na,2,\n", "different patients"),
         ("file,label\na,nodule,effusion\n", "Row 2 .* 'effusion' with no heading"),
         ("file,label,,patient\na,nodule,effusion,1\n", "Row 2 .* 'effusion' outside"),

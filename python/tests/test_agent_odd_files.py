@@ -438,6 +438,45 @@ def test_a_signal_may_end_in_zeros_or_have_a_wrong_checksum_but_not_both(tmp_pat
         load(cut, whole)
 
 
+def test_a_long_signal_that_ends_in_one_sector_of_zeros_is_held_to_its_checksum(tmp_path: Path) -> None:
+    path = write_record(tmp_path / "a.hea", np.ones((5000, 1)) * (np.arange(5000)[:, None] < 4744), "II", "mV")
+    path.write_text(path.read_text().replace("0 0 II", f"{5000 * 1000 % 2**16} 0 II"))
+    with pytest.raises(UnreadableError, match="checksum"):
+        items.load(path, Preprocess())
+
+
+def test_a_header_that_is_cut_or_saved_otherwise_is_named(tmp_path: Path) -> None:
+    path = write_record(tmp_path / "a.hea")
+    text = path.read_text()
+    for content, told in (
+        (b"", "cut short"),
+        ("".join(text.splitlines(keepends=True)[:2]).encode(), "cut short after 1 of its 2"),
+        (text.encode("utf-8-sig"), "without BOM"),
+        (text.encode("utf-16"), "UTF-16"),
+    ):
+        path.write_bytes(content)
+        with pytest.raises(UnreadableError, match=told):
+            items.load(path, Preprocess())
+
+
+@pytest.mark.filterwarnings("ignore:The number of bytes of pixel data")
+def test_frames_that_the_file_does_not_count_are_refused(tmp_path: Path) -> None:
+    path = files.write_dicom(tmp_path / "a.dcm", GREY, PixelData=np.rint(GREY * 4095).astype("<u2").tobytes() * 3)
+    with pytest.raises(UnreadableError, match="several frames"):
+        items.load(path, Preprocess(size=GREY.shape, channels=1))
+
+
+def test_a_jpeg_of_8_bits_may_state_that_it_has_words_of_16(tmp_path: Path) -> None:
+    path = files.write_dicom(tmp_path / "a.dcm", GREY, inverted=False, BitsStored=8, HighBit=7)
+    dataset = pydicom.dcmread(path)
+    stream = imagecodecs.jpeg8_encode(np.rint(GREY * 255).astype(np.uint8), level=100)
+    dataset.PixelData = pydicom.encaps.encapsulate([bytes(stream)])
+    dataset["PixelData"].VR = "OB"
+    dataset.file_meta.TransferSyntaxUID = pydicom.uid.JPEGBaseline8Bit
+    dataset.save_as(path)
+    assert items.load(path, Preprocess())[0] == pytest.approx(GREY, abs=0.02)
+
+
 def test_a_models_yes_or_no_answers_are_not_taken_for_probabilities(tmp_path: Path) -> None:
     model = onnx.load(file := files.write_network(tmp_path / "a.onnx", (2,), ("Sigmoid", [], {})))
     real, integers = model.graph.output[0].name, onnx.TensorProto.INT64

@@ -53,7 +53,11 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
     if _first(dataset, "NumberOfFrames", 1) > 1:
         raise ValueError("it has several frames")
     dataset.pop("NumberOfFrames", None)  # pydicom could not read 1,0
+    if dataset.file_meta.TransferSyntaxUID in jpeg.CLASSIC and dataset.get("BitsStored") == 8:
+        dataset.BitsAllocated = 8  # some machines state 16, and JPEG goes by its own
     stored = dataset.pixel_array
+    if stored.ndim > 2 + (dataset.SamplesPerPixel > 1):
+        raise ValueError("it has several frames, or more pixels than its Rows and Columns say")
     if dataset.file_meta.TransferSyntaxUID in jpeg.CLASSIC:
         frame = need("pydicom.encaps", "dicom", f"Reading {path}").get_frame(dataset.PixelData, 0, number_of_frames=1)
         if jpeg.may_be_cut(stored, dataset.BitsStored) or jpeg.has_other_depth(frame, dataset.BitsStored):

@@ -36,7 +36,7 @@ _NO_VOLTAGE = re.compile(
 _NO_UNIT = re.compile(r"nu|a\.?u\.?|adu|none|n/?a|\?")
 """So are these, except in a lead of an ECG, whose size matters."""
 _NUMBER = r"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?"
-_BLOCK_BYTES = 4096
+_BLOCK_BYTES, _SECTOR_BYTES = 4096, 512
 _LEAST_FILLED = 0.9
 _GAIN = re.compile(rf"({_NUMBER})(?:\(-?\d*\)[^/]*)?(?:/.*)?")
 _NO_FILE = "~"
@@ -72,6 +72,7 @@ def is_record(path: Path) -> bool:
 
 def read(path: Path, preprocess: Preprocess) -> Floats:
     """Gives leads x samples, with voltages in millivolts."""
+    _check_header(path)
     by_file = _headers(path)
     headers = by_file.values()
     _check_segments(*headers)
@@ -175,6 +176,18 @@ def _lines(header: Path) -> list[list[str]]:
     return [fields for fields in lines if fields and not fields[0].startswith("#")]
 
 
+def _check_header(path: Path) -> None:
+    """wfdb's own errors for these do not name the cause."""
+    if json.detect_encoding(path.read_bytes()) != "utf-8":
+        raise ValueError("its header is in UTF-16, or begins with a byte order mark: save it as UTF-8 without BOM")
+    first, *further = _lines(path) or [[]]
+    if len(first) < 2:
+        raise ValueError("its header is cut short, or is not that of a WFDB record: copy it again")
+    stated = first[0].partition("/")[2] or first[1]  # the segments, or else the signals
+    if stated.isdecimal() and len(further) < int(stated):
+        raise ValueError(f"its header is cut short after {len(further)} of its {stated} entries: copy it again")
+
+
 def _check_segments(record: Any, *segments: Any) -> None:
     """wfdb joins them by the places of their leads. If the first is a layout, it drops those that that lacks."""
     for segment in segments[1:]:
@@ -205,7 +218,12 @@ def _check_is_whole(file: Path, header: Any) -> None:
 
 def _has_gap(signal_file: Path) -> bool:
     content = signal_file.read_bytes()
-    return bytes(_BLOCK_BYTES) in content or len(content.rstrip(b"\0")) < _LEAST_FILLED * len(content)
+    filled = len(content.rstrip(b"\0"))
+    return (
+        bytes(_BLOCK_BYTES) in content
+        or len(content) - filled >= _SECTOR_BYTES
+        or filled < _LEAST_FILLED * len(content)
+    )
 
 
 def _check_gains(path: Path, calibrated: Sequence[str]) -> None:

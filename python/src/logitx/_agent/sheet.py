@@ -111,6 +111,13 @@ def parse(file: Path, content: bytes, keys: Sequence[str]) -> Sheet:
             f'In row {stray} of {file}, two quotes (") seem to join several cells. Remove them, or give the row as '
             "many cells as the others have."
         )
+    *earlier, (last_line, last) = written.items()
+    fewest = min([len(headings), *(len(cells) for _, cells in earlier)])
+    if last_line == len(lines) and not lines[-1].endswith("\n") and len(last) < fewest:
+        raise ProblemError(
+            f"{file} seems to be cut short: its last row, {last_line}, has fewer cells than the others. Copy it "
+            "again. If the row is whole, press Enter at its end."
+        )
     return Sheet(file, headings, rows)
 
 
