@@ -9,6 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -30,6 +33,10 @@ func readJSON(path, what string, v any, strict bool) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("reading the %s: %w", what, err)
+	}
+	// An editor on Windows may have saved it with a byte order mark, or as UTF-16.
+	if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
+		return fmt.Errorf("%s is not a %s: %w", path, what, err)
 	}
 	var head struct{ Format int }
 	if err := json.Unmarshal(data, &head); err != nil {
