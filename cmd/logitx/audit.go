@@ -40,6 +40,7 @@ func auditDrawCommand() *cobra.Command {
 		Use: "draw NAME --out FILE", Short: "Draw a few items of each shard to have labelled", Args: console.Arguments(1),
 		Long: `Draw a few items of each shard at random, and write them to a CSV file with an empty column for each class.
 Have them labelled from the top down, with 1 or 0, and give the file to "logitx exchange audit load". A part is already of use.
+Leave the rows in their order, so that the check rows stay spread among the others.
 
 About 100 rows are validation items, by which "load" tests the table. Have these check rows labelled like the rest, and never
 fill them in from the validation labels. Their names show which they are, unless --copies gives every item a neutral name.
@@ -152,6 +153,10 @@ for a generation, and for four times as long each further time. docs/guides/qual
 		table.Request.Confirmed, table.Request.Unchecked = *confirmed, *unchecked
 		if err := table.CheckTestable(args[1]); err != nil && reference.ValidationItems > 0 { // the node says what else is lacking
 			return err
+		}
+		if table.UntestedRows > 0 {
+			cmd.PrintErrf("logitx: warning: the table seems to be sorted, and has %d rows on end with no check row, so a slip among them would pass\n"+
+				"Next: if it was sorted before it was filled in, compare the last few of those rows with their items\n", table.UntestedRows)
 		}
 		if table.HasReplacedRows {
 			cmd.PrintErrln("logitx: warning: the check rows of a replaced validation set were not read")

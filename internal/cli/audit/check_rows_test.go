@@ -41,6 +41,21 @@ func TestCheckRowsAreSpreadOverTheWholeTable(t *testing.T) {
 	}
 }
 
+func TestATableThatIsSortedByItsCheckRowsIsNoticed(t *testing.T) {
+	r := reference()
+	r.Shards, r.ItemsPerShard, r.ValidationSet, r.ValidationItems = 1, 400, "spring", 100
+	var mixed, checks, others string
+	for n := range 100 {
+		check, four := fmt.Sprintf("validation spring %d,1\n", n), fmt.Sprintf("%d,0\n%d,0\n%d,0\n%d,0\n", n, n+100, n+200, n+300)
+		mixed, checks, others = mixed+check+four, checks+check, others+four
+	}
+	for rows, want := range map[string]int{mixed: 0, others: 0, checks + others: 400, others + checks: 400} {
+		if got := tableOf(t, r, "item,=mass\n"+rows).UntestedRows; got != want {
+			t.Errorf("a table that begins with %.30q has %d untested rows, want %d", rows, got, want)
+		}
+	}
+}
+
 func TestANumberedCheckRowStaysOneWhenShardsAreAppendedOrItsSetIsReplaced(t *testing.T) {
 	const text = "item,=mass\nvalidation spring 2,1\n3,0\nValidation spring 0,0\n"
 	r := reference()

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"strconv"
@@ -19,6 +20,8 @@ type Table struct {
 	Ignored []string
 	// HasReplacedRows says that it labels check rows of another validation set, which were passed over.
 	HasReplacedRows bool
+	// UntestedRows is the longest run of rows with no check row, if the order of a draw cannot explain it, and otherwise 0.
+	UntestedRows int
 
 	reference Reference
 	// byNeutralName is nil until a row has such a name. copyNames has the names of those rows.
@@ -34,11 +37,14 @@ func (r Reference) ReadTable(file string) (*Table, error) {
 		row, found := t.rowOf(name, set.Files)
 		return uint64(row), found
 	}
+	var isCheckRow []bool
+	set.OnRow = func(row uint64) { isCheckRow = append(isCheckRow, Row(row) >= r.firstCheckRow()) }
 	all, ignored, err := set.Read(file)
 	if err != nil {
 		return nil, err
 	}
 	t.Ignored = ignored
+	t.UntestedRows = unlikelyRun(isCheckRow)
 	t.HasReplacedRows = Row(slices.Max(all.Items)) >= r.firstReplacedRow()
 	t.Request.Items, t.Request.Labels = between(all, 0, r.firstCheckRow())
 	if items, labels := between(all, r.firstCheckRow(), r.firstReplacedRow()); len(items) > 0 {
@@ -48,6 +54,24 @@ func (r Reference) ReadTable(file string) (*Table, error) {
 		return nil, fmt.Errorf("%s labels only validation items, and no item of the reference set\nNext: label more of its rows", file)
 	}
 	return t, nil
+}
+
+// unlikelyRun gives the longest run of other rows, if fewer than one draw in 10,000 would have so long a run.
+func unlikelyRun(isCheckRow []bool) int {
+	var checks, run, longest int
+	for _, isCheck := range isCheckRow {
+		run++
+		if isCheck {
+			checks++
+			run = 0
+		}
+		longest = max(longest, run)
+	}
+	others := 1 - float64(checks)/float64(len(isCheckRow))
+	if float64(checks+1)*math.Pow(others, float64(longest)) > 1e-4 || longest == 0 {
+		return 0
+	}
+	return longest
 }
 
 // allFiles has the name of each Row, or is nil without a manifest.

@@ -35,6 +35,8 @@ type Set struct {
 	Numbered uint64
 	// Alias, if set, is asked first for the item that a row names.
 	Alias func(name string) (item uint64, found bool)
+	// OnRow, if set, is given the item of each labelled row, in the order of the file.
+	OnRow func(item uint64)
 
 	needsEveryClass bool
 }
@@ -77,6 +79,9 @@ func (s Set) Read(file string) (labels wire.AuditChange, ignored []string, err e
 		item, found := s.aliasOr(find, row, key)
 		if !found {
 			continue
+		}
+		if s.OnRow != nil {
+			s.OnRow(item)
 		}
 		for class, earlier := range byItem[item] {
 			if earlier != wire.NotLabelled && cells[class] != wire.NotLabelled && earlier != cells[class] {
