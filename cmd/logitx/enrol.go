@@ -195,7 +195,7 @@ func (r role) revokeCommand() *cobra.Command {
 	return r.amendCommand(cmd, func() (wire.Amendment, string) {
 		outcome := `is revoked; "rotate" would give it a new token`
 		if r.name == wire.RoleSite {
-			outcome += "\n" + uploadsStay
+			outcome += "\n" + uploadsStay + "\nIt can no longer send an upload again, so any whose content a restore lacks is lost."
 		}
 		return wire.Amendment{Revoke: true}, outcome
 	})

@@ -72,7 +72,7 @@ To rehearse, pass --new-authority: no site trusts such a cluster. With the real 
 		}
 		restore := d.Restore
 		restore.Revocations = config.RevocationsDigest(later)
-		create, revocations := "logitx create --backup FILE", "revocations too: repeat those"
+		create, revocations := "logitx create --backup FILE", "revocations too: repeat any that were made since. After a whole log backup, none of them had succeeded"
 		if *identity != "" {
 			create += " --identity FILE"
 		}

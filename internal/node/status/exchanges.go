@@ -62,7 +62,7 @@ func LossNote(s *exchange.State) (lines []string) {
 	}
 	last := s.LastLost
 	lines = append(lines, fmt.Sprintf(`Uploads lost because no node had their content: %d. The last was receipt %s, of site %s on shard %d. `+
-		`"logitx exchange lost %s" lists those that their sites have not sent again.`, s.LostReceipts, last, last.Site, last.Shard, last.Exchange))
+		`The count includes those that their sites have sent again, and "logitx exchange lost %s" lists the others.`, s.LostReceipts, last, last.Site, last.Shard, last.Exchange))
 	return lines
 }
 
