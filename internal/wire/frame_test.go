@@ -51,8 +51,8 @@ func deflated(n int) []byte {
 
 func TestEncodingsAreTheSameUpload(t *testing.T) {
 	f := testFrame(9, testShape)
-	frames, _ := readAll(AppendFrame(AppendFrame(nil, f, 3, Plain), f, 3, Packed))
-	if diff := cmp.Diff([]Frame{f, f}, frames); diff != "" {
+	frames, _ := readAll(AppendFrame(AppendFrame(AppendFrame(nil, f, 3, Plain), f, 3, Packed), f, 3, Rows))
+	if diff := cmp.Diff([]Frame{f, f, f}, frames); diff != "" {
 		t.Fatal(diff)
 	}
 }

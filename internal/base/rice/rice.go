@@ -208,6 +208,10 @@ func (e *Encoder) appendQuotients(dst []byte, width uint8, total int) []byte {
 // It returns what follows the row. Whatever packed holds, Decode takes time in proportion to count and the bytes that it
 // reads. It is false if the row is cut short or has no valid header. Other damage gives wrong values.
 func Decode(dst []byte, count int, packed []byte) (rest []byte, ok bool) {
+	return decode(dst, count, packed, false)
+}
+
+func decode(dst []byte, count int, packed []byte, canonical bool) (rest []byte, ok bool) {
 	if len(packed) < headerBytes {
 		return nil, false
 	}
@@ -218,23 +222,29 @@ func Decode(dst []byte, count int, packed []byte) (rest []byte, ok bool) {
 		for i := range groups {
 			le.PutUint64(dst[i*groupValues:], uint64(h.centre)*lowBits)
 		}
-		return packed, true
+		return packed, !canonical || h.width == 0
 	}
 	planeBytes := int(h.width) * groups
 	if int(h.step)+int(h.width) >= valueBits || len(packed) < planeBytes {
 		return nil, false
 	}
-	rest, ok = readQuotients(dst, groups*groupValues, packed[planeBytes:])
-	if ok {
-		merge(dst[:groups*groupValues], packed[:planeBytes], h)
+	row, codes := dst[:groups*groupValues], packed[planeBytes:]
+	rest, ok = readQuotients(dst, len(row), codes)
+	if !ok || canonical && !areCanonical(row, codes[:len(codes)-len(rest)], h) {
+		return nil, false
 	}
-	return rest, ok
+	merge(row, packed[:planeBytes], h)
+	return rest, !canonical || isPaddedWithLast(row, count)
 }
 
 // DecodeRows is Decode for so many rows, which must be all that packed holds.
 func DecodeRows(dst []byte, rows, count int, packed []byte) (ok bool) {
+	return decodeRows(dst, rows, count, packed, false)
+}
+
+func decodeRows(dst []byte, rows, count int, packed []byte, canonical bool) (ok bool) {
 	for row := range rows {
-		if packed, ok = Decode(dst[row*count:], count, packed); !ok {
+		if packed, ok = decode(dst[row*count:], count, packed, canonical); !ok {
 			return false
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 // follow has a stream take the frames that an exchange now accepts. Classes may be appended while the stream is open.
 func (s *uploadStream) follow(config *exchange.Config, frames *wire.FrameReader) {
+	frames.KeepsRows = s.api.node.TakesRows()
 	s.shape = config.Shape()
 	s.buffers = s.api.buffers(s.shape.ContentBytes())
 	frames.Accept(s.shape, config.ClassCounts)

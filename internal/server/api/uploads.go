@@ -114,6 +114,9 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	_ = http.NewResponseController(w).EnableFullDuplex() // answers leave while frames still arrive
 	w.Header().Set("Content-Type", wire.MediaAnswers)
 	w.Header().Set("X-Accel-Buffering", "no")
+	if a.node.TakesRows() {
+		w.Header().Set(wire.RowsHeader, "1")
+	}
 
 	wantsPulses := r.Header.Get(wire.PulseHeader) != ""
 	if wantsPulses {

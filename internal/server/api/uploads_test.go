@@ -113,6 +113,7 @@ func bomb() []byte {
 func TestUploadsOverHTTP(t *testing.T) {
 	admin := cluster.StartTest(t, cluster.Options{Nodes: 3}).Admin()
 	t.Run("bad input", func(t *testing.T) { badInput(t, newUploadRig(t, admin, "bad")) })
+	t.Run("rows", func(t *testing.T) { rows(t, newUploadRig(t, admin, "rows")) })
 	t.Run("retries and reads", func(t *testing.T) { retriesAndReads(t, newUploadRig(t, admin, "reads")) })
 }
 
@@ -156,6 +157,25 @@ func badInput(t *testing.T, r *uploadRig) {
 	var shards wire.Shards
 	if _, body := r.do(2, "GET", "/shards", nil); json.Unmarshal(body, &shards) != nil || !slices.Equal(shards.Versions, []uint64{7, 0, 0}) {
 		t.Errorf("bad input changed something: %s", body)
+	}
+}
+
+func rows(t *testing.T, r *uploadRig) {
+	if resp, _ := r.do(0, "POST", "/uploads", nil); resp.Header.Get(wire.RowsHeader) == "" {
+		t.Error("the node does not ask for rows")
+	}
+	const constantRowBytes = 3
+	uncanonical := frame(1, 1, rigShape, 5, wire.Rows)
+	body := uncanonical[len(uncanonical)-4-rigShape.Classes*(1+constantRowBytes) : len(uncanonical)-4]
+	body[len(body)-1] = 1 // a row of equal values has no planes
+	binary.LittleEndian.PutUint32(uncanonical[len(uncanonical)-4:], crc32.ChecksumIEEE(body))
+	got := r.upload(0, frame(0, 1, rigShape, 8, wire.Rows), uncanonical, frame(1, 1, rigShape, 6, wire.Packed))
+	got = append(got, r.upload(1, frame(0, 1, rigShape, 8, wire.Packed), frame(1, 1, rigShape, 6, wire.Rows), frame(1, 1, rigShape, 7, wire.Rows))...)
+	if diff := cmp.Diff([]string{"1", "malformed", "1", "1", "1", "conflict"}, got); diff != "" {
+		t.Error(diff)
+	}
+	if _, labels := r.do(2, "GET", "/shards/0?labels=compact", nil); !bytes.Contains(labels, []byte(`"labels":[[8,`)) {
+		t.Errorf("the labels are %.200s", labels)
 	}
 }
 

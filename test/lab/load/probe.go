@@ -36,7 +36,7 @@ func (a *auditor) readAt(ctx context.Context, node int, r receipt) {
 
 func (a *auditor) resendAt(ctx context.Context, node int, r receipt) {
 	// Not with the site's own client, whose link may be slow or down.
-	frame := (&upload{Upload: r.Upload, site: r.site}).AppendFrame(nil)
+	frame := (&upload{Upload: r.Upload, site: r.site}).AppendFrame(nil, wire.Packed)
 	request, err := a.client.NewRequest(ctx, node, http.MethodPost, "/v1/exchanges/"+a.l.Exchange+"/uploads", bytes.NewReader(frame))
 	if err != nil {
 		return

@@ -58,11 +58,10 @@ func (u *upload) withContent(use func(wire.Content)) {
 }
 
 // AppendFrame implements uploader.Body. Only realistic values are packed, since the others would not shrink.
-func (u *upload) AppendFrame(dst []byte) []byte {
+func (u *upload) AppendFrame(dst []byte, encoding wire.Encoding) []byte {
 	classes := u.site.l.header.ShapeOf(u.Site).Classes
-	encoding := wire.Plain
-	if u.site.l.header.Realistic && u.damage != extraValue { // packing takes whole rows
-		encoding = wire.Packed
+	if !u.site.l.header.Realistic || u.damage == extraValue { // packing takes whole rows
+		encoding = wire.Plain
 	}
 	u.withContent(func(c wire.Content) {
 		switch u.damage {

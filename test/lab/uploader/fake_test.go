@@ -161,7 +161,7 @@ func (b *testBody) content() wire.Content {
 	return wire.NewContent(1, make([]byte, testShape.Classes), make([]byte, testShape.Values()))
 }
 
-func (b *testBody) AppendFrame(dst []byte) []byte {
+func (b *testBody) AppendFrame(dst []byte, _ wire.Encoding) []byte {
 	return wire.AppendFrame(dst, wire.Frame{Revision: b.revision, Content: b.content()}, testShape.Classes, wire.Plain)
 }
 

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/cli/client"
@@ -23,6 +24,8 @@ type stream struct {
 	warned chan struct{}
 	// lastResort is true if the site has just tried to leave this node, and found no other. It then ignores its advice.
 	lastResort bool
+	// takesRows is true once this stream's own response has asked for wire.Rows.
+	takesRows atomic.Bool
 
 	// These are guarded by the Uploader's mu.
 	flight []flying  // sent and unanswered, oldest first
@@ -150,7 +153,7 @@ func (s *stream) send(ctx context.Context) {
 		buf := batches.Get().(*[]byte)
 		chunk := append((*buf)[:0], sizeLine...)
 		for _, up := range ups {
-			chunk = up.Body.AppendFrame(chunk)
+			chunk = up.Body.AppendFrame(chunk, s.encoding())
 		}
 		_ = fmt.Appendf(chunk[:0], "%08x", len(chunk)-len(sizeLine))
 		*buf = append(chunk, "\r\n"...)
@@ -255,6 +258,7 @@ func (s *stream) receive() error {
 	s.getsPulses = resp.Header.Get(wire.PulseHeader) != ""
 	s.hearAdvice(s.c.NoteAdvice(s.conn.node, resp.Header))
 	s.mu.Unlock()
+	s.takesRows.Store(resp.Header.Get(wire.RowsHeader) != "")
 	lines := bufio.NewReaderSize(resp.Body, 4<<10) // far more than the longest answer
 	for index := 0; ; index++ {
 		line, err := s.nextAnswer(lines)

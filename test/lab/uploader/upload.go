@@ -22,8 +22,8 @@ type Upload struct {
 
 // Body is the caller's side of an Upload. Its methods may be called from several goroutines at once.
 type Body interface {
-	// AppendFrame appends the upload as wire.AppendFrame does.
-	AppendFrame(dst []byte) []byte
+	// AppendFrame appends the upload as wire.AppendFrame does. The encoding is for values that are worth packing.
+	AppendFrame(dst []byte, encoding wire.Encoding) []byte
 	Digest() wire.Digest
 	// Tried reports each sending and each lookup once it is over.
 	Tried(Attempt)
