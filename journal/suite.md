@@ -103,3 +103,21 @@ Plain repeats find few of them, so the tests were run on five crowded cores with
 | Up to 0.4 s added to requests and to the start of threads, in pytest's own process | about 850 of Python's | nothing |
 
 [TEST-41](bugs/TEST-41-python-tests-beside-a-node-that-stands-still.md) has the five tests that these runs, or a reading, showed to depend on nodes that never stand still.
+
+## After CI's three failures at 92dcf004
+
+| failure | cause | what changed |
+| --- | --- | --- |
+| `TestDeadConnectionsDoNotKeepTheirTokenWaiting` | The goroutine that polls a token's sockets slept on after the bubble's last request. It failed here within two runs. | A timer polls in its place. The test passed 500 runs with the race detector. |
+| `test_the_clinics_guide_leads_to_a_receipt` | [TEST-102](bugs/TEST-102-threads-add-the-decoder-twice.md), by inference | One thread sets up pydicom. |
+| `TestNoCallerCanStopTheOthers` | [TEST-103](bugs/TEST-103-flood-that-hangs-up.md), by inference | A second hang-up counts at once. |
+
+Two of the causes are inferred because CI keeps only about 12 kB from the end of the output. That now ends with each failing subtest and its assertions, in 8 kB.
+`go test` prints a failure just as it prints what is logged, so the runner looks at the line of source to tell them apart.
+
+We then ran the 109 tests that open a bubble of their own with the race detector, five at a time on three cores, for 3 s or 300 runs each. None failed.
+Six are too slow to have finished in that time. Of the product's other goroutines that sleep, the scheduler's can outlast a bubble too, and each of its tests already waits two ticks for it.
+
+**The time.** That run took 18 min 44 s. Its lanes held 515 core-minutes and used 332, so no order can bring it under 16 minutes on 32 cores.
+The lane `computing` began last and ended alone. In a model with that run's times, each varied by up to 15%, starting `clusters` after it shortens the mean from 18.4 to 17.3 minutes. We made that change, and have not timed it.
+The best order that we found gained only 20 s more, and would put the floods beside Python's writes. To get under 15 minutes, the lanes must do less or hold fewer cores.

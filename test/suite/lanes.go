@@ -56,9 +56,6 @@ var lanes = []*lane{
 
 	{name: "python-kills", cores: 3, target: "test-python-kills"},
 
-	{name: "clusters", cores: 8, processes: 3, parallel: 5, tests: regexp.MustCompile(
-		`^(internal/payload/replicate|test/compat|test/crosscheck|test/lab/bench) `)},
-
 	{name: "examples", cores: 3, target: "test-examples"},
 
 	// Nothing else on the machine can disturb a test in virtual time, so these keep all their cores busy.
@@ -72,6 +69,9 @@ var lanes = []*lane{
 	{name: "computing", cores: 8, processes: 8, split: 8, tests: regexp.MustCompile(
 		`^(internal/consensus/blend|internal/node/quality|internal/fsm|test/lab/check) | TestLabelsThatHaveNotChanged|` +
 			` TestAnExpiryOnManyProcessors| TestReplicasAgreeHoweverTheyShareSteps`)},
+
+	{name: "clusters", cores: 8, processes: 3, parallel: 5, tests: regexp.MustCompile(
+		`^(internal/payload/replicate|test/compat|test/crosscheck|test/lab/bench) `)},
 
 	// These are in virtual time too, and are light enough for the race detector.
 	{name: "virtual", cores: 4, processes: 2, parallel: 2, tests: regexp.MustCompile(
