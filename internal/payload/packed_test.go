@@ -152,6 +152,13 @@ func BenchmarkPacking(b *testing.B) {
 				Pack(buffer, usualShape.Classes)
 			}
 		})
+		b.Run("pack tightly/"+name, func(b *testing.B) {
+			buffer := make([]byte, usualShape.ContentBytes())
+			for i := 0; b.Loop(); i++ {
+				copy(buffer, contents[i%len(contents)])
+				PackTightly(buffer, usualShape.Classes)
+			}
+		})
 		b.Run("unpack/"+name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				must(b, Unpack(stored[i%len(stored)], func([]byte) {}))

@@ -86,7 +86,7 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, later *wire.
 	if err != nil {
 		return err
 	}
-	if err := stagePayloads(env, env.FS.PathJoin(dir, PayloadDir), parts, founders.HeldBy(cfg.Name), s.Exchanges); err != nil {
+	if err := stagePayloads(env, env.FS.PathJoin(dir, PayloadDir), parts, founders.HeldBy(cfg.Name), s); err != nil {
 		return err
 	}
 	if parts.Checksum != cfg.Restore.Backup {
@@ -126,11 +126,15 @@ func stage(cfg *config.Node, env Env, dir string, backup io.Reader, later *wire.
 const withAnotherList = `Next: run "logitx restore" again, with another list or with none`
 
 // stagePayloads reads the backup to its end. The payloads need no stamp, since the first start counts their uses.
-func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Partitions, exchanges []*exchange.Exchange) (err error) {
+func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Partitions, s *exchange.State) (err error) {
 	const batchBytes = 8 << 20
+	pack := payload.Pack
+	if s.Level >= wire.Level3 { // they came as tightly as that, and may not fit these disks otherwise
+		pack = payload.PackTightly
+	}
 	// A backup does not say which exchange a payload is of. A wrong shape of the right length would only pack worse.
 	classesByLength := map[int]int{}
-	for _, e := range exchanges {
+	for _, e := range s.Exchanges {
 		classesByLength[e.Shape().ContentBytes()] = e.Shape().Classes
 		for _, classes := range e.ClassCounts {
 			classesByLength[e.ShapeWith(int(classes)).ContentBytes()] = int(classes)
@@ -158,7 +162,7 @@ func stagePayloads(env Env, dir string, parts *wire.PartReader, held ledger.Part
 		}
 		item := payload.Item{Digest: content.Digest(), Group: shard, Data: content}
 		if classes, known := classesByLength[len(content)]; known {
-			item.Data = payload.Pack(content, classes)
+			item.Data = pack(content, classes)
 		}
 		batch = append(batch, item)
 		if bytes += len(content); bytes >= batchBytes {

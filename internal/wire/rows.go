@@ -7,8 +7,8 @@ import (
 	"github.com/lanternway/logitx/internal/base/rice"
 )
 
-// RowsHeader on the response to uploads says that the node asks for them as Rows. Release 0.3 refuses those for good,
-// so a client must not take the answers to Rows from a response that lacks it.
+// RowsHeader on the response to uploads says that the node asks for them as Rows. Release 0.3 refuses those as malformed,
+// so a client that gets that answer to Rows sends the upload again as Packed.
 const RowsHeader = "Logitx-Rows"
 
 // RowsHeadroom is how many of a content's values lie unused before a body that has been kept, at least.

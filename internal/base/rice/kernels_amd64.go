@@ -50,3 +50,18 @@ func mergeGFNI(row, planes []byte, planeBytes int, centre, step uint8)
 //
 //go:noescape
 func readQuotientsVBMI2(dst []byte, count int, packed []byte) (filled, read int, zeros uint8)
+
+// add adds the prediction to the count values from start on. It may change up to a register beyond them.
+func (p *prediction) add(values []byte, start, count int, step uint8) {
+	if !hasAVX2 {
+		p.addPortably(values[start:][:count], values, step)
+		return
+	}
+	whole := (count + avx2Values - 1) / avx2Values * avx2Values
+	addPredictionAVX2(values[start:][:whole], values, p, uint16(uint8(0xff)<<step))
+}
+
+// addPredictionAVX2 needs rows that begin before the one that it changes.
+//
+//go:noescape
+func addPredictionAVX2(row, values []byte, p *prediction, mask uint16)

@@ -19,3 +19,7 @@ func fillPlane(plane, row []byte, bit uint8) { fillPlanePortably(plane, row, bit
 func codeQuotients(codes []uint64, row []byte, width uint8) { codeQuotientsPortably(codes, row, width) }
 
 func (c *cursor) putCodes(dst []byte, codes []uint64) int { return c.putCodesPortably(dst, codes) }
+
+func (p *prediction) add(values []byte, start, count int, step uint8) {
+	p.addPortably(values[start:][:count], values, step)
+}

@@ -9,7 +9,7 @@
 // The row is first padded to whole groups of eight values. All of its distances are multiples of 2^step, as they are when
 // a site rounds coarsely, and are divided by that. Plane j has bit j of each number. A quotient q is q zero bits and then
 // a one, and the last is followed by zeros up to a whole byte. Bits count from the lowest in a byte.
-// A row of equal values has a step of 8, and ends after its header.
+// A row of equal values has a step of 8, and ends after its header. A row may also lean on earlier ones: see related.go.
 package rice
 
 import (
@@ -47,15 +47,18 @@ type Encoder struct {
 }
 
 // Append appends a row of signed values, which must not be empty.
-func (e *Encoder) Append(dst, row []byte) []byte {
+func (e *Encoder) Append(dst, row []byte) []byte { return e.appendWithTerms(dst, row, nil, valueBits) }
+
+// appendWithTerms is for a row from which the terms' prediction has been taken. That fixes the largest step.
+func (e *Encoder) appendWithTerms(dst, row, terms []byte, largestStep uint8) []byte {
 	e.load(row)
-	h := locate(e.row)
+	h := locate(e.row, largestStep)
 	if h.step == valueBits {
 		return append(dst, h.centre, h.step, h.width)
 	}
 	total := fold(e.row, h)
 	h.width = bestWidth(total, len(e.row), h.step)
-	dst = append(dst, h.centre, h.step, h.width)
+	dst = append(append(dst, h.centre, h.step, h.width|uint8(len(terms)/termBytes)<<termsShift), terms...)
 	groups := len(e.codes)
 	for bit := range h.width {
 		dst = slices.Grow(dst, groups)[:len(dst)+groups]
@@ -86,13 +89,13 @@ func (e *Encoder) load(row []byte) {
 }
 
 // locate finds the step, and as the centre the value nearest to the mean that is a whole number of steps from the others.
-func locate(row []byte) header {
+func locate(row []byte, largestStep uint8) header {
 	first := row[0]
 	differences, biasedSum := survey(row, first)
 	differences |= differences >> 32
 	differences |= differences >> 16
 	differences |= differences >> 8
-	step := bits.TrailingZeros8(uint8(differences))
+	step := min(bits.TrailingZeros8(uint8(differences)), int(largestStep))
 
 	mean := uint8((biasedSum+len(row)/2)/len(row)) ^ 0x80
 	stepsFromFirst := (int(mean-first) + 1<<step/2) >> step
@@ -208,33 +211,44 @@ func (e *Encoder) appendQuotients(dst []byte, width uint8, total int) []byte {
 // It returns what follows the row. Whatever packed holds, Decode takes time in proportion to count and the bytes that it
 // reads. It is false if the row is cut short or has no valid header. Other damage gives wrong values.
 func Decode(dst []byte, count int, packed []byte) (rest []byte, ok bool) {
-	return decode(dst, count, packed, false)
+	return decode(dst, 0, count, packed, false)
 }
 
-func decode(dst []byte, count int, packed []byte, canonical bool) (rest []byte, ok bool) {
+// decode is for the row with this index among the values, whose earlier rows have been decoded.
+func decode(values []byte, index, count int, packed []byte, canonical bool) (rest []byte, ok bool) {
 	if len(packed) < headerBytes {
 		return nil, false
 	}
 	h := header{centre: packed[0], step: packed[1], width: packed[2]}
 	packed = packed[headerBytes:]
-	groups := groupsOf(count)
+	dst, groups := values[index*count:], groupsOf(count)
 	if h.step == valueBits {
 		for i := range groups {
 			le.PutUint64(dst[i*groupValues:], uint64(h.centre)*lowBits)
 		}
 		return packed, !canonical || h.width == 0
 	}
+	termsEnd := int(h.width>>termsShift) * termBytes
+	h.width %= 1 << termsShift
 	planeBytes := int(h.width) * groups
-	if int(h.step)+int(h.width) >= valueBits || len(packed) < planeBytes {
+	if int(h.step)+int(h.width) >= valueBits || termsEnd > maxTerms*termBytes || len(packed) < termsEnd+planeBytes {
 		return nil, false
 	}
+	terms, packed := packed[:termsEnd], packed[termsEnd:]
 	row, codes := dst[:groups*groupValues], packed[planeBytes:]
 	rest, ok = readQuotients(dst, len(row), codes)
 	if !ok || canonical && !areCanonical(row, codes[:len(codes)-len(rest)], h) {
 		return nil, false
 	}
 	merge(row, packed[:planeBytes], h)
-	return rest, !canonical || isPaddedWithLast(row, count)
+	ok = !canonical || isPaddedWithLast(row, count)
+	if ok && len(terms) > 0 {
+		var p prediction
+		if p, ok = predictionOf(terms, index, count); ok {
+			p.add(values, index*count, count, h.step)
+		}
+	}
+	return rest, ok
 }
 
 // DecodeRows is Decode for so many rows, which must be all that packed holds.
@@ -244,7 +258,7 @@ func DecodeRows(dst []byte, rows, count int, packed []byte) (ok bool) {
 
 func decodeRows(dst []byte, rows, count int, packed []byte, canonical bool) (ok bool) {
 	for row := range rows {
-		if packed, ok = decode(dst[row*count:], count, packed, canonical); !ok {
+		if packed, ok = decode(dst, row, count, packed, canonical); !ok {
 			return false
 		}
 	}
