@@ -70,8 +70,9 @@ class _Handler(BaseHTTPRequestHandler):
             return
         self.send_response(response.status_code)
         self.send_header("Content-Type", response.headers.get("Content-Type", ""))
-        if slow := response.headers.get("Logitx-Slow"):
-            self.send_header("Logitx-Slow", slow)
+        for name in ("Logitx-Slow", "Logitx-Rows"):
+            if value := response.headers.get(name):
+                self.send_header(name, value)
         self.send_header("Content-Length", str(len(response.content)))
         self.end_headers()
         self.wfile.write(response.content)

@@ -14,7 +14,8 @@ from ._values import Values
 
 MEDIA_UPLOADS = "application/vnd.logitx.uploads"
 
-_PACKED = 1
+PACKED, ROWS = 1, 2
+"""The encodings of a frame's values."""
 _MARKS = 1 << 48
 _HEADER = struct.Struct("<BBHIQII")
 _U32 = struct.Struct("<I")
@@ -31,8 +32,10 @@ def pack(values: Values, stride: int) -> bytes:
     return deflater.compress(centres.tobytes() + (values - centres[:, None]).tobytes()) + deflater.flush()
 
 
-def unpack(packed: bytes, classes: int, items: int) -> Values:
-    raw = np.frombuffer(zlib.decompressobj(wbits=-15).decompress(packed, classes * (items + 1) + 1), np.int8)
+def unpack(packed: bytes, classes: int, items: int = -1) -> Values:
+    """Only what this program has packed itself may be given without its number of items."""
+    most_bytes = classes * (items + 1) + 1 if items >= 0 else 0
+    raw = np.frombuffer(zlib.decompressobj(wbits=-15).decompress(packed, most_bytes), np.int8)
     return np.asarray(raw[classes:].reshape(classes, items) + raw[:classes, None])
 
 
@@ -72,6 +75,8 @@ def made_for(identity: int, reference: int, is_fixed: bool, checked_in: int | No
     return headers if checked_in is None else {**headers, "Logitx-History": str(checked_in)}
 
 
-def frame(classes: int, shard: int, revision: int, generation: int, checksummed: bytes) -> bytes:
-    header = _HEADER.pack(FORMAT, _PACKED, classes, shard, revision, generation, len(checksummed) - 4)
+def frame(
+    classes: int, shard: int, revision: int, generation: int, checksummed: bytes, encoding: int = PACKED
+) -> bytes:
+    header = _HEADER.pack(FORMAT, encoding, classes, shard, revision, generation, len(checksummed) - 4)
     return header + _U32.pack(zlib.crc32(header)) + checksummed
