@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"testing"
 
@@ -32,7 +33,7 @@ func TestARestorePacksUploadsOfEveryWidthThatAnExchangeHasHad(t *testing.T) {
 	grown := new(exchange.Exchange)
 	grown.Classes, grown.ItemsPerShard, grown.ClassCounts = []string{"a", "b"}, items, []uint32{1}
 	env := Env{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)}
-	require(stagePayloads(env, PayloadDir, parts, roster.Everything, []*exchange.Exchange{grown}))
+	require(stagePayloads(env, PayloadDir, parts, roster.Everything, &exchange.State{Exchanges: []*exchange.Exchange{grown}}))
 	store, err := payload.Open(env.FS, PayloadDir, payload.Options{Log: env.Log})
 	require(err)
 	defer store.Close()
@@ -41,4 +42,38 @@ func TestARestorePacksUploadsOfEveryWidthThatAnExchangeHasHad(t *testing.T) {
 			t.Errorf("%d zeros are stored in %d bytes", items, len(stored))
 		}
 	}))
+}
+
+func TestARestorePacksAsTightlyAsSitesOnlyWhereNoOlderReleaseCanRun(t *testing.T) {
+	const items = 500
+	row := make([]byte, items)
+	for i := range row {
+		row[i] = byte(i * i % 23)
+	}
+	content := wire.NewContent(1, []byte{1, 1}, bytes.Repeat(row, 2))
+	for level, pack := range map[wire.Level]func(wire.Content, int) []byte{wire.Level2: payload.Pack, wire.Level3: payload.PackTightly} {
+		var backup bytes.Buffer
+		out, _ := wire.NewPartWriter(&backup, wire.MediaBackup, wire.Backup{})
+		err := errors.Join(out.Write(wire.PartUpload, wire.AppendUpload(nil, 0, content)), out.End(nil))
+		parts, readErr := wire.NewPartReader(&backup, wire.MediaBackup, new(wire.Backup))
+		if err := errors.Join(err, readErr); err != nil {
+			t.Fatal(err)
+		}
+		s := &exchange.State{Exchanges: []*exchange.Exchange{new(exchange.Exchange)}}
+		s.Level, s.Exchanges[0].Classes, s.Exchanges[0].ItemsPerShard = level, []string{"a", "b"}, items
+		env := Env{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)}
+		err = stagePayloads(env, PayloadDir, parts, roster.Everything, s)
+		store, openErr := payload.Open(env.FS, PayloadDir, payload.Options{Log: env.Log})
+		if err := errors.Join(err, openErr); err != nil {
+			t.Fatal(err)
+		}
+		err = store.ViewStored(content.Digest(), func(stored []byte) {
+			if want := pack(bytes.Clone(content), 2); !bytes.Equal(stored, want) {
+				t.Errorf("at level %d it is stored in %d bytes, not in %d", level, len(stored), len(want))
+			}
+		})
+		if err := errors.Join(err, store.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
