@@ -2,6 +2,7 @@ package crc32c
 
 import (
 	"hash/crc32"
+	"unsafe"
 
 	"golang.org/x/sys/cpu"
 )
@@ -26,13 +27,24 @@ func power(n int) uint64 {
 	return uint64(remainder) << 1
 }
 
-func updateMost(crc uint32, b []byte) (_ uint32, rest []byte) {
-	if len(b) < turnBytes || !canFold {
-		return crc, b
+func update(crc uint32, b []byte) uint32 {
+	switch {
+	case len(b) < turnBytes && cpu.X86.HasSSE42:
+		return ^updateShort(^crc, b)
+	case canFold:
+		whole := len(b) - len(b)%registerBytes
+		return ^updateShort(fold(b[:whole], &multipliers, ^crc), b[whole:])
 	}
-	whole := len(b) - len(b)%registerBytes
-	return ^fold(b[:whole], &multipliers, ^crc), b[whole:]
+	return crc32.Update(crc, table, unsafe.Slice(borrowed(b), len(b)))
 }
+
+//go:noescape
+func updateShort(state uint32, b []byte) uint32
+
+// borrowed gives the first byte's address in a way that the compiler cannot follow. It is for a callee that keeps nothing.
+//
+//go:noescape
+func borrowed(b []byte) *byte
 
 //go:noescape
 func fold(b []byte, multipliers *[4]uint64, state uint32) uint32

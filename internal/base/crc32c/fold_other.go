@@ -2,4 +2,6 @@
 
 package crc32c
 
-func updateMost(crc uint32, b []byte) (_ uint32, rest []byte) { return crc, b }
+import "hash/crc32"
+
+func update(crc uint32, b []byte) uint32 { return crc32.Update(crc, table, b) }
