@@ -4,6 +4,23 @@ import "golang.org/x/sys/cpu"
 
 var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 
+// hasPairs says that the processor has the SHA instructions, which package cpu does not report.
+var hasPairs = cpu.X86.HasAVX2 && extendedFeatures()&(1<<29) != 0
+
+// These are the numbers of messages from which all the lanes cost less than pairs, and than hashing each by itself.
+const fewestBesidePairs, fewestTogether = 13, 7
+
+// lanesFor says how many lanes should take the first of so many messages: all, two or one.
+func lanesFor(count int) int {
+	switch {
+	case hasLanes && (count >= fewestBesidePairs || !hasPairs && count >= fewestTogether):
+		return Lanes
+	case hasPairs:
+		return min(count, 2)
+	}
+	return 1
+}
+
 // roundConstants is K of FIPS 180-4.
 var roundConstants = [64]uint32{
 	0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
@@ -20,9 +37,28 @@ var roundConstants = [64]uint32{
 var bigEndian = [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12}
 
 // compress takes each lane through its blocks. All lanes must have the same number of whole blocks, and at least one.
-func compress(s *state, blocks *[Lanes][]byte) {
-	compressAVX512(s, blocks, &roundConstants, &bigEndian)
+func compress(s *state, blocks *[Lanes][]byte, lanes int) {
+	if lanes == Lanes {
+		compressAVX512(s, blocks, &roundConstants, &bigEndian)
+		return
+	}
+	// The instructions take the words A to H in this order.
+	order := [stateWords]int{5, 4, 1, 0, 7, 6, 3, 2}
+	var pair [2][stateWords]uint32
+	for i, word := range order {
+		pair[0][i], pair[1][i] = s[word][0], s[word][1]
+	}
+	compressPair(&pair, blocks[0], blocks[1][:len(blocks[0])], &roundConstants, &bigEndian)
+	for i, word := range order {
+		s[word][0], s[word][1] = pair[0][i], pair[1][i]
+	}
 }
+
+//go:noescape
+func compressPair(states *[2][stateWords]uint32, first, second []byte, constants *[64]uint32, shuffle *[16]byte)
+
+// extendedFeatures is EBX of leaf 7 of CPUID, which every processor with AVX2 has.
+func extendedFeatures() uint32
 
 //go:noescape
 func compressAVX512(s *state, blocks *[Lanes][]byte, constants *[64]uint32, shuffle *[16]byte)

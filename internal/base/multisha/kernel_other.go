@@ -2,6 +2,6 @@
 
 package multisha
 
-const hasLanes = false
+func lanesFor(int) int { return 1 }
 
-func compress(*state, *[Lanes][]byte) { panic("this processor has no lanes for SHA-256") }
+func compress(*state, *[Lanes][]byte, int) { panic("this processor has no lanes") }

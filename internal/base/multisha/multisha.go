@@ -2,7 +2,8 @@
 //
 // One message gives a processor little to do side by side, since each round needs the one before it. With AVX-512,
 // sixteen messages of one length go through the rounds together, one in each lane of the registers. That takes about a third
-// of the time of the processor's own SHA instructions. Every other message is left to crypto/sha256.
+// of the time of the processor's own SHA instructions. Fewer messages, and all without AVX-512, go through those instructions in pairs.
+// Every other message is left to crypto/sha256.
 package multisha
 
 import (
@@ -13,8 +14,6 @@ import (
 const (
 	// Lanes is how many messages are hashed together.
 	Lanes = 16
-	// fewestTogether is the number of messages from which all the lanes cost less than hashing each by itself.
-	fewestTogether = 7
 
 	blockBytes  = sha256.BlockSize
 	lengthBytes = 8
@@ -30,12 +29,11 @@ func Sum(messages [][]byte) [][sha256.Size]byte {
 		for count < min(len(rest), Lanes) && len(rest[count]) == len(rest[0]) {
 			count++
 		}
-		if hasLanes && count >= fewestTogether {
-			sumTogether(sums[done:], rest[:count])
+		if lanes := lanesFor(count); lanes > 1 {
+			count = min(count, lanes)
+			sumTogether(sums[done:], rest[:count], lanes)
 		} else {
-			for i, message := range rest[:count] {
-				sums[done+i] = sha256.Sum256(message)
-			}
+			count, sums[done] = 1, sha256.Sum256(rest[0])
 		}
 		done += count
 	}
@@ -49,10 +47,10 @@ type state [stateWords][Lanes]uint32
 var initial = [stateWords]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
 
 // sumTogether hashes messages that have one length and are no more than the lanes.
-func sumTogether(sums [][sha256.Size]byte, messages [][]byte) {
+func sumTogether(sums [][sha256.Size]byte, messages [][]byte, lanes int) {
 	var s state
 	for word := range s {
-		for lane := range Lanes {
+		for lane := range lanes {
 			s[word][lane] = initial[word]
 		}
 	}
@@ -65,7 +63,7 @@ func sumTogether(sums [][sha256.Size]byte, messages [][]byte) {
 	}
 	var tails [Lanes][2 * blockBytes]byte
 	var heads, ends [Lanes][]byte
-	for lane := range Lanes {
+	for lane := range lanes {
 		message := messages[lane%len(messages)] // a spare lane repeats another
 		heads[lane] = message[:wholeBytes]
 		tail := tails[lane][:tailBytes]
@@ -75,9 +73,9 @@ func sumTogether(sums [][sha256.Size]byte, messages [][]byte) {
 		ends[lane] = tail
 	}
 	if wholeBytes > 0 {
-		compress(&s, &heads)
+		compress(&s, &heads, lanes)
 	}
-	compress(&s, &ends)
+	compress(&s, &ends, lanes)
 
 	for lane := range messages {
 		for word := range s {

@@ -45,7 +45,7 @@ func TestMixedLengthsMatchTheStandardLibrary(t *testing.T) {
 }
 
 func BenchmarkSum(b *testing.B) {
-	for _, count := range []int{1, 6, 7, Lanes} {
+	for _, count := range []int{1, 2, 7, 12, 13, Lanes} {
 		messages := randomMessages(rand.NewChaCha8([32]byte{}), count, func(int) int { return 7018 })
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
 			for b.Loop() {
