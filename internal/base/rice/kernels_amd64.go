@@ -14,15 +14,26 @@ const avx2Values, avx512Values = 32, 64
 
 // readQuotients fills dst with count quotients, and returns what follows them.
 func readQuotients(dst []byte, count int, packed []byte) (rest []byte, ok bool) {
-	if !hasVBMI2 || count == 0 {
+	if count == 0 {
 		return readQuotientsPortably(dst, count, packed, 0)
 	}
-	filled, read, zeros := readQuotientsVBMI2(dst[:count+Slack-groupValues], count, packed)
+	var filled, read int
+	var zeros uint8
+	if hasVBMI2 {
+		filled, read, zeros = readQuotientsVBMI2(dst[:count+Slack-groupValues], count, packed)
+	} else {
+		filled, read, zeros = readQuotientsAMD64(dst[:count+groupValues], count, packed, &unary)
+	}
 	if filled >= count {
 		return packed[read:], true
 	}
 	return readQuotientsPortably(dst[filled:], count-filled, packed[read:], zeros)
 }
+
+// readQuotientsAMD64 reads four bytes at a time. It stops early where fewer are left, or the first three could hold the last quotient.
+//
+//go:noescape
+func readQuotientsAMD64(dst []byte, count int, packed []byte, table *[256]unaryByte) (filled, read int, zeros uint8)
 
 // merge turns a row's quotients into its values.
 func merge(row, planes []byte, h header) {

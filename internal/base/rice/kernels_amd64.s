@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // groupOfValue says which of four bytes of a plane has the bit of each of 32 values.
@@ -194,4 +195,47 @@ done:
 	MOVQ BX, read+64(FP)
 	MOVB DX, zeros+72(FP)
 	VZEROUPPER
+	RET
+
+// QUOTIENTS_OF_BYTE is a turn of readQuotientsPortably. An entry of the table has 16 bytes.
+#define QUOTIENTS_OF_BYTE(at) \
+	MOVBQZX at(SI)(BX*1), CX                    \
+	ADDL    CX, CX                              \
+	MOVQ    unaryByte_quotients(R10)(CX*8), R11 \
+	ADDB    DX, R11                             \
+	MOVQ    R11, (DI)(AX*1)                     \
+	MOVBQZX unaryByte_count(R10)(CX*8), R11     \
+	ADDQ    R11, AX                             \
+	ANDB    unaryByte_carried(R10)(CX*8), DX    \
+	ADDB    unaryByte_zerosAfter(R10)(CX*8), DX
+
+// func readQuotientsAMD64(dst []byte, count int, packed []byte, table *[256]unaryByte) (filled, read int, zeros uint8)
+TEXT ·readQuotientsAMD64(SB), NOSPLIT, $0-81
+	MOVQ dst_base+0(FP), DI
+	MOVQ count+24(FP), R8
+	SUBQ $24, R8                // from here on, three bytes may reach the last quotient
+	MOVQ packed_base+32(FP), SI
+	MOVQ packed_len+40(FP), R9
+	SUBQ $4, R9
+	MOVQ table+56(FP), R10
+	XORL AX, AX                 // filled
+	XORL BX, BX                 // read
+	XORL DX, DX                 // the zeros after the last one bit
+
+four:
+	CMPQ BX, R9
+	JGT  done
+	CMPQ AX, R8
+	JGE  done
+	QUOTIENTS_OF_BYTE(0)
+	QUOTIENTS_OF_BYTE(1)
+	QUOTIENTS_OF_BYTE(2)
+	QUOTIENTS_OF_BYTE(3)
+	ADDQ $4, BX
+	JMP  four
+
+done:
+	MOVQ AX, filled+64(FP)
+	MOVQ BX, read+72(FP)
+	MOVB DX, zeros+80(FP)
 	RET

@@ -2,8 +2,10 @@ package rice
 
 import "testing"
 
-func TestMergingAlsoAgreesWithoutAVX512(t *testing.T) {
+func TestDecodingAlsoAgreesWithoutAVX512(t *testing.T) {
 	defer func(had bool) { hasVBMI2 = had }(hasVBMI2)
 	hasVBMI2 = false
 	TestMergingAgreesWithItsPortableTwinOnAnyBytes(t)
+	TestReadingQuotientsAgreesWithItsPortableTwinOnAnyBytes(t)
+	TestExactlyTheCanonicalRowsAreTaken(t)
 }

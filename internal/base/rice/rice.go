@@ -265,14 +265,16 @@ func decodeRows(dst []byte, rows, count int, packed []byte, canonical bool) (ok 
 	return len(packed) == 0
 }
 
-// unary says what each byte of quotients holds.
-var unary = func() (table [256]struct {
+// A unaryByte is what a byte of quotients holds. The assembly knows its layout.
+type unaryByte struct {
 	// quotients has a byte for each one bit: the number of zeros before it.
 	quotients uint64
 	count     uint8
 	// zerosAfter belong to the next quotient. So do the zeros before this byte if it has no one, and carried is then 0xff.
 	zerosAfter, carried uint8
-}) {
+}
+
+var unary = func() (table [256]unaryByte) {
 	for b := range table {
 		entry := &table[b]
 		for bit := range 8 {
