@@ -47,9 +47,12 @@ class _Connection:
 
     def close(self) -> None:
         with self._lock:
-            if hasattr(self, "_db"):  # it may still have been to open
-                self._db.close()
+            self._disconnect()
             self._unlock_file()
+
+    def _disconnect(self) -> None:
+        if hasattr(self, "_db"):  # it may still have been to open
+            self._db.close()
 
     def _unlock_file(self) -> None:
         for file in self._file_locks:

@@ -15,12 +15,15 @@ from ._interrupts import safe_contextmanager
 
 _MODE_AT, _WRITE_AHEAD_LOG = 18, b"\2"
 """The byte of SQLite's header that tells the kind of journal."""
+_HEADER_BYTES = 100
+"""SQLite's header counts the commits, except for those to a write-ahead log."""
 
 
 class Durable(Database):
-    """Each use has the file to itself, under locks that take the place of SQLite's, and has a connection of its own.
+    """Each use has the file to itself, under locks that take the place of SQLite's, and reads its pages afresh.
 
     So nothing rests on a lock that the program can drop, or on pages that an earlier use has cached.
+    To connect costs more than most uses do, so a connection is kept until another writes to the file or a use fails.
     The file has a rollback journal. Releases 0.1 and 0.2 give it a write-ahead log, and while one of them has it open
     it cannot be used. See journal/bugs/LIB-26-spool-shared-with-0-2.md.
     """
@@ -28,6 +31,8 @@ class Durable(Database):
     def __init__(self, path: Path, schema: str, upgrade: Upgrade) -> None:
         self._original: BinaryIO | None = None
         """Kept open, so that no file which takes its place can have its number."""
+        self._header_left: bytes | None = None
+        """The file's header as the last use left it, if its connection may be used again."""
         super().__init__(path.absolute(), schema, upgrade)
         with self._failures():
             sync_names(path)
@@ -45,19 +50,28 @@ class Durable(Database):
     def _use(self) -> Iterator[None]:
         if not self._original or self._original.closed:
             raise SpoolError(f"cannot use {self._path}: it has been closed")
-        self._unlock_file()  # under a debugger, an interrupt can skip the end of a `with` statement
+        header_left, self._header_left = self._header_left, None
+        if header_left is None:  # under a debugger, an interrupt can skip the end of a `with` statement
+            self._disconnect()
+        self._unlock_file()
         with locks.open_beside(self._path) as beside, self._path.open("r+b", buffering=0) as file:
             self._file_locks = (file, beside)
             if not os.path.sameopenfile(file.fileno(), self._original.fileno()):
                 raise SpoolError(f"{self._path} was replaced while it was open; open the site again")
             if not locks.wait_until(lambda: locks.try_to_lock(beside) and self._keep_others_out(file), BUSY_S):
                 raise SpoolError(f"cannot use {self._path}: another process has had it locked for {BUSY_S:g} s")
-            self._connect("" if sys.platform == "win32" else "vfs=unix-none")
             try:
-                self._use_rollback_journal()
+                if _header(file) != header_left:
+                    self._disconnect()
+                    self._connect("" if sys.platform == "win32" else "vfs=unix-none")
+                    self._use_rollback_journal()
                 yield
+                if not self._db.in_transaction:
+                    self._db.execute("PRAGMA shrink_memory")
+                    self._header_left = _header(file)
             finally:
-                self._db.close()
+                if self._header_left is None:
+                    self._disconnect()
 
     def _keep_others_out(self, file: BinaryIO) -> bool:
         """An earlier release holds its lock until it ends, unless it has lost it by copying its folder."""
@@ -85,6 +99,14 @@ class Durable(Database):
             if "locked" in str(error):
                 raise self._shared_error() from error
             raise
+        # In the exclusive mode SQLite neither counts every commit nor looks for the journal of a killed process.
+        # It leaves that mode at its next read.
+        self._db.executescript("PRAGMA locking_mode = NORMAL; PRAGMA schema_version")
 
     def _shared_error(self) -> SpoolError:
         return SpoolError(f"a program of an earlier release has {self._path} open; end it, and try again")
+
+
+def _header(file: BinaryIO) -> bytes:
+    file.seek(0)
+    return file.read(_HEADER_BYTES)
