@@ -20,7 +20,7 @@ class LogitxError(Exception):
 
 
 class BadInputError(LogitxError, ValueError):
-    """An argument cannot be right. Nothing was spooled."""
+    """An argument cannot be right. Nothing was spooled, except the earlier shards of a `submit_many`."""
 
 
 class BadValuesError(BadInputError):
