@@ -63,11 +63,12 @@ func guessCost(labels []byte, classes int) (total uint64) {
 	items := len(labels) / classes
 	constant := make([]byte, items)
 	for c := range classes {
-		negatives, positives, others, cases := countCases(labels[c*items:][:items], constant)
+		tally := TallyOf(labels[c*items:][:items], constant)
+		others, cases := tally.negatives().total(), tally.positives().total()
 		if others == 0 || cases == 0 {
 			return 0
 		}
-		total += leastCost(&negatives, &positives, math.MinInt8, math.MaxInt8)
+		total += leastCost(tally.negatives(), tally.positives(), math.MinInt8, math.MaxInt8)
 	}
 	return total
 }
@@ -75,11 +76,11 @@ func guessCost(labels []byte, classes int) (total uint64) {
 func headCost(labels, values, codes []byte) (total uint64) {
 	items := len(labels) / len(codes)
 	for c, code := range codes {
-		negatives, positives, _, _ := countCases(labels[c*items:][:items], values[c*items:][:items])
+		tally := TallyOf(labels[c*items:][:items], values[c*items:][:items])
 		if (code-1)&WithOffset != 0 {
-			total += leastCost(&negatives, &positives, math.MinInt8, math.MaxInt8)
+			total += leastCost(tally.negatives(), tally.positives(), math.MinInt8, math.MaxInt8)
 		} else {
-			total += leastCost(&negatives, &positives, 0, 0)
+			total += leastCost(tally.negatives(), tally.positives(), 0, 0)
 		}
 	}
 	return total

@@ -1,7 +1,9 @@
 package scoring
 
 import (
+	"iter"
 	"math"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -43,36 +45,24 @@ type classFit struct {
 
 var unfitted = classFit{scale: wire.IdentityScale}
 
-func countCases(labels, values []byte) (negatives, positives histogram, others, cases uint64) {
-	for i, value := range values {
-		switch labels[i] {
-		case 0:
-			negatives[value^0x80]++
-			others++
-		case 1:
-			positives[value^0x80]++
-			cases++
-		}
-	}
-	return negatives, positives, others, cases
-}
-
 // OffsetAlone brings one class's values to the labels' share of cases, without scaling them.
 func OffsetAlone(labels, values []byte) int8 {
-	negatives, positives, _, _ := countCases(labels, values)
-	return bestOffset(&negatives, &positives)
+	tally := TallyOf(labels, values)
+	return bestOffset(tally.negatives(), tally.positives())
 }
 
 func fitClass(level wire.Level, labels, values []byte) classFit {
-	negatives, positives, others, cases := countCases(labels, values)
+	tally := TallyOf(labels, values)
+	negatives, positives := tally.negatives(), tally.positives()
+	others, cases := negatives.total(), positives.total()
 	switch rarer := min(cases, others); {
 	case rarer == 0 && level == wire.Level0:
 		return unfitted
 	case rarer < FewestCases:
-		return classFit{scale: wire.IdentityScale, offset: bestOffset(&negatives, &positives)}
+		return classFit{scale: wire.IdentityScale, offset: bestOffset(negatives, positives)}
 	}
 
-	fit := bestCalibration(&negatives, &positives)
+	fit := bestCalibration(negatives, positives)
 	fit.cases = cases
 	fit.guess = math.MaxUint64
 	for y := math.MinInt8; y <= math.MaxInt8; y++ {
@@ -95,42 +85,16 @@ func bestOffset(negatives, positives *histogram) (best int8) {
 	return best
 }
 
-// A histogram counts the cases that have the value z at index z+128.
-type histogram [256]uint32
+func scaled(value int32, scale int) int { return (scale*int(value) + wire.IdentityScale/2) >> 4 }
 
-// A bin is a number of cases that have the same value.
-type bin struct {
-	value int32
-	cases uint32
-}
-
-// appendBins appends the bins that are not empty, in ascending order.
-func (h *histogram) appendBins(bins []bin) []bin {
-	for i, cases := range h {
-		if cases != 0 {
-			bins = append(bins, bin{int32(i - 128), cases})
-		}
-	}
-	return bins
-}
-
-// appendScaled appends the bins with their values scaled. Bins that get the same value are merged.
-func appendScaled(scaled, bins []bin, scale int) []bin {
-	for _, b := range bins {
-		b.value = (int32(scale)*b.value + wire.IdentityScale/2) >> 4
-		if last := len(scaled) - 1; last >= 0 && scaled[last].value == b.value {
-			scaled[last].cases += b.cases
-		} else {
-			scaled = append(scaled, b)
-		}
-	}
-	return scaled
-}
-
+// costOf is for values that are not scaled.
 func costOf(bins []bin, offset int, table *[2 * reach]uint64) uint64 {
-	var cost uint64
+	return scaledCostOf(bins, wire.IdentityScale, offset, table)
+}
+
+func scaledCostOf(bins []bin, scale, offset int, table *[2 * reach]uint64) (cost uint64) {
 	for _, b := range bins {
-		cost += uint64(b.cases) * table[reach+offset+int(b.value)]
+		cost += uint64(b.cases) * table[reach+offset+scaled(b.value, scale)]
 	}
 	return cost
 }
@@ -147,24 +111,25 @@ func costOf(bins []bin, offset int, table *[2 * reach]uint64) uint64 {
 // cost less than the negatives do just below the range plus what the positives do just above it. A range whose bound is
 // above the best cost so far is skipped.
 type search struct {
-	// The scale that is being tried, its price, and the cases under it.
-	scale                int
-	penalty              uint64
-	negatives, positives []bin
+	// The scale that is being tried, and its price.
+	scale   int
+	penalty uint64
 
-	cases     uint64 // of both kinds
-	best      classFit
-	bestTotal uint64 // best's cost with its penalty
+	negatives, positives []bin
+	// At least half of the negative cases are in or above this bin, and half of the positive ones in or below theirs.
+	// Each has the number of those cases.
+	upperNegatives, lowerPositives bin
+	cases                          uint64 // of both kinds
+	best                           classFit
+	bestTotal                      uint64 // best's cost with its penalty
 }
 
 func bestCalibration(negatives, positives *histogram) classFit {
 	s := search{bestTotal: math.MaxUint64}
-	var room [4][len(histogram{})]bin
-	negativeBins := negatives.appendBins(room[0][:0])
-	positiveBins := positives.appendBins(room[1][:0])
-	for i := range negatives {
-		s.cases += uint64(negatives[i]) + uint64(positives[i])
-	}
+	var room [2][len(histogram{})]bin
+	s.negatives, s.positives = negatives.appendBins(room[0][:0]), positives.appendBins(room[1][:0])
+	s.upperNegatives, s.lowerPositives = halfOf(slices.Backward(s.negatives), negatives.total()), halfOf(slices.All(s.positives), positives.total())
+	s.cases = negatives.total() + positives.total()
 	// On each side of the identity, the best offset moves by about as much from one scale to the next as it did before.
 	var offsets, moves [2]int
 	// Most models are near the identity, and an early good result prunes more, so the scales are tried outwards from there.
@@ -178,8 +143,6 @@ func bestCalibration(negatives, positives *histogram) classFit {
 			if s.penalty > s.bestTotal {
 				return s.best
 			}
-			s.negatives = appendScaled(room[2][:0], negativeBins, scale)
-			s.positives = appendScaled(room[3][:0], positiveBins, scale)
 			offset := s.tryScale(offsets[side] + moves[side])
 			if distance == 0 {
 				offsets = [2]int{offset, offset}
@@ -190,31 +153,48 @@ func bestCalibration(negatives, positives *histogram) classFit {
 	return s.best
 }
 
+// halfOf goes through bins until it has passed half of the cases. It gives the last value, and the cases so far.
+func halfOf(bins iter.Seq2[int, bin], total uint64) (half bin) {
+	for _, b := range bins {
+		half = bin{b.value, half.cases + b.cases}
+		if 2*uint64(half.cases) >= total {
+			break
+		}
+	}
+	return half
+}
+
 // tryScale covers all the offsets, beginning near a guess. It returns a better guess.
 func (s *search) tryScale(guess int) (best int) {
-	first := max(math.MinInt8, math.MinInt8-int(s.positives[0].value))
-	last := min(math.MaxInt8, math.MaxInt8-int(s.negatives[len(s.negatives)-1].value))
-	if first > last {
+	first := max(math.MinInt8, math.MinInt8-scaled(s.positives[0].value, s.scale))
+	last := min(math.MaxInt8, math.MaxInt8-scaled(s.negatives[len(s.negatives)-1].value, s.scale))
+	if last-first+1 < atOnce {
 		s.tryOffsets(math.MinInt8, math.MaxInt8, 0, 0)
 		return guess
 	}
 	least := uint64(math.MaxUint64)
-	walk := func(offset, step int) {
-		for ; first <= offset && offset <= last; offset += step {
-			cost := costOf(s.negatives, offset, ifNegative) + costOf(s.positives, offset, ifPositive)
-			s.consider(offset, cost)
-			if cost < least {
-				best, least = offset, cost
-			} else if cost > least+s.cases {
-				return
-			}
+	tryFrom := func(offset int) (c costs) {
+		c.add(s.negatives, s.scale, offset, ifNegative)
+		c.add(s.positives, s.scale, offset, ifPositive)
+		if i := c.cheapest(); c[i] <= least { // no other can be the best of all
+			best, least = offset+i, c[i]
+			s.consider(best, least)
 		}
+		return c
 	}
-	guess = min(max(guess, first), last)
-	walk(guess, +1)
-	walk(guess-1, -1)
-	s.tryOffsets(math.MinInt8, first-1, 0, costOf(s.positives, first, ifPositive))
-	s.tryOffsets(last+1, math.MaxInt8, costOf(s.negatives, last, ifNegative), 0)
+	lastStart := last - atOnce + 1
+	low := min(max(guess-atOnce/2, first), lastStart)
+	lowCosts := tryFrom(low)
+	for high, highCosts := low, lowCosts; high < lastStart && highCosts[atOnce-1] <= least+s.cases; {
+		high = min(high+atOnce, lastStart)
+		highCosts = tryFrom(high)
+	}
+	for low > first && lowCosts[0] <= least+s.cases {
+		low = max(low-atOnce, first)
+		lowCosts = tryFrom(low)
+	}
+	s.tryOffsets(math.MinInt8, first-1, 0, scaledCostOf([]bin{s.lowerPositives}, s.scale, first, ifPositive))
+	s.tryOffsets(last+1, math.MaxInt8, scaledCostOf([]bin{s.upperNegatives}, s.scale, last, ifNegative), 0)
 	return best
 }
 
@@ -224,12 +204,16 @@ func (s *search) tryOffsets(first, last int, leastNegative, leastPositive uint64
 	if first > last || leastNegative+leastPositive+s.penalty > s.bestTotal {
 		return
 	}
-	middle := (first + last) >> 1
-	negative := costOf(s.negatives, middle, ifNegative)
-	positive := costOf(s.positives, middle, ifPositive)
-	s.consider(middle, negative+positive)
-	s.tryOffsets(first, middle-1, leastNegative, positive)
-	s.tryOffsets(middle+1, last, negative, leastPositive)
+	// If the range is short, this also tries some offsets beside it.
+	start := min(max((first+last+1-atOnce)>>1, math.MinInt8), math.MaxInt8-atOnce+1)
+	var negative costs
+	negative.add(s.negatives, s.scale, start, ifNegative)
+	both := negative
+	both.add(s.positives, s.scale, start, ifPositive)
+	i := both.cheapest()
+	s.consider(start+i, both[i])
+	s.tryOffsets(first, start-1, leastNegative, both[0]-negative[0])
+	s.tryOffsets(start+atOnce, last, negative[atOnce-1], leastPositive)
 }
 
 func (s *search) consider(offset int, cost uint64) {

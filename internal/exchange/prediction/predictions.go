@@ -4,7 +4,6 @@ package prediction
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -50,11 +49,15 @@ type Bounds struct {
 func BoundsOf(values []byte, classes int) Bounds {
 	b := Bounds{Items: len(values) / classes}
 	for row := range slices.Chunk(values, b.Items) {
-		lowest, highest := math.MaxInt8, math.MinInt8
+		var seen [256]bool // to mark the values is three times as quick as to compare each
 		for _, value := range row {
-			lowest, highest = min(lowest, int(int8(value))), max(highest, int(int8(value)))
+			seen[value^0x80] = true
 		}
-		b.Lowest, b.Highest = append(b.Lowest, byte(lowest)), append(b.Highest, byte(highest))
+		lowest, highest := slices.Index(seen[:], true), len(seen)-1
+		for !seen[highest] {
+			highest--
+		}
+		b.Lowest, b.Highest = append(b.Lowest, byte(lowest)^0x80), append(b.Highest, byte(highest)^0x80)
 	}
 	return b
 }
@@ -79,10 +82,10 @@ func Thinned(values []byte, classes, items int) []byte {
 	if all <= items {
 		return values
 	}
-	kept := make([]byte, 0, items*classes)
-	for row := range slices.Chunk(values, all) {
-		for i := range items {
-			kept = append(kept, row[i*all/items])
+	kept := make([]byte, items*classes)
+	for i := range items {
+		for to, from := i, i*all/items; to < len(kept); to, from = to+items, from+all {
+			kept[to] = values[from]
 		}
 	}
 	return kept

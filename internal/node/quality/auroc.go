@@ -8,13 +8,14 @@ package quality
 import (
 	"math"
 
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange/prediction"
 )
 
 // aurocOf is the chance that a positive case outranks a negative one, with a tie counting half. rank gives an
 // item's score, from 0 up to but not including ranks. The result is NaN if the labels are all alike.
 func aurocOf(labels []byte, ranks int, rank func(item int) int) float64 {
-	type cases struct{ negative, positive int32 }
+	type cases struct{ negative, positive uint32 }
 	histogram := make([]cases, ranks)
 	for item, label := range labels {
 		switch label {
@@ -24,19 +25,39 @@ func aurocOf(labels []byte, ranks int, rank func(item int) int) float64 {
 			histogram[rank(item)].positive++
 		}
 	}
-	var negatives, positives, wins float64
+	var r ranking
 	for _, at := range histogram {
-		wins += float64(at.positive) * (negatives + float64(at.negative)/2)
-		negatives += float64(at.negative)
-		positives += float64(at.positive)
+		r.add(at.negative, at.positive)
 	}
-	return wins / (negatives * positives)
+	return r.auroc()
 }
+
+// A ranking is given the cases of each rank, from the lowest up.
+type ranking struct{ negatives, positives, halfWins uint64 }
+
+func (r *ranking) add(negatives, positives uint32) {
+	r.halfWins += uint64(positives) * (2*r.negatives + uint64(negatives))
+	r.negatives += uint64(negatives)
+	r.positives += uint64(positives)
+}
+
+func (r *ranking) auroc() float64 { return float64(r.halfWins) / float64(2*r.negatives*r.positives) }
+
+const distinctValues = 256
 
 // valuesAUROC is the AUROC of one class of a model's predictions.
 func valuesAUROC(labels, values []byte) prediction.AUROC {
-	const distinctValues = 256
-	return encodeAUROC(aurocOf(labels, distinctValues, func(item int) int { return int(int8(values[item])) - math.MinInt8 }))
+	tally := scoring.TallyOf(labels, values)
+	return talliedAUROC(&tally)
+}
+
+func talliedAUROC(tally *scoring.Tally) prediction.AUROC {
+	var r ranking
+	for rank := range distinctValues {
+		negatives, positives, _ := tally.At(rank)
+		r.add(negatives, positives)
+	}
+	return encodeAUROC(r.auroc())
 }
 
 // labelsAUROC is the AUROC of one class of the consensus, whose labels are little-endian 16-bit numbers.

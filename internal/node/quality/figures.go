@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
@@ -24,22 +25,43 @@ const (
 func Summarise(revision uint64, content wire.Content, labels []byte, calibration *wire.Calibration, keptItems int) *prediction.Predictions {
 	classes := len(calibration.Scale)
 	predictions, truth := matrix{content.Values(classes), classes}, matrix{labels, classes}
-	calibrated := matrix{make([]byte, len(labels)), classes}
-	blend.Calibrate(calibrated.values, predictions.values, classes, calibration)
+	calibrated := matrix{make([]byte, classes*distinctValues), classes}
+	blend.Calibrate(calibrated.values, slices.Repeat(everyValue, classes), classes, calibration)
 
 	p := &prediction.Predictions{Revision: revision, Positives: content.Positives(classes), Values: predictions.thinned(keptItems).values}
 	var shift, answered float64
 	for class, code := range p.Positives {
 		auroc := prediction.NoAUROC
 		if code != 0 {
-			auroc = valuesAUROC(truth.row(class), predictions.row(class))
-			shift += math.Abs(momentsOf(calibrated.row(class)).mean-momentsOf(predictions.row(class)).mean) / valuesPerLogit
+			tally := scoring.TallyOf(truth.row(class), predictions.row(class))
+			auroc = talliedAUROC(&tally)
+			shift += math.Abs(meanOf(&tally, calibrated.row(class))-meanOf(&tally, everyValue)) / valuesPerLogit
 			answered++
 		}
 		p.AUROCs = append(p.AUROCs, auroc)
 	}
 	p.ShiftThousandths = thousandths(shift / max(answered, 1))
 	return p
+}
+
+// everyValue is in rising order.
+var everyValue = func() (values []byte) {
+	for value := math.MinInt8; value <= math.MaxInt8; value++ {
+		values = append(values, byte(value))
+	}
+	return values
+}()
+
+// meanOf gives the mean of the items' values, once each of everyValue has been replaced by its counterpart.
+func meanOf(tally *scoring.Tally, counterparts []byte) float64 {
+	var sum, items int64
+	for rank, value := range counterparts[:distinctValues] {
+		negatives, positives, unlabelled := tally.At(rank)
+		n := int64(negatives + positives + unlabelled)
+		sum += n * int64(int8(value))
+		items += n
+	}
+	return float64(sum) / float64(items)
 }
 
 // figuresWatch is what an Inspector remembers of its last measuring of an exchange's figures.
