@@ -70,6 +70,8 @@ type Scheduler struct {
 	reckonedAt time.Time
 	// usedLately is about what the process has used in the last window.
 	usedLately time.Duration
+	// checkedLately is the part of that which went to Checks.
+	checkedLately time.Duration
 	// ticking is true while a goroutine is in tickWhileWorkWaits.
 	ticking bool
 }
@@ -233,13 +235,32 @@ func (s *Scheduler) withdraw(p *Permit, place Place) bool {
 // begin holds back work that is beyond its share. It ends within a window, since whatever keeps the cores busy earns the class credit.
 func (p *Permit) begin() {
 	s := p.scheduler
-	for p.borrowed && !s.processors.yield() {
+	for p.borrowed && (!s.processors.yield() || p.restsOnBusyNode()) {
 		s.mu.Lock()
 		s.reckon()
 		p.borrowed = p.class.credit <= 0
 		s.mu.Unlock()
 	}
 	p.meter = s.processors.startMeter()
+}
+
+// busyPercent is the use of the cores from which Checks keep to their share.
+const busyPercent = 60
+
+// restsOnBusyNode makes Checks wait for a tick while other work keeps the node busy. Uploads come in bursts,
+// so a core that is idle now is needed in a moment.
+func (p *Permit) restsOnBusyNode() bool {
+	s := p.scheduler
+	if p.class != &s.classes[Checks] {
+		return false
+	}
+	s.mu.Lock()
+	rests := s.usedLately-s.checkedLately > window*time.Duration(s.cores)*busyPercent/100
+	s.mu.Unlock()
+	if rests {
+		time.Sleep(tick)
+	}
+	return rests
 }
 
 // Release ends the work, and charges for it.
@@ -251,6 +272,9 @@ func (p *Permit) Release() {
 	const meanOver = 8
 	c.meanCost += (cost - c.meanCost) / meanOver
 	c.lastCost[p.caller] = cost
+	if c == &s.classes[Checks] {
+		s.checkedLately += cost
+	}
 	if !p.lapsed {
 		c.stopCounting(p)
 	}
@@ -341,6 +365,7 @@ func (s *Scheduler) reckon() {
 	used := s.processors.used()
 	fading := math.Exp(-time.Since(s.reckonedAt).Seconds() / window.Seconds())
 	s.usedLately = time.Duration(float64(s.usedLately+used-s.used) * fading)
+	s.checkedLately = time.Duration(float64(s.checkedLately) * fading)
 	for i, percent := range sharePercent {
 		c := &s.classes[i]
 		most := window * time.Duration(s.cores) * percent / 100

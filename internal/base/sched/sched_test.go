@@ -150,6 +150,32 @@ func TestANodeWithLateReceiptsAndNoTimeInspectsSeldomButNeverStops(t *testing.T)
 	})
 }
 
+func TestChecksKeepToTheirShareOfANodeThatIsBusyInBursts(t *testing.T) {
+	const ms, span = time.Millisecond, 20 * time.Second
+	for _, test := range []struct{ burst, leastPercent, mostPercent time.Duration }{{8 * ms, 3, 7}, {2 * ms, 70, 100}} {
+		synctest.Test(t, func(t *testing.T) {
+			s, c := simulate(false, false)
+			began := time.Now()
+			var uploads sync.WaitGroup
+			uploads.Go(func() {
+				for time.Since(began) < span {
+					c.total.Add(int64(test.burst))
+					time.Sleep(10 * ms)
+				}
+			})
+			var checked time.Duration
+			for ; time.Since(began) < span; checked += ms {
+				c.finish(take(s, Checks, Caller{}), ms)
+			}
+			uploads.Wait()
+			if percent := 100 * checked / span; percent < test.leastPercent || percent > test.mostPercent {
+				t.Errorf("beside bursts of %v in 10 ms, checks got %d%%", test.burst, percent)
+			}
+			time.Sleep(2 * tick)
+		})
+	}
+}
+
 func TestReadsThatWaitForADiskHoldUpNoOthersUntilThereAreTooMany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, c := simulate(false, false)
