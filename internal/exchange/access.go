@@ -52,6 +52,7 @@ func (e *Exchange) liveSlots(sh *shard) iter.Seq2[int, *Receipt] {
 				}
 			}
 			sh.warm(live, 2*len(e.Classes))
+			e.warmNames(sh, live)
 			for _, i := range live {
 				if r := e.slotAt(sh, int(i)); e.state.isCorrupt() || !yield(int(i), r) {
 					return

@@ -59,18 +59,24 @@ func (e *Exchange) testCalibration(k *keptCalibration) {
 	e.state.expect(k.storedChecksum, k.checksum())
 }
 
+// likelyCalibration may be nil, or another. A read looks up the calibration of every receipt in its list, under the state's lock.
+// Ids are given out one after another and recent ones have seldom been dropped, so counting back from the newest nearly always finds the place.
+func (e *Exchange) likelyCalibration(id wire.CalibrationID) *keptCalibration {
+	if kept := len(e.calibrations); kept > 0 {
+		if newer := uint64(e.calibrations[kept-1].id - id); newer < uint64(kept) {
+			return &e.calibrations[kept-1-int(newer)]
+		}
+	}
+	return nil
+}
+
 // findCalibration is nil for the identity, and for an id that is not kept.
 func (e *Exchange) findCalibration(id wire.CalibrationID) *keptCalibration {
 	if id == wire.Identity {
 		return nil
 	}
-	// A read looks up the calibration of every receipt in its list, under the state's lock. Ids are given out one after
-	// another and recent ones have seldom been dropped, so counting back from the newest nearly always finds the place.
-	if kept := len(e.calibrations); kept > 0 {
-		newer := uint64(e.calibrations[kept-1].id - id)
-		if newer < uint64(kept) && e.calibrations[kept-1-int(newer)].id == id {
-			return &e.calibrations[kept-1-int(newer)]
-		}
+	if likely := e.likelyCalibration(id); likely != nil && likely.id == id {
+		return likely
 	}
 	i, found := slices.BinarySearchFunc(e.calibrations, id, func(k keptCalibration, id wire.CalibrationID) int { return cmp.Compare(k.id, id) })
 	if !found {
@@ -185,6 +191,9 @@ func (e *Exchange) dropCalibrations() {
 func (e *Exchange) FindCalibrations(v *Version) *wire.Refusal {
 	v.Calibrations = slices.Grow(v.Calibrations[:0], len(v.List))
 	for i := range v.List {
+		if i%WarmTogether == 0 {
+			e.warmCalibrations(v.List[i:min(i+WarmTogether, len(v.List))])
+		}
 		id := v.List[i].Calibration
 		calibration := e.Calibration(id)
 		if calibration == nil && id != wire.Identity {

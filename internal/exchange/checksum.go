@@ -60,7 +60,7 @@ func hashOf(kind string, row any) uint64 {
 	return xxhash.Sum64(*b)
 }
 
-// encodings has buffers for hashOf. A site's predictions would otherwise grow a new one to 80 kB at every score.
+// encodings has buffers for hashOf and for commands. A site's predictions would otherwise grow a new one to 80 kB at every score.
 var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
 func (c *Config) hash() uint64 { return hashOf("charter", c) }

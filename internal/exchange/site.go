@@ -8,6 +8,8 @@ import (
 
 // Site is a hospital or clinic of one exchange.
 type Site struct {
+	// storedNameChecksum lies beside the name, since a list needs those two of each site and nothing else.
+	storedNameChecksum checksum.Sum
 	Profile
 	Activity
 	Usage
@@ -22,9 +24,9 @@ type Site struct {
 	judgeLosses []uint32
 	weighed     weighed
 	// storedChecksum covers the Profile, the group and the pool, and storedCountChecksum the Activity and the Usage.
-	storedChecksum, storedNameChecksum, storedBriefChecksum, storedCountChecksum checksum.Sum
-	storedUploadChecksum, storedScoresChecksum                                   checksum.Sum
-	storedPredictionsChecksum, storedEarlierChecksum, storedRecentChecksum       checksum.Sum
+	storedChecksum, storedBriefChecksum, storedCountChecksum               checksum.Sum
+	storedUploadChecksum, storedScoresChecksum                             checksum.Sum
+	storedPredictionsChecksum, storedEarlierChecksum, storedRecentChecksum checksum.Sum
 	// These are as in Exchange.hashes.
 	profileHash, predictionsHash sum
 	// testedIn is the last command that tested the checksum.

@@ -1,6 +1,10 @@
 package exchange
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/lanternway/logitx/internal/wire"
+)
 
 // The functions in this file bring what is about to be needed into the processor's cache, and change nothing. In a large
 // state, taking one upload after another would wait for memory some twenty times for each. Here many go in step, so that
@@ -77,6 +81,39 @@ func (s *State) Warm(uploads []Upload) (sum byte) {
 func (sh *shard) warm(seats []uint32, weightBytes int) (sum byte) {
 	for _, i := range seats {
 		sum += sh.touchSlot(int(i), weightBytes)
+	}
+	return sum
+}
+
+// warmCalibrations is for at most WarmTogether lines of a list. Each calibration is three steps away.
+//
+//go:noinline
+func (e *Exchange) warmCalibrations(list []wire.Listed) (sum byte) {
+	maps := make([]*wire.Calibration, 0, WarmTogether)
+	for i := range list {
+		if kept := e.likelyCalibration(list[i].Calibration); kept != nil {
+			maps = append(maps, kept.row.Calibration)
+		}
+	}
+	for _, m := range maps {
+		sum += byte(m.ID) + byte(len(m.Offset))
+	}
+	for _, m := range maps {
+		if len(m.Scale) > 0 && len(m.Offset) > 0 {
+			sum += m.Scale[0] + byte(m.Offset[0])
+		}
+	}
+	return sum
+}
+
+// warmNames is for the sites of some seats.
+//
+//go:noinline
+func (e *Exchange) warmNames(sh *shard, seats []uint32) (sum byte) {
+	for _, i := range seats {
+		if id := sh.seats[i].site; int(id) < len(e.Sites) && e.Sites[id].Name != "" {
+			sum += e.Sites[id].Name[0]
+		}
 	}
 	return sum
 }

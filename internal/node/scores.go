@@ -103,11 +103,13 @@ func (n *Node) Score(c Caller, set *exchange.ValidationSet, shape wire.Shape, f 
 	read := func(s *exchange.State) error {
 		e, refusal := c.enter(s)
 		if refusal == nil {
-			siteStatus = wording.SiteStatusOf(e, c.ID, f.Revision)
 			if e.Validation.Name == set.Name { // it may have been replaced, and have come back
 				request.ValidationSerial = e.Validation.Serial
 			}
 			wanted, refusal = s.WouldScore(&request)
+			if !wanted {
+				siteStatus = wording.SiteStatusOf(e, c.ID, f.Revision)
+			}
 		}
 		return asError(refusal)
 	}

@@ -49,6 +49,8 @@ func appendValue(b []byte, v reflect.Value) (_ []byte, empty bool) {
 		return AppendBytes(b, v.Bytes()), v.Len() == 0
 	case kind == reflect.Slice:
 		return appendList(b, v), v.Len() == 0
+	case kind == reflect.Array && v.Type().Elem().Kind() == reflect.Uint8 && v.CanAddr():
+		return AppendBytes(b, v.Bytes()), v.IsZero()
 	case kind == reflect.Array:
 		return appendList(b, v), v.IsZero()
 	case kind == reflect.Map:
@@ -96,7 +98,11 @@ func appendMap(b []byte, v reflect.Value) []byte {
 func appendStruct(b []byte, v reflect.Value) (_ []byte, empty bool) {
 	start := len(b)
 	for _, f := range fieldsOf(v.Type()) {
-		withField, leaveOut := appendValue(AppendBytes(b, f.name), v.FieldByIndex(f.index))
+		value := v.FieldByIndex(f.index)
+		if value.IsZero() { // as most are
+			continue
+		}
+		withField, leaveOut := appendValue(AppendBytes(b, f.name), value)
 		if leaveOut {
 			b = withField[:len(b)]
 		} else {

@@ -1,7 +1,6 @@
 package checksum
 
 import (
-	"encoding/binary"
 	"fmt"
 	"reflect"
 	"slices"
@@ -66,21 +65,26 @@ func sumParts(s Sum, parts []part, record unsafe.Pointer) Sum {
 			s = s.WithText(*(*string)(at))
 		case reflect.Slice:
 			list := *(*[]byte)(at) // every slice has this header, and its length counts elements
-			s = p.sumElements(s, unsafe.Pointer(unsafe.SliceData(list)), len(list))
+			s = s.With(uint64(len(list)))
+			if len(list) > 0 {
+				s = p.sumElements(s, unsafe.Pointer(unsafe.SliceData(list)), len(list))
+			}
 		case reflect.Pointer:
 			target := *(*unsafe.Pointer)(at)
-			s = p.sumElements(s, target, int(Flag(target != nil)))
+			s = s.With(Flag(target != nil))
+			if target != nil {
+				s = p.sumElements(s, target, 1)
+			}
 		default:
-			s = s.withBytes(unsafe.Slice((*byte)(at), p.size))
+			s = Of(s, unsafe.Slice((*byte)(at), p.size))
 		}
 	}
 	return s
 }
 
 func (p *part) sumElements(s Sum, first unsafe.Pointer, count int) Sum {
-	s = s.With(uint64(count))
-	if p.inner == nil && count > 0 {
-		return s.withBytes(unsafe.Slice((*byte)(first), uintptr(count)*p.size))
+	if p.inner == nil {
+		return Of(s, unsafe.Slice((*byte)(first), uintptr(count)*p.size))
 	}
 	for i := range uintptr(count) {
 		s = sumParts(s, p.inner, unsafe.Add(first, i*p.size))
@@ -90,21 +94,5 @@ func (p *part) sumElements(s Sum, first unsafe.Pointer, count int) Sum {
 
 // WithText extends s by a string.
 func (s Sum) WithText(text string) Sum {
-	return s.With(uint64(len(text))).withBytes(unsafe.Slice(unsafe.StringData(text), len(text)))
-}
-
-// withBytes extends s by some memory. Most parts of a record are a few bytes, for which a CRC would mostly cost its call.
-func (s Sum) withBytes(b []byte) Sum {
-	const shortBytes = 24
-	if len(b) > shortBytes {
-		return Of(s, b)
-	}
-	for ; len(b) >= 8; b = b[8:] {
-		s = s.With(binary.LittleEndian.Uint64(b))
-	}
-	var rest uint64
-	for _, c := range b {
-		rest = rest<<8 | uint64(c)
-	}
-	return s.With(rest)
+	return Of(s.With(uint64(len(text))), unsafe.Slice(unsafe.StringData(text), len(text)))
 }
