@@ -186,6 +186,9 @@ func printExchange(w io.Writer, x wire.Exchange, asJSON bool) error {
 		{"site quota", console.FormatBytes(int64(x.SiteQuotaBytes))},
 		{"validation items", x.ValidationItems},
 	}
+	if x.SensitivityPercent != 0 {
+		rows = append(rows, []any{"sensitivity of flags", fmt.Sprintf("%d%%", x.SensitivityPercent)})
+	}
 	if x.ValidationSet != "" {
 		rows = append(rows, []any{"validation set", x.ValidationSet})
 	}

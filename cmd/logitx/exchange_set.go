@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +29,9 @@ A generation ends once its period has passed and enough of the sites that take p
 the sites that have had a receipt within the staleness bound. With a participation of 0 only the period counts,
 so an outage then ages everybody.
 
+With a sensitivity, each triage model gets thresholds from the validation set when it is next scored, and
+"logitx-site predict" flags patients by them. A class needs 29 validation cases for 0.9, and 59 for 0.95.
+
 ` + quotaHelp + `
 
 A fixed model, such as a vendor's, does not learn from the consensus. Its site dates it when it predicts, so it never
@@ -36,6 +40,7 @@ refused, and those that were accepted count until they are stale.`,
 		Example: `  logitx exchange set xray --staleness-bound 56
   logitx exchange set xray --add-class fracture --shards 60
   logitx exchange set xray --participation 2
+  logitx exchange set xray --sensitivity 0.9
   logitx exchange set xray --site-quota 5GB
   logitx exchange set xray --archives https://files.example.org/xray
   logitx exchange set xray --forbid-fixed-models`,
@@ -47,6 +52,12 @@ refused, and those that were accepted count until they are stale.`,
 	halfLife := optionalNumber(cmd, "half-life", "the generations in which an upload's weight halves, from the next generation on; 0 for no decay")
 	f.DurationVar((*time.Duration)(&change.GenerationPeriod), "generation", 0, "the least length of a generation")
 	participation := participationFlag(cmd, "")
+	// With a sensitivity, clinics get flags beside their probabilities. It is unset because that is a clinical decision, and because each
+	// threshold tells a site a little about the validation labels. Set it before clinics score patients. See journal/scoring-a-patient.md.
+	f.Func("sensitivity", "the `SHARE` of a finding's cases that the clinics' flags must find, as 0.9 or 90%; 0 for no flags", func(text string) (err error) {
+		change.SensitivityPercent, err = parseSensitivity(text)
+		return err
+	})
 	f.DurationVar((*time.Duration)(&change.ReceiptRetention), "horizon", 0, "how long ended receipts and earlier versions' lists are kept")
 	f.DurationVar((*time.Duration)(&change.PayloadRetention), "window", 0, "how long earlier versions' labels can still be had; at most the horizon")
 	f.StringSliceVar(&change.AddClasses, "add-class", nil, "append the classes with these `NAMES`, for good")
@@ -59,7 +70,7 @@ refused, and those that were accepted count until they are stale.`,
 	forbid := f.Bool("forbid-fixed-models", false, "refuse the uploads of fixed models; --forbid-fixed-models=false allows them again")
 	f.BoolVar(&change.ConfirmRepeated, "confirm-repeated", false, "after a restore: all lost classes, shards and validation sets are back as they were")
 	f.BoolVar(&change.SettleGeneration, "settle-generation", false, "after a restore: stop waiting for sites that may have seen a later generation")
-	cmd.MarkFlagsOneRequired("staleness-bound", "half-life", "generation", "participation", "horizon", "window", "add-class", "shards", "site-quota", "archives", "forbid-fixed-models",
+	cmd.MarkFlagsOneRequired("staleness-bound", "half-life", "generation", "participation", "sensitivity", "horizon", "window", "add-class", "shards", "site-quota", "archives", "forbid-fixed-models",
 		"confirm-repeated", "settle-generation")
 	asJSON := jsonFlag(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
@@ -108,6 +119,20 @@ func participationFlag(cmd *cobra.Command, usageSuffix string) func() *uint32 {
 		return nil
 	})
 	return func() *uint32 { return percent }
+}
+
+// parseSensitivity takes a share or a percentage. It refuses 1, which could mean either.
+func parseSensitivity(text string) (*uint32, error) {
+	number, isPercent := strings.CutSuffix(text, "%")
+	percent, err := strconv.ParseFloat(number, 64)
+	if !isPercent && percent <= 1 {
+		percent *= 100
+	}
+	whole := math.Round(percent)
+	if err != nil || !(whole >= 0 && whole <= 99) || math.Abs(percent-whole) > 1e-9 {
+		return nil, errors.New("give a whole percentage up to 99, as 0.9 or 90%")
+	}
+	return new(uint32(whole)), nil
 }
 
 func warnOfUnconfirmed(cmd *cobra.Command, x wire.Exchange) {

@@ -251,6 +251,8 @@ func checkConfig(n wire.Settings) *wire.Refusal {
 		problem = "the staleness bound is at most 8 half-lives"
 	case *n.ParticipationPercent > 100:
 		problem = "participation is at most 100 percent"
+	case n.SensitivityPercent > 99:
+		problem = "the sensitivity is at most 99 percent"
 	case !validCap(n.PositivesCap):
 		problem = "the positives cap is a power of two, at most 1,024"
 	default:

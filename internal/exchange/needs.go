@@ -11,6 +11,8 @@ func (s *State) CheckLevel(a *AdminOp) *wire.Refusal {
 	switch {
 	case a.Change != nil && a.Change.ParticipationPercent != nil:
 		return s.Require(wire.Level3, "changing an exchange's participation")
+	case a.Change != nil && a.Change.SensitivityPercent != nil, a.Create != nil && a.Create.SensitivityPercent != 0:
+		return s.Require(wire.Level3, "a sensitivity for triage models")
 	case a.Amend != nil && a.Amend.moves():
 		return s.Require(wire.Level1, "changing a site's kind or region")
 	case a.Amend != nil && a.Amend.Mute != nil:

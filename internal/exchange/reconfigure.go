@@ -14,7 +14,7 @@ import (
 // changesConfig is true of the changes that need level 1 or more.
 func changesConfig(c *wire.ExchangeChange) bool {
 	return c.StalenessBound != nil || c.HalfLife != nil || c.GenerationPeriod != 0 || c.ReceiptRetention != 0 || c.PayloadRetention != 0 ||
-		c.Shards != 0 || len(c.AddClasses) > 0 || c.Manifest != nil || c.ParticipationPercent != nil
+		c.Shards != 0 || len(c.AddClasses) > 0 || c.Manifest != nil || c.ParticipationPercent != nil || c.SensitivityPercent != nil
 }
 
 // settingsAfter gives the settings that a change leads to, which may be invalid.
@@ -26,6 +26,7 @@ func (e *Exchange) settingsAfter(c *wire.ExchangeChange) wire.Settings {
 	}
 	s.HalfLife = cmp.Or(c.HalfLife, s.HalfLife)
 	s.ParticipationPercent = cmp.Or(c.ParticipationPercent, s.ParticipationPercent)
+	s.SensitivityPercent = *cmp.Or(c.SensitivityPercent, &s.SensitivityPercent)
 	s.GenerationPeriod = cmp.Or(c.GenerationPeriod, s.GenerationPeriod)
 	s.ReceiptRetention = cmp.Or(c.ReceiptRetention, s.ReceiptRetention)
 	s.PayloadRetention = cmp.Or(c.PayloadRetention, s.PayloadRetention)
@@ -123,6 +124,7 @@ func (e *Exchange) adopt(c Config) (done []string) {
 		note(*c.HalfLife != *e.HalfLife, "set the half-life to %d from generation %d on", *c.HalfLife, c.HalfLives[n-1].Through+1)
 	}
 	note(*c.ParticipationPercent != *e.ParticipationPercent, "set the participation to %d%%", *c.ParticipationPercent)
+	note(c.SensitivityPercent != e.SensitivityPercent, "set the sensitivity to %d%%", c.SensitivityPercent)
 	changesPeriod := note(c.GenerationPeriod != e.GenerationPeriod, "set the generation's period to %v", time.Duration(c.GenerationPeriod))
 	if note(c.ReceiptRetention != e.ReceiptRetention, "set the horizon to %v", time.Duration(c.ReceiptRetention)) {
 		next.Buckets = e.bucketsWith(c.ReceiptRetention)

@@ -12,7 +12,7 @@ import (
 // ScoreTriage measures a site's triage model, or a reader's student, by its predictions for a validation set, and records that for the operator.
 //
 // The content may have several heads, one after another. The site is then told the best in each class, and the operator
-// sees the model that is made of those. The winners tell something of the labels, so they are given only once the ledger
+// sees the model that is made of those. The winners and the thresholds tell something of the labels, so they are given only once the ledger
 // has counted the request. They follow from the request alone, so any node gives a retry the same ones.
 func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, shape wire.Shape, heads int, content wire.Content) (wire.TriageAnswer, error) {
 	ctx, cancel := n.inContact()
@@ -27,6 +27,7 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, sha
 	record := &exchange.RecordTriage{By: c.Principal, ValidationSerial: set.Serial, Digest: content.Digest()}
 	var answer wire.TriageAnswer
 	var wanted, isSoftmax bool
+	var sensitivityPercent uint32
 	err := n.after(b, func(s *exchange.State) error {
 		var refusal *wire.Refusal
 		answer.Scored, wanted, refusal = s.CheckTriage(record)
@@ -35,6 +36,7 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, sha
 		}
 		e := s.Exchanges[c.Exchange]
 		isSoftmax = e.SingleLabel
+		sensitivityPercent = e.SensitivityPercent
 		if wanted {
 			record.After = e.TriageScore(c.Principal).Serial
 			if c.Role == wire.RoleSite { // a reader has no quota
@@ -43,11 +45,12 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, sha
 		}
 		return asError(refusal)
 	})
-	isContestsRetry := answer.Scored && heads > 1
-	if err != nil || !wanted && !isContestsRetry {
+	isRetryWithAnswer := answer.Scored && (heads > 1 || sensitivityPercent > 0)
+	if err != nil || !wanted && !isRetryWithAnswer {
 		return answer, err
 	}
 	var winners []int
+	var thresholds []wire.Threshold
 	err = n.fit(ctx, c, func() {
 		model := content.Widened(shape)
 		if rows := heads * shape.Classes; heads > 1 {
@@ -55,6 +58,9 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, sha
 			model = modelOf(winners, content, rows, shape.Items)
 		}
 		record.AUROCs = quality.ClassAUROCs(model, set.Labels, shape.Classes)
+		if sensitivityPercent > 0 {
+			thresholds = scoring.Thresholds(set.Labels, model.Values(shape.Classes), model.Positives(shape.Classes), sensitivityPercent)
+		}
 	})
 	if err == nil && wanted {
 		err = n.command(exchange.Command{RecordTriage: record})
@@ -69,6 +75,8 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, sha
 	})
 	if err == nil && answer.Scored {
 		answer.Winners = winners
+		answer.Thresholds = thresholds
+		answer.SensitivityPercent = sensitivityPercent
 	}
 	return answer, err
 }

@@ -23,6 +23,9 @@ type Settings struct {
 	PayloadRetention Duration `json:"window,omitzero" hash:"Window"`
 	// SiteQuotaBytes is the quota of each site that has none of its own.
 	SiteQuotaBytes uint64 `json:"site_quota_bytes,omitempty"`
+	// SensitivityPercent is the share of a class's cases that a triage model's flags must find. It needs level 3.
+	// With 0, sites are given no thresholds.
+	SensitivityPercent uint32 `json:"sensitivity_percent,omitempty"`
 }
 
 // ExchangeChange changes an exchange's settings. Those that it leaves out stay as they are.
@@ -50,8 +53,9 @@ type ExchangeChange struct {
 	SettleGeneration bool `json:"settle_generation,omitempty"`
 	ConfirmRepeated  bool `json:"confirm_repeated,omitempty"`
 
-	// ParticipationPercent needs level 3.
+	// These need level 3.
 	ParticipationPercent *uint32 `json:"participation_percent,omitempty"`
+	SensitivityPercent   *uint32 `json:"sensitivity_percent,omitempty"`
 }
 
 // SmallCopy pins a copy of the reference set whose images are smaller. It needs level 1.

@@ -23,6 +23,19 @@ type TriageAnswer struct {
 	// Winners has, for each class, the index of the best head, or -1 if the validation set cannot tell.
 	// It is given only if several heads were sent, and were scored.
 	Winners []int `json:"winners,omitempty"`
+	// Thresholds are those of the model that was scored, for each class. They are given only if the exchange has a sensitivity.
+	Thresholds         []Threshold `json:"thresholds,omitempty"`
+	SensitivityPercent uint32      `json:"sensitivity_percent,omitempty"`
+}
+
+// Threshold says which items a triage model must flag in one class, to reach the exchange's sensitivity.
+type Threshold struct {
+	// Value is the least that is flagged, in eighths of a logit. It is nil if the cases are too few, or the model lacks the class.
+	Value *int8 `json:"value"`
+	// Cases is how many the validation set has.
+	Cases int `json:"cases"`
+	// MayMiss of them is the most that lie below Value. It follows from Cases and the sensitivity alone.
+	MayMiss int `json:"may_miss"`
 }
 
 // LearningPoint compares the consensus, in one generation, with those who teach it and learn from it.
