@@ -66,6 +66,7 @@ class Context:
         """Prepares a contest of heads, if this turn can have one. That may take long."""
         self.contested = ""
         """A digest of the validation predictions that the last contest has left the operator to see."""
+        self.contest_answer: Mapping[str, Any] = {}
         self.some_items: Sequence[Item] = ()
         """Reference items to try a function on, once there are any."""
         self.barrier: SetupError | None = None

@@ -102,7 +102,7 @@ class KeptModels(ABC):
 
     def present(self) -> Entry | None:
         """The entry that is the exported file, byte for byte."""
-        return self._entry_of(self._digest())
+        return self.entry_of(self._digest())
 
     @abstractmethod
     def _exists(self) -> bool: ...
@@ -117,7 +117,7 @@ class KeptModels(ABC):
     @abstractmethod
     def go_back_to(self, entry: Entry, exchange: Exchange) -> None: ...
 
-    def _entry_of(self, digest: str | None) -> Entry | None:
+    def entry_of(self, digest: str | None) -> Entry | None:
         return next((entry for entry in self.entries() if entry.digest == digest), None)
 
     def _uses(self) -> list[_Use]:
@@ -292,7 +292,7 @@ class EarlierModels(KeptModels):
 
     def _keep(self, file: Path, *, is_tried: bool) -> Entry | None:
         digest = export.digest_of(file)
-        if known := self._entry_of(digest):
+        if known := self.entry_of(digest):
             entry = replace(known, is_tried=is_tried or known.is_tried)
         elif (notes := export.notes_of(file)) is not None:
             number = self._next_number()

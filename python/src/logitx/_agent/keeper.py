@@ -102,8 +102,9 @@ def replace_export(
             heads, notes, facts = choose(old, contest)
             if notes is not None:
                 head, threads = heads["triage"], context.top.threads
+                notes = notes | {"heads": packed(heads, heads_key(context, backbone))}
                 models.install(
-                    export.joined(backbone, head, x, notes | {"heads": packed(heads, heads_key(context, backbone))}),
+                    export.joined(backbone, head, x, notes, paths),
                     lambda new: export.try_new(new, settings.export, backbone, head, x, threads, paths, features),
                     labels,
                 )

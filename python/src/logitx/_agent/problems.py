@@ -72,6 +72,11 @@ def explain(error: Exception, credentials: Path) -> str:
     return f"The agent has met an error that it did not expect ({shown}). Please send its log to the operator."
 
 
+def printable(text: str) -> str:
+    """A name must not steer a terminal, begin a line, or be impossible to encode."""
+    return "".join(letter if letter.isprintable() else ascii(letter)[1:-1] for letter in text)
+
+
 def count(number: int, noun: str) -> str:
     return f"{number:,} {noun}" + ("" if number == 1 else "s")
 

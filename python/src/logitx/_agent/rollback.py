@@ -7,12 +7,11 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 
-from .._exchange import Credentials
 from .._reader import Reader
 from . import export
 from .earlier import EarlierModels, Entry, KeptModels
 from .problems import ProblemError
-from .settings import ExchangeSettings, Settings
+from .settings import ExchangeSettings, Settings, chosen
 from .trained import TrainedModels
 
 
@@ -47,16 +46,12 @@ def obey(settings: Settings, arguments: argparse.Namespace, say: Callable[[str],
 
 
 def _chosen(settings: Settings, name: str | None) -> ExchangeSettings:
-    learning = {Credentials.load(x.credentials).exchange.name: x for x in settings.exchanges if x.learner or x.command}
+    learning = [x for x in settings.exchanges if x.learner or x.command]
     if not learning:
         raise ProblemError(
             f"{settings.file} does not use the built-in learner or a training command, so no earlier model is kept."
         )
-    if name is None and len(learning) == 1:
-        [name] = learning
-    if name not in learning:
-        raise ProblemError(f"Name the exchange with --exchange, as one of: {', '.join(learning)}.")
-    return learning[name]
+    return chosen(settings, name, learning)
 
 
 def _wanted(models: KeptModels, present: Entry | None, number: int | None) -> Entry:

@@ -14,19 +14,22 @@ from .. import _frames as frames
 from .._errors import RefusedError, UnreachableError
 from .._pace import backoff_s
 from .._values import Doubles, Layout, Values, positives_codes
-from . import export, keeper
+from . import export, keeper, thresholds
 from .contest import Terms, UnansweredError
 from .context import Context
+from .earlier import EarlierModels
 from .head import Head
 from .models import fingerprint
 from .outputs import Outputs, Table
 from .settings import LearnerSettings
 from .supply import Validation
+from .thresholds import Thresholds
 
 log = logging.getLogger("logitx")
 
 _OFFERED = "offered_for"
 """A fact of the lesson, so a model that is turned down is offered again after the next round, and not at every turn."""
+_FORBIDDEN = "the settings no longer allow the site to send predictions"
 _WITH_OFFSET, _WITH_LEAD = 1, 2
 """What a head's positives code in a contest may have on top of 1."""
 _CONTEST_S = 20.0
@@ -36,35 +39,75 @@ _LONGEST_BACKOFF_S = 2.0
 
 def is_due(context: Context, validation: Validation) -> bool:
     record = context.record
-    return record.lesson.get(_OFFERED) != validation.name and record.scored != _key(context, validation)
+    if record.lesson.get(_OFFERED) == _offer(context, validation):
+        return False
+    return record.scored != _key(context, validation) or _lacks_thresholds(context, validation)
 
 
 def score(context: Context, outputs: Outputs, validation: Validation, table: Table) -> None:
     """`table` has the outputs for the validation items: the backbone's, or those of a command's model."""
-    x, model = context.exchange, context.settings.model
-    if learner := context.settings.learner:
-        given = _triage_logits(context, learner, outputs, validation, table)
-        if given is None:
-            return
-    else:
-        given = np.full((len(table.rows), len(x.classes)), np.nan)
-        given[:, [x.classes.index(name) for name in model.classes]] = table.rows
-    codes, values = _encoded(context, given, table)
-    if _key_of_values(context, validation, values) == context.contested:
-        context.record.scored = _key(context, validation)
-    elif not _may_send(context):
+    x, model, learner = context.exchange, context.settings.model, context.settings.learner
+    try:
+        if learner:
+            is_scored = _score_triage(context, learner, outputs, validation, table)
+        else:
+            given = np.full((len(table.rows), len(x.classes)), np.nan)
+            given[:, [x.classes.index(name) for name in model.classes]] = table.rows
+            is_scored = _answer_to(context, validation, *_encoded(context, given, table))["scored"]
+    except RefusedError as error:
+        log.info("%s: the triage model was not scored: %s", x.name, error)
+    except (UnreachableError, UnansweredError) as error:
+        log.info("%s: the triage model is still to be scored: %s", x.name, error)
         return
     else:
-        try:
-            if _send(context, validation, codes, values)["scored"]:
-                context.record.scored = _key(context, validation)
-        except RefusedError as error:
-            log.info("%s: the triage model was not scored: %s", x.name, error)
-        except UnreachableError as error:
-            log.info("%s: the triage model is still to be scored: %s", x.name, error)
-            return
+        if is_scored:
+            context.record.scored = _key(context, validation)
     context.contested = ""
-    context.record.lesson[_OFFERED] = validation.name
+    context.record.lesson[_OFFERED] = _offer(context, validation)
+
+
+def _score_triage(
+    context: Context, settings: LearnerSettings, outputs: Outputs, validation: Validation, table: Table
+) -> bool:
+    """Keeps the thresholds that come with the score."""
+    x, models = context.exchange, EarlierModels(context.settings, settings)
+    triage = export.present(settings.export, outputs.network, x, context.top.threads)
+    if triage is None:
+        raise UnansweredError(f"there is no {settings.export}")
+    codes, values = _encoded(context, _triage_logits(context, triage, outputs, validation, table), table)
+    answer = _answer_to(context, validation, codes, values)
+    if answer["scored"] and (entry := models.entry_of(triage.digest)):
+        folder = settings.in_use.models_folder
+        thresholds.save(folder, entry.weights, Thresholds.of(answer, validation.name, x.classes, values))
+        thresholds.delete_all_but(folder, {kept.weights for kept in models.entries()})
+    return bool(answer["scored"])
+
+
+def _answer_to(context: Context, validation: Validation, codes: bytes, values: Values) -> Any:
+    if _key_of_values(context, validation, values) == context.contested:
+        return context.contest_answer
+    if not _may_send(context):
+        raise UnansweredError(_FORBIDDEN)
+    context.contested = ""
+    return _send(context, validation, codes, values)
+
+
+def _lacks_thresholds(context: Context, validation: Validation) -> bool:
+    learner, weights = context.settings.learner, context.record.lesson.get("weights")
+    if not learner or not weights or not _sensitivity(context):
+        return False
+    given = thresholds.load(learner.in_use.models_folder, weights)
+    return not given or (given.sensitivity_percent, given.validation_set) != (_sensitivity(context), validation.name)
+
+
+def _sensitivity(context: Context) -> int:
+    return int(context.described.get("sensitivity_percent", 0))
+
+
+def _offer(context: Context, validation: Validation) -> str:
+    """Patients go without flags until the model is scored, so with a sensitivity it is offered in each generation."""
+    sensitivity = _sensitivity(context)
+    return f"{validation.name} {sensitivity} {context.generation}" if sensitivity else validation.name
 
 
 def compare(
@@ -97,6 +140,7 @@ def compare(
         record.scored = scored
         raise UnansweredError("the site has had its three scores of this generation")
     winners: list[int] = answer["winners"]
+    context.contest_answer = answer
     context.contested = _key_of_values(context, validation, values[np.maximum(winners, 0), np.arange(classes)])
     return winners
 
@@ -135,7 +179,7 @@ def _send_until_answered(context: Context, validation: Validation, codes: bytes,
             if time.monotonic() + wait_s > deadline:
                 raise
             time.sleep(wait_s)
-    raise UnansweredError("the settings no longer allow the site to send predictions")
+    raise UnansweredError(_FORBIDDEN)
 
 
 def _send(context: Context, validation: Validation, codes: bytes, values: Values) -> Any:
@@ -147,11 +191,8 @@ def _send(context: Context, validation: Validation, codes: bytes, values: Values
 
 
 def _triage_logits(
-    context: Context, settings: LearnerSettings, outputs: Outputs, validation: Validation, table: Table
-) -> Doubles | None:
-    triage = export.present(settings.export, outputs.network, context.exchange, context.top.threads)
-    if triage is None:
-        return None
+    context: Context, triage: export.Triage, outputs: Outputs, validation: Validation, table: Table
+) -> Doubles:
     if heads := keeper.noted_heads(context, outputs.network, triage):
         return heads["triage"].logits(table.rows)
     logits = np.zeros((len(table.rows), len(context.exchange.classes)))  # it has an earlier backbone
@@ -166,4 +207,5 @@ def _key_of_values(context: Context, validation: Validation, values: Values) -> 
 def _key(context: Context, validation: Validation) -> str:
     lesson = context.record.lesson
     model = lesson.get("weights") or lesson["export"] if context.settings.learner else context.outputs().key
-    return fingerprint(model, validation.part, context.described.get("history"), context.described.get("identity"))
+    origin = context.described.get("history"), context.described.get("identity")
+    return fingerprint(model, validation.part, *origin, *filter(None, [_sensitivity(context)]))

@@ -183,7 +183,7 @@ class TrainedModels(KeptModels):
         stamps = models.stamps(models.files_of(self._settings.model))
         files = self._files()
         digest = models.fingerprint(files)
-        entry = self._entry_of(digest)
+        entry = self.entry_of(digest)
         if entry is None or (is_tried and not (entry.is_tried and self._contents(entry))):
             modes = {name: self._path(name).stat().st_mode & 0o777 for name in files}
             given = {key: probe[key] for key in ("items", "logits")} if probe else {}

@@ -1,0 +1,36 @@
+# Scoring a patient
+
+A clinic ended up with an ONNX file and no way to use it. The readers of DICOM and WFDB were private, the docs named no threshold, and software that omitted the normalisation got an AUROC of 0.83 for 0.93 with no error.
+
+## Thresholds
+
+| option | verdict |
+| --- | --- |
+| From the site's held-out cases | They are ten to a hundred, and most classes have under three. |
+| The validation set's empirical quantile | About half of such thresholds fall short on new cases. |
+| The highest case whose rank gives 95% confidence, as for a tolerance limit | Chosen. It assumes no distribution, and it says by itself when the cases are too few: 29 for 90%. |
+
+The node already has the predictions when it scores a triage model, so the thresholds come with that answer, and a contest's answer serves for its winners. They cost no further request.
+
+A threshold tells up to 8 bits about the validation labels, where a contest tells 2. So the sensitivity is unset by default, and the node gives no specificity. The agent works out the share of validation items that it would flag, which needs no label.
+
+Thresholds are kept by the model's weights, outside its file. In the file they would change its digest, and a kept or approved model would have to be written again whenever the operator changed the sensitivity.
+
+## The omitted normalisation
+
+Software that follows the guide normalises, and must go on getting the same. The file has one input, so only the values can tell the two kinds apart.
+
+| option | verdict |
+| --- | --- |
+| Fold the steps into the graph | Software that has the constants in its code would normalise twice. |
+| A second file that takes 0..1 | The first file would still lose silently. |
+| Give NaN for an image within 0..1 | `NaN > threshold` is false, so careless software would flag nobody. |
+| Fail on such an image | It would stop sound software that warms up with zeros or `rand`. |
+| Normalise such an image in the graph | Chosen. It is added only if the site's own images show the difference. |
+
+These were weighed by reasoning, and only the last was built. With ImageNet's constants a normalised grey image is known exactly, by its channels. With a mean of 0.5, a bright image stays within 0..1, so a site that has one gets no such step.
+What remains is a normalised image with far less contrast than any that was tried, and records with `mean` and `std` alone. No design can tell those from their values.
+
+## The watched folder
+
+A separate list of scored files could disagree with the table after a kill. So the table is the only record: each row has the file's stamp, and a torn last row is cut off and scored again.

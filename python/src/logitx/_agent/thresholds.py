@@ -1,0 +1,121 @@
+"""The thresholds at which a triage model flags a patient. The coordinator takes them from the validation set.
+
+They lie beside the kept models, in a file for each model's weights. So no model is ever used with another's.
+"""
+
+from __future__ import annotations
+
+import json
+import math
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+from .. import _disk as disk
+from .._values import FINE, Values
+from .models import fingerprint
+from .problems import count
+
+_RISK = 0.05
+"""That of the coordinator's thresholds."""
+
+
+@dataclass(frozen=True)
+class Threshold:
+    """That of one class."""
+
+    value: int | None
+    """The least that is flagged, in eighths of a logit. It is None if there is no flag."""
+    cases: int
+    may_miss: int
+    flagged_share: float | None
+    """Of all the validation items."""
+
+    @property
+    def probability(self) -> float | None:
+        return None if self.value is None else 1 / (1 + math.exp(-(self.value - 0.5) * FINE))
+
+    def sensitivities(self) -> list[float]:
+        """What new cases like the validation set's can expect: the 5%, 50% and 95% points."""
+        return [_sensitivity_with(chance, self.may_miss, self.cases) for chance in (_RISK, 0.5, 1 - _RISK)]
+
+
+@dataclass(frozen=True)
+class Thresholds:
+    sensitivity_percent: int
+    """It is 0 if the operator has set none."""
+    validation_set: str
+    classes: dict[str, Threshold]
+
+    @classmethod
+    def of(cls, answer: Mapping[str, Any], validation_set: str, classes: Sequence[str], values: Values) -> Thresholds:
+        """`answer` is the coordinator's to these values, which are classes x items."""
+        found = {}
+        for name, given, row in zip(classes, answer.get("thresholds", ()), values, strict=False):
+            share = None if given["value"] is None else float((row >= given["value"]).mean())
+            found[name] = Threshold(given["value"], given["cases"], given["may_miss"], share)
+        return cls(answer.get("sensitivity_percent", 0), validation_set, found)
+
+    def why_none(self, name: str) -> str:
+        """A clause, which is empty if the class has a threshold."""
+        if not self.sensitivity_percent:
+            return "the operator has set no sensitivity"
+        if name not in self.classes:
+            return "the exchange lacked that class when the model was scored"
+        needed = math.ceil(math.log(_RISK) / math.log(self.sensitivity_percent / 100))
+        if (own := self.classes[name]).cases < needed:
+            return f"the validation set has {count(own.cases, 'case')}, and {self.sensitivity_percent}% takes {needed}"
+        return "" if own.value is not None else "the model does not know it"
+
+    def described(self) -> dict[str, Any]:
+        classes = {
+            name: {"cases": own.cases, "why_none": self.why_none(name)}
+            if own.value is None
+            else {
+                "cases": own.cases,
+                "probability": own.probability,
+                "flagged_share": own.flagged_share,
+                **dict(zip(("least_sensitivity", "sensitivity", "most_sensitivity"), own.sensitivities(), strict=True)),
+            }
+            for name, own in self.classes.items()
+        }
+        return {**asdict(self), "classes": classes}
+
+
+def _sensitivity_with(chance: float, misses: int, cases: int) -> float:
+    """The one that has this chance of missing so few of the cases."""
+    ways = [math.lgamma(cases + 1) - math.lgamma(k + 1) - math.lgamma(cases - k + 1) for k in range(misses + 1)]
+    low, high = 0.0, 1.0
+    for _ in range(20):
+        s = (low + high) / 2
+        total = sum(math.exp(log + k * math.log1p(-s) + (cases - k) * math.log(s)) for k, log in enumerate(ways))
+        low, high = (s, high) if total < chance else (low, s)
+    return round(low, 4)
+
+
+def load(folder: Path, weights: str) -> Thresholds | None:
+    """Damaged ones count as missing, and are asked for again."""
+    try:
+        saved = json.loads(_file(folder, weights).read_bytes())
+        if saved.pop("checksum") != fingerprint(weights, json.dumps(saved)):
+            return None
+        return Thresholds(**saved | {"classes": {name: Threshold(**own) for name, own in saved["classes"].items()}})
+    except (FileNotFoundError, ValueError, TypeError, KeyError, AttributeError):
+        return None
+
+
+def save(folder: Path, weights: str, thresholds: Thresholds) -> None:
+    if load(folder, weights) != thresholds:
+        saved = asdict(thresholds)
+        saved["checksum"] = fingerprint(weights, json.dumps(saved))
+        disk.replace(_file(folder, weights), json.dumps(saved).encode(), lambda unfinished: unfinished.chmod(0o644))
+
+
+def delete_all_but(folder: Path, weights: Collection[str]) -> None:
+    for file in set(folder.glob("thresholds-*")) - {_file(folder, one) for one in weights}:
+        file.unlink()
+
+
+def _file(folder: Path, weights: str) -> Path:
+    return folder / f"thresholds-{weights}.json"
