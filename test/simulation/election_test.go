@@ -23,7 +23,9 @@ func TestAnElectionAfterAKillWaitsForNoTimer(t *testing.T) {
 				}
 				// The wrong one may ask first. Then come the pre-votes, and the votes with their two syncs.
 				limit := 3*roundTrip - laterBy
-				elected := func() bool { return slices.ContainsFunc(others, func(n *node) bool { return n.process.replica.Leads() }) }
+				elected := func() bool {
+					return slices.ContainsFunc(others, func(n *node) bool { return n.process.replica.Leads() })
+				}
 				if !w.runUntil(limit, elected) {
 					w.fail("slow election", "nobody leads %v after both have heard of the kill", 3*roundTrip)
 				}
