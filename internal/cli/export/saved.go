@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -40,6 +41,7 @@ func ReadManifest(dir string) (m Manifest, err error) {
 func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report, error) {
 	s.Exchange = m.Exchange.Name
 	r, files := newReport(), map[string]*bufio.Reader{}
+	opened := map[string]*io.SectionReader{} // each file after its header
 	for name, header := range headers(m) {
 		f, err := os.Open(filepath.Join(dir, name))
 		if err != nil {
@@ -50,6 +52,7 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 		if _, err := io.Copy(sum, f); err != nil {
 			return r, err
 		}
+		opened[name] = io.NewSectionReader(f, int64(len(header)), 1<<62)
 		files[name] = bufio.NewReaderSize(io.NewSectionReader(f, 0, 1<<62), 256<<10)
 		if wire.Digest(sum.Sum(nil)) != m.SHA256[name] || !bytes.Equal(take(files[name], len(header)), header) {
 			r.Problems = append(r.Problems, name+" is not the file that the manifest describes")
@@ -64,6 +67,12 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 		r.Problems = append(r.Problems, fmt.Sprintf("%s cannot be read: %v", CalibrationsFile, err))
 		return r, nil
 	}
+	var agreed map[uint32]bool
+	if !m.Uploads {
+		if agreed, err = s.agreedAsNewest(ctx, m, opened[VersionsFile], opened[ProbabilitiesFile], savedCalibrations); err != nil {
+			return r, err
+		}
+	}
 	shape, lines := shapeOf(m.Exchange), json.NewDecoder(files[VersionsFile])
 	for i, number := range m.Versions {
 		saved := take(files[ProbabilitiesFile], 4*shape.Values())
@@ -73,13 +82,10 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 			}
 			continue
 		}
-		var line wire.VersionJSON
-		if err := lines.Decode(&line); err != nil || line.Shard != uint32(i) || line.Number != number {
+		line, err := nextLine(lines, m)
+		if err != nil || line.Shard != uint32(i) || line.Number != number {
 			r.Problems = append(r.Problems, fmt.Sprintf("%s lacks version %d of shard %d", VersionsFile, number, i))
 			return r, nil
-		}
-		if m.Format == formatBeforeLevels {
-			line.Rule = wire.RuleBeforeLevels
 		}
 		sh := shard{Version: versionOf(line), calibrations: savedCalibrations}
 		var problem error
@@ -91,24 +97,82 @@ func (s Source) VerifySaved(ctx context.Context, dir string, m Manifest) (Report
 				}
 				sh.uploads = append(sh.uploads, content)
 			}
-		} else if published, err := s.version(ctx, m.Exchange.Classes, sh.Shard, number); wire.IsRefusal(err, wire.TooOld) {
-			r.TooOld = append(r.TooOld, sh.Shard)
-			continue
-		} else if err != nil && !wire.IsRefusal(err, wire.NoVersion) {
-			return r, err
-		} else if err != nil || !sameList(m.Exchange.Name, line, *published.Version) {
-			problem = errors.New("the cluster has no such version with this list")
-		} else if !sameCalibrations(sh, published) {
-			problem = errors.New("the cluster has other calibrations for this list")
-		} else {
-			sh = published
-		}
-		if problem == nil {
 			problem = agrees(m.Cut, sh, saved)
+		} else if !agreed[sh.Shard] {
+			published, err := s.version(ctx, m.Exchange.Classes, sh.Shard, number)
+			switch {
+			case wire.IsRefusal(err, wire.TooOld):
+				r.TooOld = append(r.TooOld, sh.Shard)
+				continue
+			case wire.IsRefusal(err, wire.NoVersion):
+				problem = errNoSuchVersion
+			case err != nil:
+				return r, err
+			default:
+				problem = agreesWithCluster(m, line, savedCalibrations, published, saved)
+			}
 		}
 		r.note(s.Exchange, sh.Version, problem)
 	}
 	return r, nil
+}
+
+var (
+	errNoSuchVersion = errors.New("the cluster has no such version with this list")
+	errMovedOn       = errors.New("the exchange has changed too much since the export")
+)
+
+// mostInVain is by how many the versions that a cut gives in vain may outnumber the others.
+const mostInVain = 100
+
+// agreedAsNewest verifies the saved versions that are still their shards' newest, and gives the shards that agree.
+// One cut has them all, whereas any other version takes a request of its own, and an auditor may have only one open.
+func (s Source) agreedAsNewest(ctx context.Context, m Manifest, versions io.Reader, labels io.ReaderAt, saved calibrations) (map[uint32]bool, error) {
+	agreed, lines := map[uint32]bool{}, json.NewDecoder(versions)
+	size := int64(4 * shapeOf(m.Exchange).Values())
+	line, lineErr := nextLine(lines, m)
+	s.Progress = nil
+	err := s.fetch(ctx, Selection{Uploads: true}, func(in *stream) error {
+		if !slices.Equal(in.Exchange.Classes, m.Exchange.Classes) {
+			return errMovedOn
+		}
+		inVain := 0
+		return in.each(func(published shard) error {
+			for lineErr == nil && line.Shard < published.Shard {
+				line, lineErr = nextLine(lines, m)
+			}
+			if lineErr == nil && line.Shard == published.Shard && line.Number == published.Number {
+				savedLabels := take(io.NewSectionReader(labels, int64(line.Shard)*size, size), int(size))
+				agreed[line.Shard] = agreesWithCluster(m, line, saved, published, savedLabels) == nil
+			} else if inVain++; inVain > len(agreed)+mostInVain {
+				return errMovedOn
+			}
+			return nil
+		})
+	})
+	if errors.Is(err, errMovedOn) || wire.AsRefusal(err) != nil { // a refusal may concern only a later version
+		return agreed, nil
+	}
+	return agreed, err
+}
+
+func nextLine(lines *json.Decoder, m Manifest) (line wire.VersionJSON, err error) {
+	err = lines.Decode(&line)
+	if m.Format == formatBeforeLevels {
+		line.Rule = wire.RuleBeforeLevels
+	}
+	return line, err
+}
+
+// agreesWithCluster checks a saved version against the one that the cluster gives under its number.
+func agreesWithCluster(m Manifest, line wire.VersionJSON, saved calibrations, published shard, labels []byte) error {
+	if !sameList(m.Exchange.Name, line, *published.Version) {
+		return errNoSuchVersion
+	}
+	if !sameCalibrations(shard{Version: versionOf(line), calibrations: saved}, published) {
+		return errors.New("the cluster has other calibrations for this list")
+	}
+	return agrees(m.Cut, published, labels)
 }
 
 func readCalibrations(r io.Reader) (calibrations, error) {
