@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import SupportsIndex
 
@@ -46,7 +47,7 @@ class Item:
     root: Path
     files: tuple[File, ...]
 
-    @property
+    @cached_property
     def path(self) -> Path:
         """Its first file, which is the one to open."""
         return self.files[0].path(self.root)

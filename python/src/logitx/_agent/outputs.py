@@ -109,8 +109,10 @@ class Outputs:
 
     def saved(self, items: Sequence[Item | Case]) -> dict[int, Floats]:
         """Those that it has, by the item's place."""
+        return self._saved(items, [_key(item) for item in items])
+
+    def _saved(self, items: Sequence[Item | Case], keys: list[str]) -> dict[int, Floats]:
         note_group([item.path for item in items])
-        keys = [_key(item) for item in items]
         with self._database.read() as db:
             query = "SELECT CAST(output AS BLOB) FROM outputs WHERE item = ?"
             found = [db.execute(query, (key,)).fetchone() for key in keys]
@@ -123,7 +125,7 @@ class Outputs:
     def table(self, items: Sequence[Item | Case], on_batch: Callable[[], None] = lambda: None) -> Table:
         """Computes the outputs that it lacks. An item is checked against the manifest just before it is read."""
         keys = [_key(item) for item in items]
-        rows = self.saved(items)
+        rows = self._saved(items, keys)
         lacking = [i for i in range(len(items)) if i not in rows]
         unreadable: dict[int, str] = {}
         is_saved = True
