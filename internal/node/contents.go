@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/node/readpath"
+	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.
 	var request tether
 	defer request.cut()
 	_, err := unlessReadStaysHung(&n.hung, func() (none struct{}, _ error) {
-		return none, n.contentsWithin(ctx, shard, digests, func(i int, c wire.Content) {
+		return none, contentsFrom(ctx, n.Copies.View, shard, digests, func(i int, c wire.Content) {
 			_ = request.use(func() error { // if it has been cut, nobody waits
 				use(i, c)
 				return nil
@@ -25,11 +26,14 @@ func (n *Node) contents(shard uint32, digests []wire.Digest, use func(int, wire.
 	return err
 }
 
-// contentsWithin is contents for a caller that has a deadline of its own.
+// A payloadView is Copies.View, or its like.
+type payloadView func(ctx context.Context, items []payload.Item, use func(i int, data []byte)) error
+
+// contentsFrom is contents for a caller that has a deadline of its own.
 // It compares each payload with its digest once it has been used. Its checksum was tested before it was unpacked.
-func (n *Node) contentsWithin(ctx context.Context, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
+func contentsFrom(ctx context.Context, view payloadView, shard uint32, digests []wire.Digest, use func(int, wire.Content)) error {
 	changed := false
-	err := n.Copies.View(ctx, readpath.ItemsOf(shard, digests), func(i int, data []byte) {
+	err := view(ctx, readpath.ItemsOf(shard, digests), func(i int, data []byte) {
 		use(i, data)
 		changed = changed || wire.Content(data).Digest() != digests[i]
 	})

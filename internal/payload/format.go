@@ -71,6 +71,9 @@ type record struct {
 	offset, size, group uint32
 	// matchesDigest is set if the record was hashed as it was written. It is not saved.
 	matchesDigest bool
+	// moved is set if it only takes the place of another record, and resident while its resident copy waits for the sync. Neither is saved.
+	moved    bool
+	resident slot
 }
 
 func (r *record) bytes() int { return headerBytes + int(r.size) }

@@ -17,6 +17,10 @@ func (s *Store) SetHasPeers(has func() bool) { s.hasPeers.Store(&has) }
 
 // ViewPromptly is ViewEarly, but fails with ErrUnreadable where that would wait for a disk that hangs, or would fail.
 func (s *Store) ViewPromptly(d wire.Digest, use func(data []byte)) error {
+	var unpacking error // only bad memory can give one
+	if s.viewResident(d, func(stored []byte) { unpacking = Unpack(stored, use) }) && unpacking == nil {
+		return nil
+	}
 	if b := s.readAside([]wire.Digest{d}); b != nil {
 		defer b.Release()
 		if b.contents[0] != nil && !b.checksums[0].broken() {

@@ -13,11 +13,9 @@ import (
 )
 
 const (
-	// A standard disk moves skippedBytes in the time of one more operation, so a shorter gap is read through.
-	skippedBytes = 40 << 10
-	// stretchesAtOnce of stretchBytes keep a standard disk busy beside other reads, and keep it from a receipt's sync for 16 ms.
-	stretchBytes    = 512 << 10
-	stretchesAtOnce = 4
+	// stretchesAtOnce of sweptStretchBytes keep a standard disk busy beside other reads, and keep it from a receipt's sync for 16 ms.
+	sweptStretchBytes = 512 << 10
+	stretchesAtOnce   = 4
 	// A list's sums are far larger than a payload, so a sweep gathers windowBytesPerList before it has them brought from memory.
 	windowBytesPerList = 32 << 10
 	mostWindowBytes    = 96 << 20
@@ -62,10 +60,10 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) error {
 	go func() {
 		defer close(filled)
 		var windows [2]window // by the time that one is taken, the other has been used
-		wants := s.locate(sweep.Lists)
+		wants := s.locateAll(sweep.Lists)
 		for turn := 0; len(wants) > 0 && ctx.Err() == nil; turn++ {
 			w := &windows[turn%len(windows)]
-			wants = w.layOut(wants, min(max(len(sweep.Lists)*windowBytesPerList, 4*stretchesAtOnce*stretchBytes), mostWindowBytes))
+			wants = w.layOut(wants, min(max(len(sweep.Lists)*windowBytesPerList, 4*stretchesAtOnce*sweptStretchBytes), mostWindowBytes))
 			s.readWindow(ctx, w)
 			select {
 			case filled <- w:
@@ -88,7 +86,7 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) error {
 	}
 }
 
-func (s *Store) locate(lists [][]wire.Digest) []want {
+func (s *Store) locateAll(lists [][]wire.Digest) []want {
 	count := 0
 	for _, digests := range lists {
 		count += len(digests)
@@ -149,7 +147,7 @@ func stretchLength(records []found) int {
 	first := records[0]
 	for count := 1; count < len(records); count++ {
 		last, next := records[count-1], records[count]
-		if next.segment != first.segment || next.offset > last.offset+last.bytes+skippedBytes || next.offset+next.bytes > first.offset+stretchBytes {
+		if next.segment != first.segment || next.offset > last.offset+last.bytes+skippedBytes || next.offset+next.bytes > first.offset+sweptStretchBytes {
 			return count
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"unsafe"
 
@@ -41,25 +39,11 @@ func Total() int64 {
 	}
 	total := int64(info.Totalram) * int64(info.Unit)
 	groups, _ := os.ReadFile("/proc/self/cgroup")
-	for line := range strings.Lines(string(groups)) {
-		if group, found := strings.CutPrefix(line, "0::"); found {
-			total = lowestLimit(total, "/sys/fs/cgroup", group, "memory.max")
-		} else if _, group, found := strings.Cut(line, ":memory:"); found {
-			total = lowestLimit(total, "/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")
+	for _, group := range controlGroups(string(groups)) {
+		text, _ := os.ReadFile(path.Join("/", group.dir, group.limitFile))
+		if limit, limited := figure(string(text), ""); limited {
+			total = min(total, limit)
 		}
 	}
 	return total
-}
-
-// lowestLimit looks at a group and at all those above it.
-func lowestLimit(lowest int64, root, group, file string) int64 {
-	for group = path.Join("/", strings.TrimSpace(group)); ; group = path.Dir(group) {
-		text, _ := os.ReadFile(path.Join(root, group, file))
-		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			lowest = min(lowest, limit)
-		}
-		if group == "/" {
-			return lowest
-		}
-	}
 }

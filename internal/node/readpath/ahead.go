@@ -18,7 +18,7 @@ import (
 // shards before anybody asks, for as long as the cache has room to spare.
 
 const (
-	// A shard that nobody reads is moved on once one receipt in behindShare has changed.
+	// A shard that nobody reads is moved on once one receipt in behindShare has changed, or in twice as many if residents need the room.
 	behindShare = 8
 	// leastAgeBehind keeps a very short payload retention from having all shards moved on all the time.
 	leastAgeBehind = 10 * time.Second
@@ -35,7 +35,9 @@ func (p *Path) blendAhead(ctx context.Context) {
 }
 
 func (p *Path) blendAheadOnce(ctx context.Context) {
-	p.reviewColdness() // also before the first readers are let in
+	lists := p.sampleLists()
+	p.reviewColdness(lists) // also before the first readers are let in
+	p.chooseResidents(lists)
 	if p.host.Ready() != nil {
 		return
 	}
@@ -48,7 +50,9 @@ func (p *Path) blendAheadOnce(ctx context.Context) {
 
 // backgroundReader blends ahead of the readers. It counts as one of them, because they may be waiting for its shard.
 func (p *Path) backgroundReader() *reader {
-	return p.newReader(p.host.PatientPermit(sched.Caller{Role: "ahead"}))
+	r := p.newReader(p.host.PatientPermit(sched.Caller{Role: "ahead"}))
+	r.ahead = true
+	return r
 }
 
 // sweepIfDue adds up this node's usual shards that have no sums. Those of a node that is away, and those for which
@@ -124,6 +128,10 @@ type shardBehind struct {
 // shardsBehind lists the shards with long lists whose next read would have much to blend.
 // A shard that has lost its sums is left alone until it has changed much.
 func (p *Path) shardsBehind() (behind []shardBehind) {
+	share := behindShare
+	if p.store.ResidentsAreTight() {
+		share *= 2
+	}
 	p.state.View(func(state *exchange.State) {
 		for _, e := range state.Existing() {
 			if len(e.Sites) < p.lists.Followed && !p.divides(len(e.Sites)) {
@@ -141,7 +149,7 @@ func (p *Path) shardsBehind() (behind []shardBehind) {
 					continue
 				}
 				v, number := p.cache.peek(kept), e.NewestNumber(s.shard)
-				changedMuch := v == nil || number > v.number+uint64(max(v.receipts, fewest)/behindShare)
+				changedMuch := v == nil || number > v.number+uint64(max(v.receipts, fewest)/share)
 				// A payload can be taken out of the sums only while it is retained.
 				if changedMuch || s.divided && number > v.number && v.age() > max(time.Duration(e.PayloadRetention)/2, leastAgeBehind) && p.cache.hasSums(kept) {
 					behind = append(behind, s)
@@ -150,7 +158,7 @@ func (p *Path) shardsBehind() (behind []shardBehind) {
 		}
 	})
 	return slices.DeleteFunc(behind, func(s shardBehind) bool {
-		return s.divided && (!p.copies.IsUsualBlender(s.shard) || p.copies.Owner(s.shard) != nil)
+		return s.divided && (!p.keepsSumsAhead(s.shard) || p.copies.Owner(s.shard) != nil)
 	})
 }
 

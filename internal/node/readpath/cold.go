@@ -19,6 +19,7 @@ import (
 //   - The nodes divide the shards, and each keeps the sums of its own. A replaced payload is then read once in the cluster,
 //     and not once at each node.
 //   - Sums may take much more memory, and the first are made by a sweep, in the disk's order.
+//   - The payloads of its own shards stay in memory (resident.go).
 //   - The payloads that a blend still needs are preloaded side by side, and uploads give way to that.
 
 const (
@@ -125,28 +126,41 @@ func (p *Path) isLate(t task) bool {
 	return kept != nil && kept.number > t.Number+uint64(len(t.Uploads)/readsPerChange)
 }
 
-// isOutgrown estimates whether this node's live payloads of the lists that may be divided are more than the page cache holds.
-func (p *Path) isOutgrown() bool {
+// longLists is an estimate of the cluster's lists that have at least fewestSwept receipts.
+type longLists struct {
+	// divided names the exchanges that have lists which may be divided. The next three are of those lists.
+	divided           []uint32
+	mostDividedShards uint32
+	// dividedBytes is the size of their live payloads, unpacked.
+	dividedPayloads, dividedBytes int64
+}
+
+func (p *Path) sampleLists() (lists longLists) {
 	const samples = 16
-	var bytes int64
 	p.state.View(func(state *exchange.State) {
 		for _, e := range state.Existing() {
+			var payloads int64
 			step := (e.Shards + samples - 1) / samples
 			for shard := uint32(0); shard < e.Shards && len(e.Sites) >= fewestSwept; shard += step {
 				if live := e.MostReceipts(shard, false); p.mayDivide(live) {
-					bytes += int64(min(step, e.Shards-shard)) * int64(live*e.Shape().ContentBytes())
+					payloads += int64(min(step, e.Shards-shard)) * int64(live)
 				}
+			}
+			if payloads > 0 {
+				lists.divided = append(lists.divided, e.ID)
+				lists.mostDividedShards = max(lists.mostDividedShards, e.Shards)
+				lists.dividedPayloads += payloads
+				lists.dividedBytes += payloads * int64(e.Shape().ContentBytes())
 			}
 		}
 	})
-	bytes = int64(float64(bytes) * p.copies.OwnShare())
-	return bytes > p.lists.PageCacheBytes
+	return lists
 }
 
 // reviewColdness also gives the cache the memory that goes with it.
-func (p *Path) reviewColdness() {
+func (p *Path) reviewColdness(lists longLists) {
 	was := p.cold.on.Load()
-	p.cold.review(p.isOutgrown())
+	p.cold.review(float64(lists.dividedBytes)*p.copies.OwnShare() > float64(p.lists.PageCacheBytes))
 	switch is := p.cold.on.Load(); {
 	case is && !was:
 		// The mappings count in full, since readers may lock whatever a sweep brings into the page cache.

@@ -162,7 +162,13 @@ func (r *reader) blendFrom(t task, from base) (*blend.Labels, *blend.Twins, erro
 	if sums == nil {
 		sums = blend.NewTwins(t.Shape(), t.HalfLife, t.Rule())
 	}
-	labels, err := sums.Become(t.Uploads, r.fetcher(t.Shard, t.Shape()))
+	var labels *blend.Labels
+	var err error
+	if t.divided && from.sums != nil && from.version != nil && from.version.number < t.Number && !r.isLate(t) {
+		labels, err = r.becomeAndRetire(sums, t)
+	} else {
+		labels, err = sums.Become(t.Uploads, r.fetcher(t.Shard, t.Shape()))
+	}
 	if errors.Is(err, blend.ErrChanged) {
 		r.ReportBadMemory(t.Shard)
 		if from.sums != nil {

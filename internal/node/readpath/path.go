@@ -33,6 +33,13 @@ type Store interface {
 	Preload(ctx context.Context, digests []wire.Digest, beforeWaiting func()) payload.Preloaded
 	ExpectPreloads(bytes int) (done func())
 	ReadersQueue() bool
+	IsInStorm() bool
+	KeepResident(groups []bool)
+	IsResident(d wire.Digest) bool
+	Retire(digests []wire.Digest)
+	ResidentLimit() int64
+	ResidentsAreTight() bool
+	MeanBytes() int64
 	Sweep(ctx context.Context, sweep payload.Sweep) error
 }
 
@@ -46,7 +53,7 @@ type Copies interface {
 	OwnShare() float64
 	Blenders(shard uint32) []*ledger.Member
 	IsBlender(shard uint32) bool
-	IsUsualBlender(shard uint32) bool
+	UsualRank(shard uint32) int
 	WhileMayBlend(ctx context.Context, member *ledger.Member) (context.Context, context.CancelFunc)
 }
 
@@ -93,9 +100,10 @@ type Path struct {
 	log       *slog.Logger
 	panics    *panics.Catcher
 
-	cache    *caches
-	pastRows pastRows
-	cold     coldness
+	cache     *caches
+	pastRows  pastRows
+	cold      coldness
+	residency residency
 }
 
 // New makes a Path, which at once begins to blend for the peers that ask.
@@ -126,6 +134,8 @@ type reader struct {
 	ended []exchange.Ended
 	// fromNothing is set while the reader has one of the tokens in coldness.blends.
 	fromNothing bool
+	// ahead is set if nobody has asked. What counts is then that this node has the sums, so no other is asked for the labels.
+	ahead bool
 	// noDeadline is set for work that would lose too much by being told to ask again, such as an export.
 	noDeadline bool
 }

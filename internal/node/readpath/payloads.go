@@ -22,7 +22,10 @@ const (
 func (r *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 	each := min(blendBatchBytes/shape.ContentBytes(), blendBatchPayloads)
 	each = max(each, min(largestBatchBytes/shape.ContentBytes(), fewestBatched), 1)
-	return func(digests []wire.Digest, use func(int, ...wire.Content)) error {
+	// The payloads of one batch lie all over the disk, and those of the whole shard may lie in few places.
+	together := each * max(payload.MostReadTogetherBytes/(each*shape.ContentBytes()), 1)
+	return func(digests []wire.Digest, use func(int, ...wire.Content)) (err error) {
+		var preloaded payload.Preloaded
 		for first := 0; first < len(digests); first += each {
 			if first > 0 {
 				r.lease.yield()
@@ -30,8 +33,13 @@ func (r *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 					return err
 				}
 			}
+			if first%together == 0 {
+				if preloaded, err = r.preload(digests[first:min(first+together, len(digests))]); err != nil {
+					return err
+				}
+			}
 			some := digests[first:min(first+each, len(digests))]
-			if err := r.useBatch(shard, some, func(contents []wire.Content) { use(first, contents...) }); err != nil {
+			if err := r.useBatch(shard, some, preloaded.Take(first%together, each), func(contents []wire.Content) { use(first, contents...) }); err != nil {
 				return err
 			}
 		}
@@ -40,11 +48,7 @@ func (r *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 }
 
 // useBatch obtains some payloads, has them used under a permit, and then tests that they have not changed.
-func (r *reader) useBatch(shard uint32, digests []wire.Digest, use func([]wire.Content)) error {
-	preloaded, err := r.preload(digests)
-	if err != nil {
-		return err
-	}
+func (r *reader) useBatch(shard uint32, digests []wire.Digest, preloaded payload.Preloaded, use func([]wire.Content)) error {
 	if err := r.lease.hold(); err != nil {
 		return err
 	}

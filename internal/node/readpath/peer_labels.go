@@ -35,7 +35,7 @@ func (r *reader) askPeer(t task) (labels *blend.Labels, _ error) {
 
 // askBlenders goes on to the next if one declines, fails or falls silent. It stops at this node.
 func (r *reader) askBlenders(t task) (*blend.Labels, error) {
-	if r.sparesLink(t) {
+	if r.ahead || r.sparesLink(t) {
 		return nil, nil
 	}
 	// If all disks are behind, reading the whole list here would only put them further behind.

@@ -29,6 +29,11 @@ func (l launch) imitateMemory(env *server.Env) (cache *disk.Cache) {
 	case l.CacheBytes > 0:
 		cache = disk.NewCache(l.CacheBytes)
 		env.Lists.PageCacheBytes = l.CacheBytes
+		// Resident payloads take their memory from the page cache. In 8 GiB they may have about 4.83 of its 5 GB.
+		env.ResidentLimit = func(residentBytes int64) int64 {
+			cache.Resize(l.CacheBytes - residentBytes)
+			return l.CacheBytes / 1000 * 966
+		}
 	}
 	env.NoMappings = cache != nil
 	return cache

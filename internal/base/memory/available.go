@@ -1,0 +1,69 @@
+package memory
+
+import (
+	"io/fs"
+	"math"
+	"os"
+	"path"
+	"strconv"
+	"strings"
+)
+
+// Available is how many more bytes this process could take, were the page cache to make way: what the machine has left,
+// or less if one of its control groups has. It is very large if that is unknown.
+func Available() int64 { return availableIn(os.DirFS("/")) }
+
+func availableIn(root fs.FS) int64 {
+	text := func(name ...string) string {
+		content, _ := fs.ReadFile(root, path.Join(name...)) // a figure that is not there sets no limit
+		return string(content)
+	}
+	available := int64(math.MaxInt64 / 2)
+	if kB, found := figure(text("proc/meminfo"), "MemAvailable:"); found {
+		available = kB << 10
+	}
+	for _, group := range controlGroups(text("proc/self/cgroup")) {
+		limit, limited := figure(text(group.dir, group.limitFile), "")
+		if !limited {
+			continue
+		}
+		stat := "\n" + text(group.dir, "memory.stat")
+		used, _ := figure(text(group.dir, group.usageFile), "")
+		active, _ := figure(stat, "\n"+group.statPrefix+"active_file ")
+		inactive, _ := figure(stat, "\n"+group.statPrefix+"inactive_file ")
+		available = min(available, limit-max(used-active-inactive, 0))
+	}
+	return available
+}
+
+// A controlGroup says where its figures are.
+type controlGroup struct{ dir, limitFile, usageFile, statPrefix string }
+
+// controlGroups gives those that /proc/self/cgroup names for memory, and all that are above them.
+func controlGroups(memberships string) (groups []controlGroup) {
+	for line := range strings.Lines(memberships) {
+		kind := controlGroup{"sys/fs/cgroup", "memory.max", "memory.current", ""}
+		name, found := strings.CutPrefix(line, "0::")
+		if !found {
+			kind = controlGroup{"sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"}
+			_, name, found = strings.Cut(line, ":memory:")
+		}
+		for name = path.Join("/", strings.TrimSpace(name)); found; name = path.Dir(name) {
+			group := kind
+			group.dir = path.Join(kind.dir, name)
+			groups = append(groups, group)
+			found = name != "/"
+		}
+	}
+	return groups
+}
+
+// figure gives the number that follows a label.
+func figure(text, label string) (value int64, found bool) {
+	_, rest, _ := strings.Cut(text, label)
+	for word := range strings.FieldsSeq(rest) {
+		value, err := strconv.ParseInt(word, 10, 64)
+		return value, err == nil
+	}
+	return 0, false
+}

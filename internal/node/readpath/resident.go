@@ -1,0 +1,113 @@
+package readpath
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+// A cold store keeps in memory, beside their sums, the payloads of the shards that its node blends. If there is room, it adds
+// those that the node would take over from one that failed. The failure then costs no read of the disk.
+
+const (
+	// A node that has stood in for another keeps a shard until nobody has asked for it for standInLasts.
+	standInLasts = 30 * time.Second
+	// A node begins to stand by only if that leaves some memory, which the shards' sums will take.
+	slackToStandBy = 1.1
+)
+
+type residency struct {
+	// standsBy says that this node also keeps the shards for which it is second.
+	standsBy atomic.Bool
+	// kept is the last choice, by shard. It belongs to the blending ahead.
+	kept []bool
+}
+
+// chooseResidents goes by a shard's number alone, as the choice of its blender does.
+func (p *Path) chooseResidents(lists longLists) {
+	var shards uint32
+	if p.cold.on.Load() {
+		shards = lists.mostDividedShards
+	}
+	ranks, firstOrSecond := make([]int, shards), 0
+	for shard := range shards {
+		ranks[shard] = p.copies.UsualRank(shard)
+		if ranks[shard] == 0 || ranks[shard] == 1 {
+			firstOrSecond++
+		}
+	}
+	standsBy := shards > 0 && p.hasRoomToStandBy(float64(lists.dividedPayloads)*float64(firstOrSecond)/float64(shards))
+	p.residency.standsBy.Store(standsBy)
+	kept := make([]bool, shards)
+	for shard := range shards {
+		wasKept := int(shard) < len(p.residency.kept) && p.residency.kept[shard]
+		switch rank := ranks[shard]; {
+		case rank < 0:
+		case rank == 0, rank == 1 && standsBy, p.copies.IsBlender(shard):
+			kept[shard] = true
+		case wasKept:
+			kept[shard] = p.isAskedFor(lists.divided, shard)
+		}
+	}
+	p.residency.kept = kept
+	p.store.KeepResident(kept)
+}
+
+func (p *Path) hasRoomToStandBy(payloads float64) bool {
+	bytes := payloads * float64(p.store.MeanBytes())
+	if !p.residency.standsBy.Load() {
+		bytes *= slackToStandBy
+	}
+	return bytes < float64(p.store.ResidentLimit())
+}
+
+// isAskedFor says whether this node has lately blended a shard of that number in any of the exchanges.
+func (p *Path) isAskedFor(exchanges []uint32, shard uint32) bool {
+	for _, id := range exchanges {
+		if v := p.cache.peek(shardKey{id, shard}.forGivenLists()); v != nil && v.age() < standInLasts {
+			return true
+		}
+	}
+	return false
+}
+
+// keepsSumsAhead says whether this node keeps the sums of a divided shard before anybody asks.
+func (p *Path) keepsSumsAhead(shard uint32) bool {
+	rank := p.copies.UsualRank(shard)
+	return rank == 0 || rank == 1 && p.residency.standsBy.Load()
+}
+
+// isMostlyResident judges a list by a sample.
+func (p *Path) isMostlyResident(uploads []blend.Upload) bool {
+	const samples = 16
+	resident := 0
+	for i := range samples {
+		if p.store.IsResident(uploads[i*len(uploads)/samples].Digest) {
+			resident++
+		}
+	}
+	return 2*resident > samples
+}
+
+// becomeAndRetire moves a divided shard's sums on to a later list, and lets the payloads that have left them leave memory too.
+func (r *reader) becomeAndRetire(sums *blend.Twins, t task) (*blend.Labels, error) {
+	fetch, left := r.fetcher(t.Shard, t.Shape()), map[wire.Digest]struct{}{}
+	labels, err := sums.Become(t.Uploads, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
+		for _, d := range digests {
+			left[d] = struct{}{}
+		}
+		return fetch(digests, use)
+	})
+	for i := 0; i < len(t.Uploads) && len(left) > 0; i++ {
+		delete(left, t.Uploads[i].Digest)
+	}
+	r.store.Retire(slices.Collect(maps.Keys(left)))
+	return labels, err
+}
+
+// SparesDisk says whether a storm needs all of this node's disk, while the shards' blenders have their payloads in memory.
+func (p *Path) SparesDisk() bool { return p.cold.on.Load() && p.store.IsInStorm() }
