@@ -50,14 +50,6 @@ func (n *Node) BlendEarlier(c Caller, number uint64, meanwhile func(uploads []bl
 // Fetcher is how a blend reads the payloads of shard 0.
 func (n *Node) Fetcher() blend.Fetch { return n.probe().Fetcher(0, wire.Shape{Classes: 1, Items: 1}) }
 
-// SweepOnce takes the store for cold, and adds up this node's shards of an exchange.
-func (n *Node) SweepOnce(ctx context.Context, name string) error {
-	var id uint32
-	n.viewExchange(name, func(e *exchange.Exchange) { id = e.ID })
-	n.TakeStoreForCold()
-	return n.probe().Sweep(ctx, id)
-}
-
 // BlendAheadOnce blends the long lists that nobody has asked for.
 func (n *Node) BlendAheadOnce(ctx context.Context) { n.probe().BlendAhead(ctx) }
 
@@ -79,8 +71,8 @@ func (n *Node) ColdBlends() int { return n.probe().ColdBlends() }
 // TakeStoreForCold does what a store that has outgrown the page cache would.
 func (n *Node) TakeStoreForCold() { n.probe().TakeStoreForCold() }
 
-// LoseSumsAndSweep leaves the node as it is while it sweeps after a restart.
-func (n *Node) LoseSumsAndSweep() { n.probe().LoseSumsAndSweep() }
+// LoseSumsInAStorm leaves the node as it is when it returns in a storm.
+func (n *Node) LoseSumsInAStorm() { n.probe().LoseSumsInAStorm() }
 
 // TakeLinkForLimited must not be called while the node reads.
 func (n *Node) TakeLinkForLimited() { n.probe().SetHost(limitedHost{readHost{n}}) }

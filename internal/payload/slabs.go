@@ -20,9 +20,9 @@ const (
 	unitsPerSlab   = slabBytes / slotUnitBytes
 	slabsPerRegion = 256
 	mostRegions    = 1024 // 64 GiB
-	// A record over mostSlotBytes takes a standard disk longer to read than to seek, and is never resident.
-	mostSlotBytes = 64 << 10
-	usersBytes    = 4
+	// A payload of over MostResidentBytes takes a standard disk longer to read than to seek, and is never resident.
+	MostResidentBytes = 60 << 10
+	usersBytes        = 4
 )
 
 // A slot is the place of a record, counted in units from 1. The record's mark is replaced by the count of the slot's users,
@@ -87,7 +87,7 @@ func (m *slabs) users(s slot) *atomic.Int32 { return (*atomic.Int32)(unsafe.Poin
 
 // put copies a record, and makes the caller its one user. It returns 0 if there is no room.
 func (m *slabs) put(record []byte) slot {
-	if len(record) > mostSlotBytes {
+	if len(record) > headerBytes+MostResidentBytes {
 		return 0
 	}
 	s := m.take(slotBytesFor(len(record)))

@@ -176,10 +176,9 @@ func voicesOf(s seat, voices *[seatCount]*voice) [2]*voice {
 	return [2]*voice{voices[s], voices[allClinics]}
 }
 
-// awaitParts leaves out the parts that have been mixed already, and tells each voice how many of the others are its own.
+// awaitParts tells each voice how many of the parts are its own.
 func (b *blending) awaitParts() {
 	s := b.scratch
-	s.parts = slices.DeleteFunc(s.parts, func(p part) bool { return p.record == nil })
 	clear(s.awaited[:])
 	for i := range s.parts {
 		for which, v := range s.parts[i].voices {

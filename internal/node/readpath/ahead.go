@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -38,14 +37,13 @@ func (p *Path) blendAheadOnce(ctx context.Context) {
 	lists := p.sampleLists()
 	p.reviewColdness(lists) // also before the first readers are let in
 	p.chooseResidents(lists)
+	p.keepSorted(lists)
 	if p.host.Ready() != nil {
 		return
 	}
 	r := p.backgroundReader()
-	if p.cold.on.Load() {
-		r.sweepIfDue(ctx)
-	}
 	r.followAhead(ctx)
+	r.refillResidents(ctx, lists)
 }
 
 // backgroundReader blends ahead of the readers. It counts as one of them, because they may be waiting for its shard.
@@ -55,66 +53,44 @@ func (p *Path) backgroundReader() *reader {
 	return r
 }
 
-// sweepIfDue adds up this node's usual shards that have no sums. Those of a node that is away, and those for which
-// others must be evicted, wait until readers ask for them.
-func (r *reader) sweepIfDue(ctx context.Context) {
-	var shards []shardKey
-	if last, demanded := r.cold.takeDemand(); demanded {
-		shards = r.shardsWithoutSums(last)
-		if !r.cache.hasRoomForSums() {
-			r.cache.evictSumsDownTo(r.lists.FollowedBytes / 4)
-		}
-	} else if r.cache.hasRoomForSums() {
-		for _, key := range r.shardsBehind() {
-			if key.divided && !r.cache.hasSums(key.forGivenLists()) {
-				shards = append(shards, key.shardKey)
-			}
+// followAhead moves on the shards that are behind, one at a time. Those that must be read from the disk come last.
+// In a storm they have only a short time in each round, so the uploads keep the disk and the other shards keep up.
+func (r *reader) followAhead(ctx context.Context) {
+	var unread []shardBehind
+	for _, s := range r.shardsBehind() {
+		if s.divided && !r.cache.hasSums(s.forGivenLists()) {
+			unread = append(unread, s)
+		} else if s.divided || r.copies.Owner(s.shard) == nil && r.cache.mayFollow(s.newest) {
+			r.moveAhead(ctx, s)
 		}
 	}
-	if len(shards) == 0 {
+	began := time.Now()
+	for _, s := range unread {
+		if r.cache.mayFollow(s.forGivenLists()) {
+			r.moveAhead(ctx, s)
+		}
+		if time.Since(began) > r.timeForUnread() {
+			return
+		}
+	}
+}
+
+func (p *Path) timeForUnread() time.Duration {
+	switch {
+	case !p.store.IsInStorm():
+		return 10 * p.lists.AheadEvery
+	case p.host.ReceiptsLate():
+		return p.lists.AheadEvery / 16
+	}
+	return p.lists.AheadEvery / 2
+}
+
+func (r *reader) moveAhead(ctx context.Context, s shardBehind) {
+	if ctx.Err() != nil {
 		return
 	}
-	began, spare := time.Now(), r.cache.spareSumsBytes()
-	err := r.sweep(ctx, shards, spare-min(spare/4, payload.SweepBytes))
-	r.cold.takeDemand() // what readers have lacked meanwhile is no reason for another
-	if took := time.Since(began); took > time.Second {
-		r.log.Info("this node has added up shards in its disk's order", "shards", len(shards), "took", took, "error", err)
-	}
-}
-
-// shardsWithoutSums lists those of an exchange that this node would have to blend from nothing. Students go through
-// the shards in turn, so it begins after the one that was read last.
-func (p *Path) shardsWithoutSums(last shardKey) (shards []shardKey) {
-	var crowded []bool
-	_ = p.viewOf(last.exchange)(func(e *exchange.Exchange) error { // if it fails, so does the sweep
-		crowded = make([]bool, e.Shards)
-		for step := range e.Shards {
-			key := shardKey{e.ID, (last.shard + 1 + step) % e.Shards}
-			most := e.MostReceipts(key.shard, true)
-			crowded[key.shard] = most >= p.lists.Followed
-			if most >= fewestSwept && !p.cache.hasSums(key.forGivenLists()) && !p.cache.hasSums(newestKey(e, key.shard, forLabels)) {
-				shards = append(shards, key)
-			}
-		}
-		return nil
-	})
-	return slices.DeleteFunc(shards, func(key shardKey) bool {
-		return p.copies.Owner(key.shard) != nil || !crowded[key.shard] && !p.copies.IsBlender(key.shard)
-	})
-}
-
-// followAhead moves on the shards that are behind, one at a time.
-func (r *reader) followAhead(ctx context.Context) {
-	for _, s := range r.shardsBehind() {
-		mayMove := r.cache.hasSums(s.forGivenLists())
-		if !s.divided {
-			mayMove = r.copies.Owner(s.shard) == nil && r.cache.mayFollow(s.newest)
-		}
-		if ctx.Err() == nil && mayMove {
-			if err := r.lease.runHeld(func() error { return r.catchUp(s) }); err != nil {
-				r.log.Debug("a shard was not blended ahead of its readers", "shard", s.shard, "error", err)
-			}
-		}
+	if err := r.lease.runHeld(func() error { return r.catchUp(s) }); err != nil {
+		r.log.Debug("a shard was not blended ahead of its readers", "shard", s.shard, "error", err)
 	}
 }
 
@@ -129,7 +105,7 @@ type shardBehind struct {
 // A shard that has lost its sums is left alone until it has changed much.
 func (p *Path) shardsBehind() (behind []shardBehind) {
 	share := behindShare
-	if p.store.ResidentsAreTight() {
+	if p.cold.on.Load() && p.store.ResidentsAreTight() {
 		share *= 2
 	}
 	p.state.View(func(state *exchange.State) {
@@ -143,7 +119,7 @@ func (p *Path) shardsBehind() (behind []shardBehind) {
 				s := shardBehind{shardKey{e.ID, newest.shard}, newest, p.divides(most)}
 				kept, fewest := newest, p.lists.Followed
 				if s.divided {
-					kept, fewest = s.forGivenLists(), fewestSwept
+					kept, fewest = s.forGivenLists(), fewestLong
 				}
 				if most < fewest || !p.cache.mayFollow(kept) {
 					continue

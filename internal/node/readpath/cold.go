@@ -2,52 +2,51 @@ package readpath
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/memory"
-	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/payload"
 )
 
-// Payloads lie in the order of their arrival, so a shard that is not in the page cache costs an operation of the disk for
-// each of its sites. A store is "cold" if it has outgrown the page cache, or if readers have lately paid for many such seeks,
+// A shard that is not in the page cache costs dozens of operations of the disk, and one for each site until it has been sorted.
+// A store is "cold" if it has outgrown the page cache, or if readers have lately paid for many such seeks,
 // as they do after a reboot. The node then avoids blending a long list from nothing:
 //
 //   - The nodes divide the shards, and each keeps the sums of its own. A replaced payload is then read once in the cluster,
 //     and not once at each node.
-//   - Sums may take much more memory, and the first are made by a sweep, in the disk's order.
+//   - Sums may take much more memory.
 //   - The payloads of its own shards stay in memory (resident.go).
 //   - The payloads that a blend still needs are preloaded side by side, and uploads give way to that.
 
 const (
-	// seeksForASweep take a standard disk a second, and a sweep of a full store takes a hundred.
-	seeksForASweep = 3000
+	// manySeeks take a standard disk a second.
+	manySeeks = 3000
 	// seeksLast is how long seeks count after the last of them.
 	seeksLast = 10 * time.Second
 	// coldLasts is how long a store counts as cold after the last sign of it.
 	coldLasts = 10 * time.Minute
-	// fewestSwept is the length of list from which sums take less memory than the payloads would.
-	fewestSwept = 64
-	// coldBlendsAtOnce from nothing keep a disk busy. More would only make each of them, and a sweep, take longer.
+	// fewestLong is the length of list from which sums take less memory than the payloads would.
+	fewestLong = 64
+	// coldBlendsAtOnce from nothing keep a disk busy. More would only make each of them take longer.
 	coldBlendsAtOnce = 4
 )
 
 type shardKey struct{ exchange, shard uint32 }
 
-// coldness knows whether the store is cold, and whether readers lack sums that a sweep could make.
+// coldness knows whether the store is cold.
 type coldness struct {
-	on, sweeping atomic.Bool
+	on atomic.Bool
 	// blends has a token for each blend from nothing of a long list.
 	blends chan struct{}
 
 	mu    sync.Mutex
 	until time.Time
-	// seeks counts the payloads that have needed the disk, and misses those of this node's shards that had no sums.
-	seeks, misses recentCount
-	missed        shardKey
+	// seeks counts the payloads that have needed the disk.
+	seeks recentCount
 }
 
 // A recentCount falls to 0 once nothing has been added for seeksLast.
@@ -63,9 +62,9 @@ func (c *recentCount) add(count int) {
 	}
 }
 
-// takeIfMany says whether it has reached seeksForASweep, and then begins again.
+// takeIfMany says whether it has reached manySeeks, and then begins again.
 func (c *recentCount) takeIfMany() bool {
-	many, old := c.count >= seeksForASweep, time.Since(c.at) > seeksLast
+	many, old := c.count >= manySeeks, time.Since(c.at) > seeksLast
 	if many || old {
 		c.count = 0
 	}
@@ -80,13 +79,6 @@ func (c *coldness) noteReads(reads, seeks int) {
 	c.seeks.add(seeks - (reads-seeks+quickPerSeek-1)/quickPerSeek)
 }
 
-func (c *coldness) noteMiss(key shardKey, payloads int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.misses.add(payloads)
-	c.missed = key
-}
-
 // review is called once in a while.
 func (c *coldness) review(outgrown bool) {
 	c.mu.Lock()
@@ -97,22 +89,12 @@ func (c *coldness) review(outgrown bool) {
 	c.on.Store(time.Now().Before(c.until))
 }
 
-// takeDemand says whether readers have lacked many sums since it last said so, and which they lacked last.
-func (c *coldness) takeDemand() (last shardKey, many bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.missed, c.misses.takeIfMany()
-}
-
-// sweepIsAwaited says whether so many readers lack sums that a sweep under way will serve most of them sooner than their own reads.
-func (c *coldness) sweepIsAwaited() bool { return c.sweeping.Load() && len(c.blends) == cap(c.blends) }
-
 // divides says whether only one node is to keep the sums of a list of this length. A read finds that in its task.
 func (p *Path) divides(receipts int) bool { return p.cold.on.Load() && p.mayDivide(receipts) }
 
 // mayDivide is false for a list that is too long to be sent to a peer for each read.
 func (p *Path) mayDivide(receipts int) bool {
-	return receipts >= fewestSwept && receipts < p.lists.Followed
+	return receipts >= fewestLong && receipts < p.lists.Followed
 }
 
 // isLate says whether it would take more reads to move a shard's sums back to a list, and on again, than to blend it from nothing.
@@ -126,8 +108,10 @@ func (p *Path) isLate(t task) bool {
 	return kept != nil && kept.number > t.Number+uint64(len(t.Uploads)/readsPerChange)
 }
 
-// longLists is an estimate of the cluster's lists that have at least fewestSwept receipts.
+// longLists is an estimate of the cluster's lists that have at least fewestLong receipts.
 type longLists struct {
+	// shards counts all those of the exchanges that have any.
+	shards int64
 	// divided names the exchanges that have lists which may be divided. The next three are of those lists.
 	divided           []uint32
 	mostDividedShards uint32
@@ -140,11 +124,17 @@ func (p *Path) sampleLists() (lists longLists) {
 	p.state.View(func(state *exchange.State) {
 		for _, e := range state.Existing() {
 			var payloads int64
+			hasLong := false
 			step := (e.Shards + samples - 1) / samples
-			for shard := uint32(0); shard < e.Shards && len(e.Sites) >= fewestSwept; shard += step {
-				if live := e.MostReceipts(shard, false); p.mayDivide(live) {
+			for shard := uint32(0); shard < e.Shards && len(e.Sites) >= fewestLong; shard += step {
+				live := e.MostReceipts(shard, false)
+				hasLong = hasLong || live >= fewestLong
+				if p.mayDivide(live) {
 					payloads += int64(min(step, e.Shards-shard)) * int64(live)
 				}
+			}
+			if hasLong {
+				lists.shards += int64(e.Shards)
 			}
 			if payloads > 0 {
 				lists.divided = append(lists.divided, e.ID)
@@ -163,7 +153,7 @@ func (p *Path) reviewColdness(lists longLists) {
 	p.cold.review(float64(lists.dividedBytes)*p.copies.OwnShare() > float64(p.lists.PageCacheBytes))
 	switch is := p.cold.on.Load(); {
 	case is && !was:
-		// The mappings count in full, since readers may lock whatever a sweep brings into the page cache.
+		// The residents make way for the sums, and the mappings for the residents. A store with no divided lists keeps its mappings.
 		bytes := max(p.lists.FollowedBytes, coldSumsBytes(p.lists.MemoryBytes, memory.Needed(), payload.UsualMappedBytes()))
 		p.log.Info("the payloads are not all in memory, so this node keeps the sums of its share of the shards", "most_bytes", bytes)
 		p.cache.resizeSums(bytes)
@@ -178,47 +168,25 @@ func coldSumsBytes(total, process, mappings int64) int64 {
 	return max(min(2*total/5, 8<<30, total-total/8-process-mappings), 0)
 }
 
-// awaitSumsOrDisk is for a long list of a cold store, for which the reader has no sums. It gives those of a sweep
-// if there are any. Otherwise it waits until the list may be blended from nothing, after which leaveDisk must be called.
-func (r *reader) awaitSumsOrDisk(t task) (*blend.Twins, error) {
-	key := t.shardKey()
-	takeSums := func() *blend.Twins {
-		if r.isLate(t) {
-			return nil
-		}
-		return r.cache.takeSums(key.forGivenLists())
-	}
-	if sums := takeSums(); sums != nil {
-		return sums, nil
-	}
-	if r.copies.IsBlender(t.Shard) && !r.isLate(t) {
-		r.cold.noteMiss(key, len(t.Uploads))
-	}
+// awaitDisk is for a long list of a cold store, for which the reader has no sums. It waits until the list may be
+// blended from nothing, after which leave must be called.
+func (r *reader) awaitDisk(t task) (leave func(), _ error) {
 	defer r.store.ExpectPreloads(len(t.Uploads) * t.Shape().ContentBytes())()
-	if err := r.lease.without(r.awaitDisk); err != nil {
-		r.leaveDisk()
-		return nil, err
-	}
-	return takeSums(), nil
-}
-
-// awaitDisk takes one of the tokens in coldness.blends.
-func (r *reader) awaitDisk() error {
+	r.lease.yield()
 	ctx, cancel := r.waitContext()
 	defer cancel()
 	select {
 	case r.cold.blends <- struct{}{}:
-		r.fromNothing = true
-		return nil
+		return func() { <-r.cold.blends }, nil
 	case <-ctx.Done():
-		return fmt.Errorf("waiting while it reads the payloads of many shards from its disk: %w", ctx.Err())
+		return nil, fmt.Errorf("waiting while it reads the payloads of many shards from its disk: %w", ctx.Err())
 	}
 }
 
-// leaveDisk gives that token back, if the reader has one.
-func (r *reader) leaveDisk() {
-	if r.fromNothing {
-		r.fromNothing = false
-		<-r.cold.blends
-	}
+// keepSorted has long lists sorted even while they fit the page cache, which a reboot empties.
+func (p *Path) keepSorted(lists longLists) {
+	p.store.KeepSorted(payload.Sorting{
+		Groups:       int64(math.Ceil(float64(lists.shards) * p.copies.OwnShare())),
+		MostRunBytes: min(p.lists.MemoryBytes/32, 512<<20), ReceiptsLate: p.host.ReceiptsLate,
+	})
 }

@@ -21,5 +21,5 @@
 //     more attempt without them.
 //
 // Exports (cut.go) and peers' jobs bring their own lists, and join at the second stage. Some sums are made before anybody
-// asks (ahead.go, sweep.go). cold.go says what changes where the payloads are not in memory.
+// asks (ahead.go). cold.go and resident.go say what changes where the payloads are not in memory.
 package readpath

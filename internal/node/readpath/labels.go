@@ -133,13 +133,15 @@ func (r *reader) blendGiven(t task) (*blend.Labels, error) {
 // blendList blends a whole list here, with the help of the sums of the version that was read last.
 // It returns the sums that are worth keeping for the next read, if any are.
 func (r *reader) blendList(t task, from base) (*blend.Labels, *blend.Twins, error) {
-	if from.sums == nil && len(t.Uploads) >= fewestSwept && r.cold.on.Load() {
-		swept, err := r.awaitSumsOrDisk(t)
+	if from.sums == nil && len(t.Uploads) >= fewestLong && r.cold.on.Load() && !r.isMostlyResident(t.Uploads) {
+		leave, err := r.awaitDisk(t)
 		if err != nil {
 			return nil, nil, err
 		}
-		defer r.leaveDisk()
-		from.sums = swept
+		defer leave()
+		if err := r.lease.hold(); err != nil {
+			return nil, nil, err
+		}
 	}
 	// The shard's rule may have changed, or an override may have given the exchange's number to another.
 	if from.sums != nil && !from.sums.IsFor(t.Shape(), t.HalfLife, t.Rule()) {

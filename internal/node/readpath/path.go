@@ -28,7 +28,7 @@ type State interface {
 type Store interface {
 	ReadBatch(digests []wire.Digest, preloaded payload.Preloaded) (b *payload.Batch, lacking []int)
 
-	// The rest is used only while the store is cold.
+	// The rest is for a store with long lists, and most of it only while that is cold.
 
 	Preload(ctx context.Context, digests []wire.Digest, beforeWaiting func()) payload.Preloaded
 	ExpectPreloads(bytes int) (done func())
@@ -40,7 +40,7 @@ type Store interface {
 	ResidentLimit() int64
 	ResidentsAreTight() bool
 	MeanBytes() int64
-	Sweep(ctx context.Context, sweep payload.Sweep) error
+	KeepSorted(how payload.Sorting)
 }
 
 // Copies is the payloads of the other nodes. Package replicate describes the methods.
@@ -66,6 +66,8 @@ type Host interface {
 	PatientPermit(sched.Caller) Permit
 	// LinkIsLimited says whether reads are being held back to leave room for receipts on this node's link.
 	LinkIsLimited() bool
+	// ReceiptsLate says whether work that can wait should do so.
+	ReceiptsLate() bool
 	// Aside runs a search on another goroutine, and returns without it if a read of the disk hangs.
 	Aside(search func() ([]exchange.Search, error)) ([]exchange.Search, error)
 }
@@ -132,8 +134,6 @@ type reader struct {
 	lease lease
 	// ended has the receipts of an earlier version that have ended since, whose payloads may be gone for good.
 	ended []exchange.Ended
-	// fromNothing is set while the reader has one of the tokens in coldness.blends.
-	fromNothing bool
 	// ahead is set if nobody has asked. What counts is then that this node has the sums, so no other is asked for the labels.
 	ahead bool
 	// noDeadline is set for work that would lose too much by being told to ask again, such as an export.

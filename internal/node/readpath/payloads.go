@@ -73,7 +73,7 @@ func (r *reader) useBatch(shard uint32, digests []wire.Digest, preloaded payload
 
 // preload waits for the disk of a cold store, without a permit.
 func (r *reader) preload(digests []wire.Digest) (preloaded payload.Preloaded, err error) {
-	if !r.cold.on.Load() || r.fromNothing && r.cold.sweepIsAwaited() {
+	if !r.cold.on.Load() {
 		return preloaded, nil
 	}
 	ctx, cancel := r.waitContext()

@@ -75,10 +75,13 @@ func (p *Path) sparesLink(t task) bool {
 	return (begins || readOften) && !p.isLate(t) && p.copies.Owner(t.Shard) == nil
 }
 
-// declines says whether another node should be tried first. The one that stood in while this node was away may have sums.
+// declines says whether another node should be tried first. The one that stood in while this node was away may have sums,
+// and in a storm this node's disk has no time to read the shard.
 func (p *Path) declines(t task) bool {
-	return t.divided && !p.cache.hasSums(t.shardKey().forGivenLists()) &&
-		(p.cold.sweeping.Load() || p.copies.Owner(t.Shard) != nil)
+	if !t.divided || p.cache.hasSums(t.shardKey().forGivenLists()) {
+		return false
+	}
+	return p.copies.Owner(t.Shard) != nil || p.store.IsInStorm() && p.copies.UsualRank(t.Shard) == 0 && !p.isMostlyResident(t.Uploads)
 }
 
 // ask holds a permit afterwards even if the peer has failed, since the list may then be blended here.

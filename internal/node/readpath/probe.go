@@ -53,11 +53,6 @@ func (p Probe) Fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 	return p.Path.newReader(nil).fetcher(shard, shape)
 }
 
-// Sweep adds up this node's shards of an exchange.
-func (p Probe) Sweep(ctx context.Context, exchangeID uint32) error {
-	return p.Path.backgroundReader().sweep(ctx, p.Path.shardsWithoutSums(shardKey{exchange: exchangeID}), 1<<30)
-}
-
 // BlendAhead blends the long lists that nobody has asked for.
 func (p Probe) BlendAhead(ctx context.Context) { p.Path.blendAheadOnce(ctx) }
 
@@ -81,11 +76,18 @@ func (p Probe) ColdBlends() int { return len(p.Path.cold.blends) }
 // TakeStoreForCold does what a store that has outgrown the page cache would.
 func (p Probe) TakeStoreForCold() { p.Path.cold.review(true) }
 
-// LoseSumsAndSweep leaves the path as it is while it sweeps after a restart.
-func (p Probe) LoseSumsAndSweep() {
-	p.Path.cache.evictSumsDownTo(0)
-	p.Path.cold.sweeping.Store(true)
+// LoseSumsInAStorm leaves the path as it is when its node returns in a storm. It must not be called while the node reads.
+func (p Probe) LoseSumsInAStorm() {
+	c := p.Path.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sums.evictDownTo(0)
+	p.Path.store = storeInAStorm{p.Path.store}
 }
+
+type storeInAStorm struct{ Store }
+
+func (storeInAStorm) IsInStorm() bool { return true }
 
 // SetHost must not be called while the node reads.
 func (p Probe) SetHost(h Host) { p.Path.host = h }

@@ -1,12 +1,15 @@
 package readpath
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/consensus/blend"
+	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -18,13 +21,17 @@ const (
 	standInLasts = 30 * time.Second
 	// A node begins to stand by only if that leaves some memory, which the shards' sums will take.
 	slackToStandBy = 1.1
+	// refilledPerRound goes through 4,000 shards in about a minute.
+	refilledPerRound = 64
 )
 
 type residency struct {
 	// standsBy says that this node also keeps the shards for which it is second.
 	standsBy atomic.Bool
-	// kept is the last choice, by shard. It belongs to the blending ahead.
+	// The rest belongs to the blending ahead. kept is the last choice, by shard.
 	kept []bool
+	// refilled is the shard that refillResidents has looked at last.
+	refilled uint32
 }
 
 // chooseResidents goes by a shard's number alone, as the choice of its blender does.
@@ -79,6 +86,38 @@ func (p *Path) isAskedFor(exchanges []uint32, shard uint32) bool {
 func (p *Path) keepsSumsAhead(shard uint32) bool {
 	rank := p.copies.UsualRank(shard)
 	return rank == 0 || rank == 1 && p.residency.standsBy.Load()
+}
+
+// refillResidents uses a quiet time to read again the payloads that had to make way, as they do while a node stands in for another.
+func (r *reader) refillResidents(ctx context.Context, lists longLists) {
+	kept, began := r.residency.kept, time.Now()
+	for range min(refilledPerRound, len(kept)) {
+		if ctx.Err() != nil || r.store.IsInStorm() || r.store.ResidentsAreTight() || time.Since(began) > r.lists.AheadEvery {
+			return
+		}
+		shard := (r.residency.refilled + 1) % uint32(len(kept))
+		r.residency.refilled = shard
+		for _, id := range lists.divided {
+			if key := (shardKey{id, shard}); kept[shard] && r.cache.hasSums(key.forGivenLists()) {
+				_ = r.lease.run(func() error { return r.refill(key) }) // a later round tries again
+			}
+		}
+	}
+}
+
+func (r *reader) refill(key shardKey) error {
+	memory := readings.Get().(*reading)
+	defer readings.Put(memory)
+	var shape wire.Shape
+	err := r.viewOf(key.exchange)(func(e *exchange.Exchange) error {
+		shape = e.Shape()
+		return asError(e.Newest(key.shard, &memory.version))
+	})
+	if err != nil || shape.ContentBytes() > payload.MostResidentBytes {
+		return err
+	}
+	absent := slices.DeleteFunc(slices.Clone(memory.version.Digests), r.store.IsResident)
+	return r.fetcher(key.shard, shape)(absent, func(int, ...wire.Content) {})
 }
 
 // isMostlyResident judges a list by a sample.

@@ -93,25 +93,11 @@ func (c *caches) wouldKeep(v *sharedVersion) bool {
 	return c.sums.oldest().version.Load().madeAt < v.madeAt
 }
 
-// spareSumsBytes is what is left of the budget for followed shards.
-func (c *caches) spareSumsBytes() int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.sums.mostBytes - c.sums.bytes
-}
-
 // resizeSums changes that budget.
 func (c *caches) resizeSums(bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sums.mostBytes = bytes
-	c.sums.evictDownTo(bytes)
-}
-
-// evictSumsDownTo leaves the budget as it is.
-func (c *caches) evictSumsDownTo(bytes int64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.sums.evictDownTo(bytes)
 }
 
@@ -124,14 +110,4 @@ func (c *caches) takeSums(key cacheKey) (sums *blend.Twins) {
 		c.sums.remove(&s.inSums)
 	}
 	return sums
-}
-
-// offer is store for a sweep, which does not hold the turn, and for a key of forGivenLists. Such sums compare the list
-// that they are given with their own, so it does not matter whose are kept. They are nil if they could not be made.
-func (c *caches) offer(key cacheKey, number uint64, receipts int, sums *blend.Twins) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if s := c.findLocked(key); s.sums == nil {
-		c.storeLocked(s, (&sharedVersion{number: number, receipts: receipts}).withChecksums(), sums)
-	}
 }

@@ -51,6 +51,7 @@ type Copies struct {
 	// fetching has a unit for each batch of the repair that is under way, from its request to its last sync.
 	fetching     *semaphore.Weighted
 	repairPermit sched.Job
+	backlog      backlog
 	suspects     chan []wire.Digest
 
 	readsForPeers *semaphore.Weighted
