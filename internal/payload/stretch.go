@@ -118,7 +118,8 @@ func (r *located) isIn(data []byte) bool {
 // isGood says whether a record has been read, and matches its digest.
 func (s *Store) isGood(r *located) bool {
 	if r.data != nil && !r.matchesDigest {
-		r.matchesDigest = Matches(r.digest, r.data[headerBytes:]) && s.noteMatch(r.digest, r.segment, r.offset)
+		sum, matches := compare(r.digest, r.data[headerBytes:])
+		r.matchesDigest = matches && s.noteMatch(r.digest, r.segment, r.offset, sum)
 	}
 	return r.data != nil && r.matchesDigest
 }
