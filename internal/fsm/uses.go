@@ -175,7 +175,7 @@ func (q *uses) votesAlone() bool {
 func (q *uses) tell(u exchange.Use, index uint64) {
 	switch {
 	case u.UntilMs == 0:
-		q.payloads.Hold(u.Digest, u.Shard, index)
+		q.payloads.HoldIn(u.Exchange, u.Digest, u.Shard, index)
 	case u.Early:
 		q.payloads.Discard(u.Digest, keepUntil(u.UntilMs))
 	default:
@@ -213,7 +213,7 @@ func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Members
 		for i := range holders {
 			holders[i] = q.payloads.NewHolder()
 		}
-		st.EachUseOf(held.Has, len(holders), func(worker int, u exchange.Use) { holders[worker].Hold(u.Digest, u.Shard) })
+		st.EachUseOf(held.Has, len(holders), func(worker int, u exchange.Use) { holders[worker].Hold(u.Exchange, u.Digest, u.Shard) })
 		for _, holder := range holders {
 			holder.Flush()
 		}

@@ -87,16 +87,22 @@ func (s *Store) placeMany(g *segment, records []record) {
 // A Holder makes the Holds of a Recount, each on behalf of entry 0. Several goroutines may have one each.
 type Holder struct {
 	store  *Store
-	groups [len(table{}.parts)][]Item
+	groups [len(table{}.parts)][]hold
+}
+
+type hold struct {
+	digest   wire.Digest
+	group    uint32
+	exchange uint8
 }
 
 // NewHolder gives a Holder, which must be flushed before the Recount ends.
 func (s *Store) NewHolder() *Holder { return &Holder{store: s} }
 
-// Hold takes effect by the next Flush.
-func (h *Holder) Hold(d wire.Digest, group uint32) {
+// Hold is HoldIn, and takes effect by the next Flush.
+func (h *Holder) Hold(exchange uint8, d wire.Digest, group uint32) {
 	waiting := &h.groups[d[0]]
-	*waiting = append(slices.Grow(*waiting, groupDigests-len(*waiting)), Item{Digest: d, Group: group})
+	*waiting = append(slices.Grow(*waiting, groupDigests-len(*waiting)), hold{d, group, exchange})
 	if len(*waiting) == groupDigests {
 		h.flush(waiting)
 	}
@@ -109,14 +115,14 @@ func (h *Holder) Flush() {
 	}
 }
 
-func (h *Holder) flush(waiting *[]Item) {
+func (h *Holder) flush(waiting *[]hold) {
 	items := *waiting
 	if len(items) == 0 {
 		return
 	}
-	h.store.table.warm(len(items), func(i int) *wire.Digest { return &items[i].Digest })
+	h.store.table.warm(len(items), func(i int) *wire.Digest { return &items[i].digest })
 	for i := range items {
-		h.store.Hold(items[i].Digest, items[i].Group, 0)
+		h.store.HoldIn(items[i].exchange, items[i].digest, items[i].group, 0)
 	}
 	*waiting = items[:0]
 }

@@ -105,7 +105,7 @@ type shardBehind struct {
 // A shard that has lost its sums is left alone until it has changed much.
 func (p *Path) shardsBehind() (behind []shardBehind) {
 	share := behindShare
-	if p.cold.on.Load() && p.store.ResidentsAreTight() {
+	if p.cold.on.Load() && p.store.ResidentRoom() < tightRoom {
 		share *= 2
 	}
 	p.state.View(func(state *exchange.State) {

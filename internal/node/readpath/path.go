@@ -34,11 +34,11 @@ type Store interface {
 	ExpectPreloads(bytes int) (done func())
 	ReadersQueue() bool
 	IsInStorm() bool
-	KeepResident(groups []bool)
+	KeepResident(exchanges []uint32, groups []bool)
 	IsResident(d wire.Digest) bool
 	Retire(digests []wire.Digest)
 	ResidentLimit() int64
-	ResidentsAreTight() bool
+	ResidentRoom() float64
 	MeanBytes() int64
 	KeepSorted(how payload.Sorting)
 }

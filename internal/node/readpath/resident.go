@@ -21,15 +21,26 @@ const (
 	standInLasts = 30 * time.Second
 	// A node begins to stand by only if that leaves some memory, which the shards' sums will take.
 	slackToStandBy = 1.1
-	// refilledPerRound goes through 4,000 shards in about a minute.
-	refilledPerRound = 64
+	// refilledPerRound goes through 4,000 shards in a quarter of a minute.
+	refilledPerRound = 256
+	// These are shares of the residents' memory. With less than tightRoom free, replaced payloads should leave their sums sooner.
+	leastRoomToRefill, tightRoom = 1.0 / 14, 1.0 / 6
+)
+
+// A reason says why a shard is resident.
+type reason uint8
+
+const (
+	notKept reason = iota
+	usually
+	standingIn
 )
 
 type residency struct {
 	// standsBy says that this node also keeps the shards for which it is second.
 	standsBy atomic.Bool
-	// The rest belongs to the blending ahead. kept is the last choice, by shard.
-	kept []bool
+	// The rest belongs to the blending ahead. reasons is the last choice, by shard.
+	reasons []reason
 	// refilled is the shard that refillResidents has looked at last.
 	refilled uint32
 }
@@ -49,19 +60,23 @@ func (p *Path) chooseResidents(lists longLists) {
 	}
 	standsBy := shards > 0 && p.hasRoomToStandBy(float64(lists.dividedPayloads)*float64(firstOrSecond)/float64(shards))
 	p.residency.standsBy.Store(standsBy)
-	kept := make([]bool, shards)
+	before := append(p.residency.reasons, make([]reason, max(int(shards)-len(p.residency.reasons), 0))...)
+	reasons, kept := make([]reason, shards), make([]bool, shards)
 	for shard := range shards {
-		wasKept := int(shard) < len(p.residency.kept) && p.residency.kept[shard]
 		switch rank := ranks[shard]; {
-		case rank < 0:
-		case rank == 0, rank == 1 && standsBy, p.copies.IsBlender(shard):
-			kept[shard] = true
-		case wasKept:
-			kept[shard] = p.isAskedFor(lists.divided, shard)
+		case rank == 0, rank == 1 && standsBy:
+			reasons[shard] = usually
+		case rank > 0 && p.copies.IsBlender(shard), before[shard] == standingIn && p.isAskedFor(lists.divided, shard):
+			reasons[shard] = standingIn
+		case before[shard] != notKept: // its sums would only take the memory of other shards' payloads
+			for _, id := range lists.divided {
+				p.cache.takeSums(shardKey{id, shard}.forGivenLists())
+			}
 		}
+		kept[shard] = reasons[shard] != notKept
 	}
-	p.residency.kept = kept
-	p.store.KeepResident(kept)
+	p.residency.reasons = reasons
+	p.store.KeepResident(lists.divided, kept)
 }
 
 func (p *Path) hasRoomToStandBy(payloads float64) bool {
@@ -90,15 +105,15 @@ func (p *Path) keepsSumsAhead(shard uint32) bool {
 
 // refillResidents uses a quiet time to read again the payloads that had to make way, as they do while a node stands in for another.
 func (r *reader) refillResidents(ctx context.Context, lists longLists) {
-	kept, began := r.residency.kept, time.Now()
-	for range min(refilledPerRound, len(kept)) {
-		if ctx.Err() != nil || r.store.IsInStorm() || r.store.ResidentsAreTight() || time.Since(began) > r.lists.AheadEvery {
+	reasons, began := r.residency.reasons, time.Now()
+	for range min(refilledPerRound, len(reasons)) {
+		if ctx.Err() != nil || r.store.IsInStorm() || r.store.ResidentRoom() < leastRoomToRefill || time.Since(began) > r.lists.AheadEvery {
 			return
 		}
-		shard := (r.residency.refilled + 1) % uint32(len(kept))
+		shard := (r.residency.refilled + 1) % uint32(len(reasons))
 		r.residency.refilled = shard
 		for _, id := range lists.divided {
-			if key := (shardKey{id, shard}); kept[shard] && r.cache.hasSums(key.forGivenLists()) {
+			if key := (shardKey{id, shard}); reasons[shard] != notKept && r.cache.hasSums(key.forGivenLists()) {
 				_ = r.lease.run(func() error { return r.refill(key) }) // a later round tries again
 			}
 		}
