@@ -164,12 +164,9 @@ func (r *reader) blendFrom(t task, from base) (*blend.Labels, *blend.Twins, erro
 	if sums == nil {
 		sums = blend.NewTwins(t.Shape(), t.HalfLife, t.Rule())
 	}
-	var labels *blend.Labels
-	var err error
-	if t.divided && from.sums != nil && from.version != nil && from.version.number < t.Number && !r.isLate(t) {
-		labels, err = r.becomeAndRetire(sums, t)
-	} else {
-		labels, err = sums.Become(t.Uploads, r.fetcher(t.Shard, t.Shape()))
+	labels, left, err := sums.BecomeAndList(t.Uploads, r.fetcher(t.Shard, t.Shape()))
+	if t.divided && from.version != nil && from.version.number < t.Number && !r.isLate(t) {
+		r.store.Retire(left)
 	}
 	if errors.Is(err, blend.ErrChanged) {
 		r.ReportBadMemory(t.Shard)

@@ -2,7 +2,6 @@ package readpath
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -145,22 +144,6 @@ func (p *Path) isMostlyResident(uploads []blend.Upload) bool {
 		}
 	}
 	return 2*resident > samples
-}
-
-// becomeAndRetire moves a divided shard's sums on to a later list, and lets the payloads that have left them leave memory too.
-func (r *reader) becomeAndRetire(sums *blend.Twins, t task) (*blend.Labels, error) {
-	fetch, left := r.fetcher(t.Shard, t.Shape()), map[wire.Digest]struct{}{}
-	labels, err := sums.Become(t.Uploads, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
-		for _, d := range digests {
-			left[d] = struct{}{}
-		}
-		return fetch(digests, use)
-	})
-	for i := 0; i < len(t.Uploads) && len(left) > 0; i++ {
-		delete(left, t.Uploads[i].Digest)
-	}
-	r.store.Retire(slices.Collect(maps.Keys(left)))
-	return labels, err
 }
 
 // SparesDisk says whether a storm needs all of this node's disk, while the shards' blenders have their payloads in memory.

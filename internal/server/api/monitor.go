@@ -86,6 +86,7 @@ func (a *API) report(r metrics.Report) {
 	r.Gauge("archive_bytes", "The part of the saved state that is the archive of replaced receipts.", float64(own.ArchiveBytes))
 	r.Gauge("archive_rows_missing", "Replaced receipts that this node has yet to fetch after a snapshot, at most.", float64(own.MissingArchiveRows))
 	r.Gauge("payload_live_bytes", "The part of the payload files that live receipts need.", float64(payloads.LiveBytes))
+	r.Gauge("payload_resident_bytes", "The memory of the payloads that this node keeps for the shards that it blends.", float64(payloads.ResidentBytes))
 	r.Gauge("payloads_missing", "Payloads that this node should hold and is fetching.", float64(payloads.Missing))
 	r.Gauge("payloads_overdue", "Those of the missing that are not merely on their way to this node.", float64(own.OverduePayloads))
 	r.Counter("uploads_lost_total", "Receipts that the cluster has ever declared lost, because no node had their content.", float64(own.LostPayloads))
