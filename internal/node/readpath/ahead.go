@@ -24,26 +24,38 @@ const (
 	// roomForUnread is the share of the memory for followed shards that may be in use when another is begun.
 	// The rest is for the shards that readers choose, so that the two do not keep evicting each other.
 	roomForUnread = 0.75
+	// reviewWhileStarting is less than an election takes.
+	reviewWhileStarting = 100 * time.Millisecond
 )
 
 // blendAhead does the blending that no reader has asked for yet, until ctx ends.
 func (p *Path) blendAhead(ctx context.Context) {
+	// After a restart all readers come at once, so the node must know by then whether its store is cold.
+	for p.host.Ready() != nil && pace.Sleep(ctx, reviewWhileStarting) {
+		_ = p.panics.Run("the blending ahead of readers", func() { p.review() })
+	}
 	for pace.Sleep(ctx, p.lists.AheadEvery) {
 		_ = p.panics.Run("the blending ahead of readers", func() { p.blendAheadOnce(ctx) }) // readers blend for themselves
 	}
 }
 
 func (p *Path) blendAheadOnce(ctx context.Context) {
-	lists := p.sampleLists()
-	p.reviewColdness(lists) // also before the first readers are let in
-	p.chooseResidents(lists)
-	p.keepSorted(lists)
+	lists := p.review()
 	if p.host.Ready() != nil {
 		return
 	}
 	r := p.backgroundReader()
 	r.followAhead(ctx)
 	r.refillResidents(ctx, lists)
+}
+
+// review tells the cache and the store what the lists need of them.
+func (p *Path) review() longLists {
+	lists := p.sampleLists()
+	p.reviewColdness(lists)
+	p.chooseResidents(lists)
+	p.keepSorted(lists)
+	return lists
 }
 
 // backgroundReader blends ahead of the readers. It counts as one of them, because they may be waiting for its shard.

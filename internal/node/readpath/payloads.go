@@ -26,6 +26,7 @@ func (r *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 	together := each * max(payload.MostReadTogetherBytes/(each*shape.ContentBytes()), 1)
 	return func(digests []wire.Digest, use func(int, ...wire.Content)) (err error) {
 		var preloaded payload.Preloaded
+		preloadedFrom := -together
 		for first := 0; first < len(digests); first += each {
 			if first > 0 {
 				r.lease.yield()
@@ -33,13 +34,14 @@ func (r *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 					return err
 				}
 			}
-			if first%together == 0 {
+			if first >= preloadedFrom+together && r.cold.on.Load() { // which it may have become during this blend
+				preloadedFrom = first
 				if preloaded, err = r.preload(digests[first:min(first+together, len(digests))]); err != nil {
 					return err
 				}
 			}
 			some := digests[first:min(first+each, len(digests))]
-			if err := r.useBatch(shard, some, preloaded.Take(first%together, each), func(contents []wire.Content) { use(first, contents...) }); err != nil {
+			if err := r.useBatch(shard, some, preloaded.Take(first-preloadedFrom, each), func(contents []wire.Content) { use(first, contents...) }); err != nil {
 				return err
 			}
 		}
@@ -73,9 +75,6 @@ func (r *reader) useBatch(shard uint32, digests []wire.Digest, preloaded payload
 
 // preload waits for the disk of a cold store, without a permit.
 func (r *reader) preload(digests []wire.Digest) (preloaded payload.Preloaded, err error) {
-	if !r.cold.on.Load() {
-		return preloaded, nil
-	}
 	ctx, cancel := r.waitContext()
 	defer cancel()
 	preloaded = r.store.Preload(ctx, digests, r.lease.yield)
