@@ -51,6 +51,7 @@ type Copies struct {
 	// fetching has a unit for each batch of the repair that is under way, from its request to its last sync.
 	fetching     *semaphore.Weighted
 	repairPermit sched.Job
+	receiptsLate func() bool
 	backlog      backlog
 	suspects     chan []wire.Digest
 
@@ -75,7 +76,7 @@ func New(self string, store *payload.Store, network *peer.Network, cluster Clust
 		self: self, store: store, network: network, cluster: cluster, health: table, clock: clock, log: cmp.Or(log, slog.Default()),
 		links: map[address]*link{}, fetching: semaphore.NewWeighted(repairWorkers), suspects: make(chan []wire.Digest),
 		patientReads: semaphore.NewWeighted(mostPatientReads),
-		repairPermit: repairPermit, readsForPeers: semaphore.NewWeighted(maxReadsForPeers),
+		receiptsLate: table.ReceiptsLate, repairPermit: repairPermit, readsForPeers: semaphore.NewWeighted(maxReadsForPeers),
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	store.SetMarkerUpdater(cluster.UpdateMarker)

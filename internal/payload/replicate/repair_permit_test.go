@@ -3,24 +3,34 @@ package replicate
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
+	"github.com/lanternway/logitx/internal/ledger/health"
 	"github.com/lanternway/logitx/internal/payload"
 )
 
-func TestRepairTakesNoPermitWhileANodeCatchesUp(t *testing.T) {
+func TestRepairTakesNoPermitWhileANodeCatchesUpUnlessItOnlyDelaysReceipts(t *testing.T) {
 	const batches = 3
 	n := startNodes(t, 1, "")[0]
-	for catchingUp, want := range map[bool]int32{false: batches, true: 0} {
-		n.fenced.Store(catchingUp)
+	var silent *health.Peer
+	synctest.Test(t, func(*testing.T) { silent = n.health.Peer("other") }) // so it was last heard in the year 2000
+	for _, test := range []struct {
+		catchingUp, late, peerIsWell bool
+		want                         int32
+	}{{false, false, true, batches}, {true, false, true, 0}, {true, true, true, batches}, {true, true, false, 0}} {
+		n.fenced.Store(test.catchingUp)
 		var taken atomic.Int32
-		c := &Copies{ctx: t.Context(), store: n.store, cluster: n, repairPermit: func() func() {
+		c := &Copies{ctx: t.Context(), store: n.store, cluster: n, receiptsLate: func() bool { return test.late }, repairPermit: func() func() {
 			taken.Add(1)
 			return func() {}
 		}}
+		if !test.peerIsWell {
+			c.links = map[address]*link{{}: {health: silent}}
+		}
 		_, err := c.repairAll(make([]payload.Item, batches*repairBatchItems))
 		must(t, err)
-		if taken.Load() != want {
-			t.Errorf("catching up is %v, and the repair took %d permits, want %d", catchingUp, taken.Load(), want)
+		if taken.Load() != test.want {
+			t.Errorf("%+v: the repair took %d permits", test, taken.Load())
 		}
 	}
 }
