@@ -101,8 +101,14 @@ func TestVirtualRepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers(t *t
 func repairFromSlowDisks(t *testing.T) {
 	nodes, disks := startOnSeekingDisks(t, 3)
 	items := newItems(12_000, 4700)
-	must(t, nodes[1].store.Put(items, 1))
-	must(t, nodes[2].store.Put(items, 1))
+	// Neighbours would be read together, so the payloads of one batch lie far apart, and each costs a seek.
+	const apart = 11 // which is prime to their count
+	scattered := make([]payload.Item, len(items))
+	for i := range items {
+		scattered[i*apart%len(items)] = items[i]
+	}
+	must(t, nodes[1].store.Put(scattered, 1))
+	must(t, nodes[2].store.Put(scattered, 1))
 	nodes[0].fenced.Store(true)
 	nodes[0].hold(items)
 
