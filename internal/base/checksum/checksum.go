@@ -5,6 +5,8 @@ package checksum
 import (
 	"math/bits"
 	"unsafe"
+
+	"github.com/lanternway/logitx/internal/base/crc32c"
 )
 
 // Sum is a checksum. It changes with any one bit of what it covers.
@@ -14,7 +16,7 @@ type Sum uint32
 func Of[T any](s Sum, values []T) Sum {
 	var one T
 	memory := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(one)))
-	return Sum(update(uint32(s), memory))
+	return Sum(crc32c.Update(uint32(s), memory))
 }
 
 // With extends s by some numbers.
