@@ -73,6 +73,9 @@ type record struct {
 	matchesDigest bool
 	// content is not saved either.
 	content contentSum
+	// moved is set if it only takes the place of another record, and resident while its resident copy waits for the sync. Neither is saved.
+	moved    bool
+	resident slot
 }
 
 func (r *record) bytes() int { return headerBytes + int(r.size) }

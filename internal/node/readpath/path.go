@@ -28,12 +28,19 @@ type State interface {
 type Store interface {
 	ReadBatch(digests []wire.Digest, preloaded payload.Preloaded) (b *payload.Batch, lacking []int)
 
-	// The rest is used only while the store is cold.
+	// The rest is for a store with long lists, and most of it only while that is cold.
 
 	Preload(ctx context.Context, digests []wire.Digest, beforeWaiting func()) payload.Preloaded
 	ExpectPreloads(bytes int) (done func())
 	ReadersQueue() bool
-	Sweep(ctx context.Context, sweep payload.Sweep) error
+	IsInStorm() bool
+	KeepResident(exchanges []uint32, groups []bool)
+	IsResident(d wire.Digest) bool
+	Retire(digests []wire.Digest)
+	ResidentLimit() int64
+	ResidentRoom() float64
+	MeanBytes() int64
+	KeepSorted(how payload.Sorting)
 }
 
 // Copies is the payloads of the other nodes. Package replicate describes the methods.
@@ -46,7 +53,7 @@ type Copies interface {
 	OwnShare() float64
 	Blenders(shard uint32) []*ledger.Member
 	IsBlender(shard uint32) bool
-	IsUsualBlender(shard uint32) bool
+	UsualRank(shard uint32) int
 	WhileMayBlend(ctx context.Context, member *ledger.Member) (context.Context, context.CancelFunc)
 }
 
@@ -59,6 +66,8 @@ type Host interface {
 	PatientPermit(sched.Caller) Permit
 	// LinkIsLimited says whether reads are being held back to leave room for receipts on this node's link.
 	LinkIsLimited() bool
+	// ReceiptsLate says whether work that can wait should do so.
+	ReceiptsLate() bool
 	// Aside runs a search on another goroutine, and returns without it if a read of the disk hangs.
 	Aside(search func() ([]exchange.Search, error)) ([]exchange.Search, error)
 }
@@ -93,9 +102,10 @@ type Path struct {
 	log       *slog.Logger
 	panics    *panics.Catcher
 
-	cache    *caches
-	pastRows pastRows
-	cold     coldness
+	cache     *caches
+	pastRows  pastRows
+	cold      coldness
+	residency residency
 }
 
 // New makes a Path, which at once begins to blend for the peers that ask.
@@ -124,8 +134,8 @@ type reader struct {
 	lease lease
 	// ended has the receipts of an earlier version that have ended since, whose payloads may be gone for good.
 	ended []exchange.Ended
-	// fromNothing is set while the reader has one of the tokens in coldness.blends.
-	fromNothing bool
+	// ahead is set if nobody has asked. What counts is then that this node has the sums, so no other is asked for the labels.
+	ahead bool
 	// noDeadline is set for work that would lose too much by being told to ask again, such as an export.
 	noDeadline bool
 }
