@@ -93,6 +93,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Reading records](reading-records.md): How the agent finds the order and the length of a record's leads.
 - [Ordinary surroundings](ordinary-surroundings.md): Common proxies, authorities and forms of DICOM work as they are.
 - [Agent costs](agent-costs.md): Each thread takes an image from start to end, and a slow link carries only the labels that differ.
+- [A full pass, reading and verify](submit-speed.md): Many shards share a commit, and verify takes one cut.
 - [What users call](what-users-call.md): The client gathers larger requests, and keeps its sync for each upload.
 - [What a saved thing was made for](made-for.md): One record says whether it fits the exchange.
 - [Knowing a site's function](knowing-a-function.md): By what it predicts, and not by its files.

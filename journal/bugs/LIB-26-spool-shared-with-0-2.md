@@ -27,6 +27,7 @@ Linux refuses that lease while any process, in any container, has the file open 
 | Moving the spool to a name that 0.2 does not know | Not built. A site could not go back to 0.2 with its queued uploads. |
 
 **Cost.** 1,800 submits took 7.4 s in place of 5.1 s (one run each, on three busy cores). Reads now fail too while an earlier release has the spool open.
+The connection is now [kept while no other process writes](../submit-speed.md), and its pages are dropped after each use.
 Only Linux was tried. On macOS and the BSDs the lock is `flock`, and Windows keeps SQLite's own.
 
 A program of 0.2 that copies its own folder still has LIB-1. Only a file's owner or root may ask for a lease. So a program of another user, which `/proc` hides too, looks just like one that was killed.
