@@ -10,5 +10,11 @@ const (
 	SlowPulse = `{"slow":true}` + "\n"
 )
 
+// WindowHeader on a request of uploads asks for the Window and GatherMs of an Answer.
+const WindowHeader = "Logitx-Window"
+
+// MaxWindow is the largest window that a node gives.
+const MaxWindow = 512
+
 // StandbyHeader on a request lets a node that runs out of connections close this one, until its next request.
 const StandbyHeader = "Logitx-Standby"
