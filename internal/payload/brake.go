@@ -5,20 +5,23 @@ import "time"
 // On a disk with little room beyond its live payloads, uploads can replace them faster than compaction frees their space.
 // Running into the reserve would refuse every upload until a segment had died, and then take them all again for a moment.
 //
-// So on the way there the store answers each upload's write later and later, although the write itself is done at once.
-// A node admits only so many unanswered bytes, so the uploads slow down until they arrive as fast as space is freed.
+// So on the way there the store reports a longer and longer queue for space, although it writes and answers at once.
+// Admission then slows the uploads down, until they arrive as fast as space is freed.
 // That needs no estimate of either rate. A disk that is filling with live payloads is not braked, since waiting gains nothing.
 const (
-	// maxBrake is less than the second after which clients and saves take a node for stalled.
+	// maxBrake is well above the time at which admission aims, so it can bring the in-flight limit down to its least.
 	maxBrake = 800 * time.Millisecond
-	// hardBrake is the delay from which reclaim takes even small gains, and admission should hold less than it usually must.
+	// hardBrake is the delay from which reclaim takes even small gains.
 	hardBrake = 50 * time.Millisecond
 	// leastDeadToBrake is the share of the files that must be unreferenced.
 	leastDeadToBrake = leastGainWhenFull / 2
 )
 
-// Brake is by how much the answer to an upload's write is delayed now.
-func (s *Store) Brake() time.Duration {
+// Backlog is the queue that uploads are causing here without waiting in it: for compaction, or of readers at the disk.
+// Admission is to treat each upload as if it had taken that much longer.
+func (s *Store) Backlog() time.Duration { return max(s.brake(), s.preloads.owed()) }
+
+func (s *Store) brake() time.Duration {
 	sp := &s.space
 	floor := sp.floors[forUpload].Load()
 	headroom := sp.headroom(forUpload)
@@ -31,11 +34,7 @@ func (s *Store) Brake() time.Duration {
 }
 
 // BrakesHard says whether the brake is what sets the rate of uploads.
-func (s *Store) BrakesHard() bool { return s.Brake() >= hardBrake }
-
-// AdmitsFewer says whether admission should hold less than usual. That is not so once the disk is full: uploads are then
-// refused and not delayed, and holding few at a time would only make them queue for their refusals.
-func (s *Store) AdmitsFewer() bool { return s.BrakesHard() && !s.space.full() }
+func (s *Store) BrakesHard() bool { return s.brake() >= hardBrake }
 
 // noteDeadSpace says whether there is anything to brake for.
 func (s *Store) noteDeadSpace(all []*segment) {
@@ -47,15 +46,4 @@ func (s *Store) noteDeadSpace(all []*segment) {
 		}
 	}
 	s.space.canFree.Store(float64(heldBytes) < (1-leastDeadToBrake)*float64(sealedBytes))
-}
-
-// answer reports the outcome of a call, after the brake if it has stored uploads.
-func (s *Store) answer(c *call) {
-	if failure := c.failure.Load(); failure != nil {
-		c.done(*failure)
-	} else if delay := max(s.Brake(), s.preloads.pace(c.uploadBytes)); delay > time.Millisecond && c.uploadBytes > 0 {
-		time.AfterFunc(delay, func() { c.done(nil) })
-	} else {
-		c.done(nil)
-	}
 }

@@ -38,8 +38,8 @@ func TestUploadsAreBrakedNearTheReserveOnlyIfSpaceCanBeFreed(t *testing.T) {
 		recount(s, 0, items...)
 		leaveFree(s, fs, 1.1)
 		s.reclaim()
-		if s.Brake() != 0 {
-			t.Fatalf("a disk with only live payloads is braked by %v", s.Brake())
+		if s.Backlog() != 0 {
+			t.Fatalf("a disk with only live payloads is braked by %v", s.Backlog())
 		}
 
 		for i := 0; i < len(items); i += 10 {
@@ -50,10 +50,13 @@ func TestUploadsAreBrakedNearTheReserveOnlyIfSpaceCanBeFreed(t *testing.T) {
 		var waits []time.Duration
 		for _, reserves := range []float64{3, 1.5, 1.3, 1.1} {
 			leaveFree(s, fs, reserves)
-			waits = append(waits, timeOf(t, upload))
+			waits = append(waits, s.Backlog())
+			if took := timeOf(t, upload); took > 2*commitGap {
+				t.Errorf("an upload waits %v", took)
+			}
 		}
-		if !slices.IsSorted(waits) || waits[0] > 2*commitGap || waits[3] < maxBrake/2 || waits[3] > maxBrake {
-			t.Errorf("as the disk fills, an upload waits %v", waits)
+		if !slices.IsSorted(waits) || waits[0] != 0 || waits[3] < maxBrake/2 || waits[3] > maxBrake {
+			t.Errorf("as the disk fills, it reports %v", waits)
 		}
 		repair := func() error {
 			return wait(func(done func(error)) error { return s.AppendRepair(t.Context(), newItems(1, 10), 1, done) })
@@ -71,27 +74,6 @@ func TestUploadsAreBrakedNearTheReserveOnlyIfSpaceCanBeFreed(t *testing.T) {
 		}
 		if after := s.Stats(); after.Bytes > before*95/100 || after.LatelyFull {
 			t.Errorf("of %d bytes, the brake has left %+v", before, after)
-		}
-	})
-}
-
-func TestAFullDiskDoesNotMakeUploadsQueueForTheirRefusals(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fs := vfs.NewMem()
-		s := openStill(t, fs)
-		s.space.canFree.Store(true)
-
-		leaveFree(s, fs, 1.1)
-		if !s.AdmitsFewer() {
-			t.Error("a disk that brakes hard admits as many uploads as ever")
-		}
-
-		leaveFree(s, fs, 0.9)
-		if s.Put(newItems(1, 10), 1) == nil {
-			t.Fatal("an upload was stored inside the reserve")
-		}
-		if s.AdmitsFewer() {
-			t.Error("a disk that refuses every upload also admits fewer of them")
 		}
 	})
 }

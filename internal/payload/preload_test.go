@@ -21,22 +21,26 @@ func TestUploadsGiveWayToPreloadsButAreNotStopped(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			q := newPreloadQueue()
+			pace := func(uploadBytes int64) time.Duration {
+				q.book(uploadBytes)
+				return q.owed()
+			}
 			for range 100 {
 				leave := q.join(payloadBytes)
 				time.Sleep(time.Second / seeksPerS)
 				leave(c.wasForDisk)
 			}
 			q.join(c.waiting * payloadBytes)
-			if delay := q.pace(1000 * payloadBytes); delay != 0 {
+			if delay := pace(1000 * payloadBytes); delay != 0 {
 				t.Errorf("%s: a lone preload delays uploads by %v", name, delay)
 			}
 			q.join(0)
-			if delay := q.pace(payloadBytes); delay > time.Millisecond {
+			if delay := pace(payloadBytes); delay > time.Millisecond {
 				t.Errorf("%s: a lone upload is delayed by %v", name, delay)
 			}
 			uploads := 0
 			for began := time.Now(); time.Since(began) < time.Second && uploads < 100_000; uploads += 50 {
-				time.Sleep(q.pace(50 * payloadBytes))
+				time.Sleep(pace(50 * payloadBytes))
 			}
 			if uploads < c.least || uploads > c.most {
 				t.Errorf("%s: %d uploads in a second, want %d to %d", name, uploads, c.least, c.most)

@@ -1,4 +1,4 @@
-// Package pace has the two waits that a context can end, and the rule for the pauses between batches.
+// Package pace has the two waits that a context can end, and fits a process's threads to its quota.
 package pace
 
 import (

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"sync/atomic"
+	"time"
 )
 
 // A process goes down to one thread below oneThreadBelow of a core, and back up from allThreadsFrom.
@@ -13,6 +14,8 @@ const (
 	oneThreadBelow = 0.5
 	allThreadsFrom = 0.75
 )
+
+const lookEvery = 250 * time.Millisecond
 
 // looksToReport are more than follow one pause, after which an idle process briefly looks like one under a quota.
 const looksToReport = 6
@@ -42,7 +45,7 @@ func (t *Threads) Run(ctx context.Context, starved func() bool, log *slog.Logger
 			runtime.GOMAXPROCS(all)
 		}
 	}
-	Every(ctx, loadMemory/2, func() {
+	Every(ctx, lookEvery, func() {
 		before := t.One()
 		t.look(starved(), readProcessorTimes)
 		switch {

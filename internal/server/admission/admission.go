@@ -16,15 +16,7 @@ import (
 // Limits are a gate's bounds.
 type Limits struct {
 	// The limit on uploads that have been read and not yet answered stays between MinBytes and MaxBytes.
-	// Within those, it follows the rate at which they are answered.
 	MinBytes, MaxBytes int64
-	// RoundTrip, if set, is the time between this node and a majority when nothing queues.
-	RoundTrip func() time.Duration
-	// Congested, if set, says whether receipts are late because of the node's link, or of the brake on a nearly full disk.
-	// The limit may then fall below MinBytes.
-	Congested func() bool
-	// Delay, if set, is how long messages between nodes queue, apart from the distance.
-	Delay func() time.Duration
 	// Streams and SiteStreams bound open requests, each of which can hold one frame outside that limit.
 	Streams, SiteStreams int
 	// Waiting is how many uploads may wait for room before new requests are turned away.
@@ -37,8 +29,8 @@ const crowdedStreams = 3
 
 // Gate admits uploads.
 type Gate struct {
-	limits   Limits
-	inFlight *inFlightLimit
+	limits Limits
+	room   *room
 
 	mu      sync.Mutex
 	streams int
@@ -58,7 +50,7 @@ type siteStreams struct {
 
 // New makes a gate.
 func New(limits Limits) *Gate {
-	return &Gate{limits: limits, inFlight: newInFlightLimit(limits), sites: map[sched.Caller]*siteStreams{}}
+	return &Gate{limits: limits, room: newRoom(limits), sites: map[sched.Caller]*siteStreams{}}
 }
 
 // Stream is one open request of a site.
@@ -74,12 +66,12 @@ func (g *Gate) Open(site sched.Caller) (*Stream, *wire.Refusal) {
 	defer g.mu.Unlock()
 	shared := cmp.Or(g.sites[site], &siteStreams{user: user{caller: site}})
 	open := shared.open
-	_, waiting := g.inFlight.load()
+	_, waiting := g.room.load()
 	switch {
 	case g.streams >= g.limits.Streams || waiting >= g.limits.Waiting:
 		return nil, wire.Refuse(wire.Overloaded, "%d requests are open here, and %d uploads are waiting", g.streams, waiting).
 			With("open", uint64(g.streams)).With("waiting", uint64(waiting))
-	case open >= g.limits.SiteStreams || open >= crowdedStreams && g.inFlight.isWaiting(site):
+	case open >= g.limits.SiteStreams || open >= crowdedStreams && g.room.isWaiting(site):
 		return nil, wire.Refuse(wire.Overloaded, "this site has its share already, with %d requests open here", open).
 			With("open", uint64(open))
 	}
@@ -101,11 +93,11 @@ func (s *Stream) Close() {
 	}
 }
 
-// Take waits for room for one upload, and returns when it got it.
-func (s *Stream) Take(bytes int) (taken time.Time) {
-	s.gate.inFlight.take(&s.shared.user, int64(bytes))
-	return time.Now()
-}
+// Take waits for room for one upload.
+func (s *Stream) Take(bytes int) Place { return s.gate.room.take(&s.shared.user, int64(bytes)) }
+
+// Window is how many uploads the site should have unanswered here. It is 0 until one has had room.
+func (s *Stream) Window() int { return int(s.shared.user.window.Load()) }
 
 // Pace runs work that no ordinary frame needs. All of a site's streams get a quarter of one core for it,
 // even on an idle node, where the scheduler would give them every core.
@@ -128,15 +120,23 @@ func (s *Stream) TakeTurn() (end func()) {
 	return s.shared.turn.Unlock
 }
 
-// Free gives back what Take took.
-func (s *Stream) Free(bytes int, taken time.Time) {
-	s.gate.inFlight.free(&s.shared.user, int64(bytes), taken)
+// Free gives back what Take took, once the upload is answered and then holdBack has passed. That is how a queue
+// slows uploads although none of them waits in it.
+func (s *Stream) Free(p Place, holdBack time.Duration) {
+	if holdBack > 0 {
+		time.AfterFunc(holdBack, func() { s.Free(p, 0) })
+		return
+	}
+	s.gate.room.free(&s.shared.user, p)
 }
+
+// Saved tells the controller of a batch whose payloads are synced.
+func (g *Gate) Saved(s Save) { g.room.saved(s) }
 
 // Load is how many requests are open, how many sites are waiting for room, and how high the limit now is.
 func (g *Gate) Load() (streams, waiting int, limitBytes int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	limitBytes, waiting = g.inFlight.load()
+	limitBytes, waiting = g.room.load()
 	return g.streams, waiting, limitBytes
 }

@@ -18,9 +18,13 @@ func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
 			s, _ := g.Open(Holder{ID: site})
 			streams = append(streams, s)
 		}
-		served := make(chan *Stream, len(streams))
+		type admitted struct {
+			*Stream
+			place Place
+		}
+		served := make(chan admitted, len(streams))
 		for i, s := range streams {
-			go func() { s.Take(1); served <- s }()
+			go func() { served <- admitted{s, s.Take(1)} }()
 			synctest.Wait()
 			if _, refusal := g.Open(Holder{ID: 1}); i > 0 && (refusal == nil || refusal.Final) {
 				t.Fatalf("a site that is waiting for room opened another request: %v", refusal)
@@ -33,7 +37,7 @@ func TestAGreedySiteGetsOneTurnLikeAnyOther(t *testing.T) {
 		for range streams {
 			s := <-served
 			order = append(order, s.site.ID)
-			s.Free(1, time.Now())
+			s.Free(s.place, 0)
 		}
 		if want := []uint32{1, 1, 2, 1, 1}; !slices.Equal(order, want) {
 			t.Errorf("served %v, want %v", order, want)
@@ -57,20 +61,20 @@ func TestASiteThatWaitsForRoomCanStillMoveItsBacklogHere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Limits{MinBytes: 1, MaxBytes: 1, Streams: 100, SiteStreams: 10, Waiting: 10})
 		retries, _ := g.Open(Holder{ID: 1})
-		retries.Take(1)
+		place := retries.Take(1)
 		go retries.Take(1)
 		synctest.Wait()
 		if _, refusal := g.Open(Holder{ID: 1}); refusal != nil {
 			t.Error(refusal)
 		}
-		retries.Free(1, time.Now())
+		retries.Free(place, 0)
 	})
 }
 
 // A hundred sites keep a narrow link full. Another sends a dozen uploads of a few bytes.
 func TestASitesSmallUploadsDoNotEachWaitForEveryOtherSite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := New(Limits{MinBytes: 4 << 20, MaxBytes: 32 << 20, Congested: func() bool { return true }, Streams: 1000, SiteStreams: 1, Waiting: 1000})
+		g := newNodeGate()
 		var flooding sync.WaitGroup
 		defer flooding.Wait()
 		flooding.Go(func() { (&model{bytesPerS: 20e6, latency: 10 * time.Millisecond}).flood(g, 100, 20*time.Second) })
@@ -80,7 +84,7 @@ func TestASitesSmallUploadsDoNotEachWaitForEveryOtherSite(t *testing.T) {
 		const uploads, bytes = 12, 22
 		began := time.Now()
 		for range uploads {
-			defer stream.Free(bytes, stream.Take(bytes))
+			defer stream.Free(stream.Take(bytes), 0)
 		}
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("%d bytes waited %v for room", uploads*bytes, took)
@@ -102,10 +106,7 @@ func TestOneSiteKeepsItsRateBesideAFloodInAnotherExchange(t *testing.T) {
 		began := time.Now()
 		for range uploads {
 			taken := stream.Take(uploadBytes)
-			running.Go(func() {
-				time.Sleep(time.Until(m.answerAt()))
-				stream.Free(uploadBytes, taken)
-			})
+			running.Go(func() { m.answer(stream, taken) })
 		}
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("%d uploads waited %v for room", uploads, took)
@@ -127,10 +128,7 @@ func TestASiteFarBelowItsShareNeverWaitsInAFlood(t *testing.T) {
 			began := time.Now()
 			for range 4 {
 				taken := stream.Take(uploadBytes)
-				running.Go(func() {
-					time.Sleep(time.Until(m.answerAt()))
-					stream.Free(uploadBytes, taken)
-				})
+				running.Go(func() { m.answer(stream, taken) })
 			}
 			if waited := time.Since(began); waited > 0 {
 				t.Errorf("four uploads waited %v for room", waited)
@@ -174,7 +172,7 @@ func TestSitesDivideTheRoomThatOneCommitFrees(t *testing.T) {
 			go reachLimit(stream, bytes, &got[site], release)
 		}
 		synctest.Wait()
-		first.Free(2*sizeBytes, filled)
+		first.Free(filled, 0)
 		synctest.Wait()
 		for site := range got {
 			if uploads := got[site].Load() / bytes; uploads > sites*each/2 {
@@ -191,6 +189,6 @@ func reachLimit(stream *Stream, bytes int, held *atomic.Int64, release <-chan st
 	for began := time.Now(); time.Since(began) == 0; {
 		taken := stream.Take(bytes)
 		held.Add(int64(bytes))
-		go func() { <-release; stream.Free(bytes, taken) }()
+		go func() { <-release; stream.Free(taken, 0) }()
 	}
 }

@@ -6,9 +6,9 @@ import (
 
 func TestTheRoomCountsWhatASmallUploadCostsBesidesItsContent(t *testing.T) {
 	const roomBytes, contentBytes = 4 << 20, 55
-	room, site := newInFlightLimit(Limits{MinBytes: roomBytes, MaxBytes: roomBytes}), new(user)
+	room, site := newRoom(Limits{MinBytes: roomBytes, MaxBytes: roomBytes}), new(user)
 	admitted := 0
-	for ; room.usedBytes < room.sizeBytes; admitted++ {
+	for ; room.usedBytes < room.limitBytes(); admitted++ {
 		room.take(site, contentBytes)
 	}
 	if most := roomBytes/(contentBytes+recordBytes) + 1; admitted > most {

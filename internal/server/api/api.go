@@ -143,13 +143,9 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a := &API{Metrics: metrics.New(), exports: admission.NewExports(), logins: guard.NewLogins(), node: n, log: log, mux: http.NewServeMux()}
 	a.memory = admission.NewMemory(bufferBytes)
 	a.Spills = admission.NewSpills(n.Payloads.SpareBytes)
-	// A larger in-flight limit would only be a longer queue for a site that sends little.
-	a.gate = admission.New(admission.Limits{
-		MinBytes: 4 << 20, MaxBytes: 64 << 20, RoundTrip: n.Health.RoundTrip,
-		Congested: func() bool { return n.Health.Congested() || n.Payloads.AdmitsFewer() },
-		Delay:     func() time.Duration { return max(n.Health.Delay(), n.Payloads.PaceDelay()) },
-		Streams:   40_000, SiteStreams: 16, Waiting: 8192,
-	})
+	// The narrowest link carries every node's least limit well within the target. The most is a bound on memory.
+	a.gate = admission.New(admission.Limits{MinBytes: 128 << 10, MaxBytes: 64 << 20, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
+	n.ReportSavesTo(func(s node.Save) { a.gate.Saved(admission.Save(s)) })
 	a.pulse.confirm = func() error {
 		_, err := n.Barrier()
 		return err

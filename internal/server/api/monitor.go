@@ -95,7 +95,7 @@ func (a *API) report(r metrics.Report) {
 	r.Gauge("buffered_bytes", "Memory that is reserved for answers and request bodies.", float64(a.memory.Used()))
 	r.Counter("fits_total", "Models that this node has fitted to a validation set. One that inherits its score costs no fit.", float64(a.node.Fits()))
 	streams, waiting, limitBytes := a.gate.Load()
-	r.Gauge("upload_room_bytes", "How many bytes of unanswered uploads the node now admits. It follows the rate of answers.", float64(limitBytes))
+	r.Gauge("upload_room_bytes", "How many bytes of unanswered uploads the node now admits. It falls when answers are late.", float64(limitBytes))
 	r.Gauge("upload_requests", "Requests for uploads that are open.", float64(streams))
 	r.Gauge("sites_waiting", "Sites that are waiting for room; above 0 under overload, and briefly in a burst.", float64(waiting))
 

@@ -35,7 +35,7 @@ type pending struct {
 	shard    uint32
 	revision uint64
 	arrived  time.Time
-	admitted time.Time
+	place    admission.Place
 
 	version  uint64
 	refusal  *wire.Refusal
@@ -43,7 +43,7 @@ type pending struct {
 }
 
 func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
-	p.stream.admitted.Free(len(*p.content), p.admitted)
+	p.stream.admitted.Free(p.place, p.upload.HoldBack())
 	if refusal != nil && refusal.Reason == wire.UnknownShard {
 		refusal = untilAppended(refusal)
 	}
@@ -80,6 +80,8 @@ type uploadStream struct {
 	// wake tells the writer of an answer or of the end. An arrival does not wake it, as it would have nothing to write.
 	wake   chan struct{}
 	pulsed pulsed
+	// told is nil unless the site has asked for its window. It belongs to the writer.
+	told *pacing
 }
 
 // owe gives a frame its place among the answers.
@@ -127,6 +129,9 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	s := &uploadStream{
 		api: a, admitted: admitted, caller: c, activityKey: activityKey,
 		order: make(chan *pending, maxUnanswered), wake: make(chan struct{}, 1),
+	}
+	if r.Header.Get(wire.WindowHeader) != "" {
+		s.told = new(pacing)
 	}
 	if wantsPulses {
 		s.pulsed.wake = s.wakeWriter
@@ -236,7 +241,7 @@ func (s *uploadStream) takeSpilledFrame(ctx context.Context, frames *wire.FrameR
 	}
 	p.content = s.buffers.Get().(*[]byte)
 	if f, refusal = frames.Read(*p.content); refusal != nil {
-		s.admitted.Free(len(*p.content), p.admitted)
+		s.admitted.Free(p.place, 0)
 		s.refuseFrame(frames, p, refusal)
 		return refusal, true
 	}
@@ -260,8 +265,8 @@ func (s *uploadStream) awaitRoom(ctx context.Context, p *pending) (refusal *wire
 		return wire.AsRefusal(err)
 	}
 	// Room always comes: every upload that holds some is answered within the node's request timeout.
-	p.admitted = s.admitted.Take(s.shape.ContentBytes())
-	waited := p.admitted.Sub(p.arrived) > longWaitForRoom
+	p.place = s.admitted.Take(s.shape.ContentBytes())
+	waited := p.place.At.Sub(p.arrived) > longWaitForRoom
 	// What arrived whole counts even if the client has gone, unless others are waiting too. A client that has
 	// left a crowded node is sending the same uploads to another, and all nodes fill the same links and disks.
 	if waited && guard.HasLeft(ctx) {
@@ -270,7 +275,7 @@ func (s *uploadStream) awaitRoom(ctx context.Context, p *pending) (refusal *wire
 		refusal = wire.AsRefusal(s.api.node.Ready())
 	}
 	if refusal != nil {
-		s.admitted.Free(s.shape.ContentBytes(), p.admitted)
+		s.admitted.Free(p.place, 0)
 	}
 	return refusal
 }
@@ -340,12 +345,15 @@ func (s *uploadStream) appendPulse(b []byte) []byte {
 // appendAnswer writes a wire.Answer. Receipts are written by hand, being one for every upload;
 // names need no escaping.
 func (s *uploadStream) appendAnswer(b []byte, index int, p *pending) []byte {
+	news := s.newPacing()
 	if p.refusal != nil {
 		refusal := p.refusal.Jittered()
 		if refusal.Reason == wire.BadToken { // it is final for the token, and the upload may yet come with another
 			refusal.Final, refusal.RetryAfterMs = false, 1
 		}
-		line, _ := json.Marshal(wire.Answer{Index: index, Shard: p.shard, Revision: p.revision, Refusal: refusal})
+		line, _ := json.Marshal(wire.Answer{
+			Index: index, Shard: p.shard, Revision: p.revision, Refusal: refusal, Window: news.window, GatherMs: news.gatherMs,
+		})
 		return append(append(b, line...), '\n')
 	}
 	number := func(before string, n uint64) { b = strconv.AppendUint(append(b, before...), n, 10) }
@@ -356,8 +364,13 @@ func (s *uploadStream) appendAnswer(b []byte, index int, p *pending) []byte {
 	number(`","version":`, p.version)
 	digest := p.upload.Digest()
 	b = hex.AppendEncode(append(b, `,"digest":"`...), digest[:])
+	b = append(b, `"}`...)
 	if s.api.node.Health.Slow() {
-		return append(b, `"},"slow":true}`+"\n"...)
+		b = append(b, `,"slow":true`...)
 	}
-	return append(b, "\"}}\n"...)
+	if news.window > 0 {
+		number(`,"window":`, uint64(news.window))
+		number(`,"gather_ms":`, uint64(news.gatherMs))
+	}
+	return append(b, "}\n"...)
 }

@@ -114,6 +114,19 @@ func TestUploadsOverHTTP(t *testing.T) {
 	admin := cluster.StartTest(t, cluster.Options{Nodes: 3}).Admin()
 	t.Run("bad input", func(t *testing.T) { badInput(t, newUploadRig(t, admin, "bad")) })
 	t.Run("retries and reads", func(t *testing.T) { retriesAndReads(t, newUploadRig(t, admin, "reads")) })
+	t.Run("windows", func(t *testing.T) { windows(t, newUploadRig(t, admin, "windows")) })
+}
+
+func windows(t *testing.T, r *uploadRig) {
+	frames := slices.Concat(frame(0, 1, rigShape, 1, wire.Plain), frame(1, 1, rigShape, 1, wire.Plain))
+	if _, body := r.do(0, "POST", "/uploads", frames); bytes.Contains(body, []byte("window")) || bytes.Contains(body, []byte("gather")) {
+		t.Errorf("a client that did not ask got %s", body)
+	}
+	_, body := r.do(0, "POST", "/uploads", frames, wire.WindowHeader, "1")
+	var first wire.Answer
+	if err := json.NewDecoder(bytes.NewReader(body)).Decode(&first); err != nil || first.Receipt == nil || first.Window < 16 || first.GatherMs != 0 {
+		t.Errorf("an idle node answered %s (%v)", body, err)
+	}
 }
 
 func badInput(t *testing.T, r *uploadRig) {

@@ -1,0 +1,241 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/logitx/internal/base/sched"
+	"github.com/lanternway/logitx/internal/wire"
+)
+
+const (
+	// A site can save up siteBurstBytes of its share, or each of its small uploads would wait for one of every other site.
+	// More would let thousands of returning sites keep a busy one waiting. Exchanges are few, and can save up a batch.
+	siteBurstBytes, exchangeBurstBytes = 4 << 10, 2 << 20
+	// recordBytes is about what an upload costs besides its content.
+	recordBytes = 128
+	// leastBytes is the room that even the smallest upload takes. Below about this size it is the counting that bounds a node's rate.
+	leastBytes = 2 << 10
+	// quietWindow is a site's least window while nobody waits for room.
+	quietWindow = 32
+)
+
+// room holds the uploads that have been read and not yet answered. It hands out the controller's limit fairly.
+type room struct {
+	mu         sync.Mutex
+	controller controller
+	// usedBytes may pass the limit by one upload, so that one of any size is admitted, and by the overdrafts of sites that are owed room.
+	usedBytes int64
+	// users counts the sites that hold room or wait for it.
+	users int64
+	// line is empty unless the limit has been reached, or some who have been called from it have yet to run.
+	line         *sched.Queue[waiter]
+	called       int64
+	waitingBytes int64
+	// waitedAt is when anyone last had to wait.
+	waitedAt time.Time
+	ages     ages
+}
+
+// A user is one site's part of the room. All but its window is guarded by room.mu.
+type user struct {
+	caller sched.Caller
+	// bytes is what it holds or waits for.
+	bytes int64
+	// turnBytes is how much more it may take while others who were called with it have yet to run.
+	turnBytes int64
+	// Its last wait in the line took waited, and ended at waitedAt.
+	waited   time.Duration
+	waitedAt time.Time
+	window   atomic.Int32
+}
+
+type waiter struct {
+	site     sched.Caller
+	bytes    int64
+	admitted chan struct{}
+}
+
+// A Place is the room that one upload holds.
+type Place struct {
+	// At is when it was given.
+	At    time.Time
+	bytes int64
+	// aheadBytes is how much of the room was in use then.
+	aheadBytes int64
+}
+
+// ages gives the mean age of the uploads in flight. The sum may overflow, since only a difference of such sums is used.
+type ages struct {
+	epoch        time.Time
+	count, sumNs int64
+}
+
+func (a *ages) add(at time.Time, count int64) {
+	a.count += count
+	a.sumNs += count * int64(at.Sub(a.epoch))
+}
+
+func (a *ages) mean(now time.Time) time.Duration {
+	return time.Duration((a.count*int64(now.Sub(a.epoch)) - a.sumNs) / max(a.count, 1))
+}
+
+func newRoom(limits Limits) *room {
+	least := float64(limits.MinBytes)
+	return &room{
+		controller: controller{minBytes: least, maxBytes: float64(limits.MaxBytes), limitBytes: least},
+		ages:       ages{epoch: time.Now()},
+		line:       sched.NewQueue[waiter](exchangeBurstBytes, siteBurstBytes),
+	}
+}
+
+// The caller of these two holds r.mu.
+func (r *room) limitBytes() int64 { return int64(r.controller.limitBytes) }
+func (r *room) demand() demand    { return demand{usedBytes: r.usedBytes, waitingBytes: r.waitingBytes} }
+
+// take waits until it is the site's turn and there is room.
+func (r *room) take(site *user, bytes int64) Place {
+	bytes = max(bytes, leastBytes)
+	now := time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if site.bytes == 0 {
+		r.users++
+	}
+	site.bytes += bytes
+	if !r.takeFree(site, bytes) && !r.overdraw(site, bytes) {
+		r.wait(site, bytes)
+		site.waited = time.Since(now)
+		now = now.Add(site.waited)
+		site.waitedAt = now
+		r.waitedAt = now
+	}
+	site.window.Store(r.windowOf(site, bytes, now))
+	r.ages.add(now, +1)
+	return Place{At: now, bytes: bytes, aheadBytes: r.usedBytes}
+}
+
+// wait lets go of r.mu until the site has been called.
+//
+// A commit frees room for many uploads of each site, but a site asks for only one at a time. So those who are called
+// divide what is free. Otherwise the first to get a processor would take it all.
+func (r *room) wait(site *user, bytes int64) {
+	w := waiter{site: site.caller, bytes: bytes, admitted: make(chan struct{})}
+	r.line.Push(site.caller, w, false)
+	r.waitingBytes += bytes
+	r.mu.Unlock()
+	<-w.admitted
+	r.mu.Lock()
+	if r.called == 1 {
+		r.call()
+	}
+	site.turnBytes = (r.limitBytes() - r.usedBytes) / r.called
+	r.called--
+}
+
+// windowOf is how many uploads of this size a site should have unanswered. It is more than the site holds, so that the line
+// and not the window decides its share. But what it cannot have soon is better kept at the site. The caller holds r.mu.
+func (r *room) windowOf(site *user, bytes int64, now time.Time) int32 {
+	holds, evenShare := site.bytes/bytes, r.limitBytes()/r.users/bytes
+	var window int64
+	switch {
+	case r.line.Len() == 0 && now.Sub(r.waitedAt) > longestTarget:
+		window = max(2*holds, evenShare, quietWindow)
+	case now.Sub(site.waitedAt) > longestTarget:
+		window = max(2*holds, evenShare)
+	case site.waited < queueAim/2:
+		window = max(holds, evenShare)*3/2 + 1
+	default: // it has one upload admitted at a time, and any more would each wait for a whole turn
+		window = max(holds, evenShare)
+	}
+	return int32(min(window, wire.MaxWindow))
+}
+
+// takeFree takes room that is free, and not meant for others. The caller holds r.mu.
+func (r *room) takeFree(site *user, bytes int64) bool {
+	if bytes > site.turnBytes {
+		return r.called == 0 && r.fit(bytes)
+	}
+	if !r.fit(bytes) {
+		return false
+	}
+	site.turnBytes -= bytes
+	r.line.Charge(site.caller, bytes+recordBytes)
+	return true
+}
+
+// overdraw goes beyond the limit for a site that has less than its share. The caller holds r.mu.
+//
+// Room is freed only once in a commit, so even the head of the line waits for long. A site that holds less than half of
+// an even share is therefore not made to wait at all. It is not such sites that have used up the limit.
+func (r *room) overdraw(site *user, bytes int64) bool {
+	switch {
+	case 2*site.bytes*r.users <= r.limitBytes() && r.usedBytes < 2*r.limitBytes():
+	case (bytes <= siteBurstBytes || r.usedBytes < r.limitBytes()*5/4) && r.line.IsOwed(site.caller):
+		r.line.Charge(site.caller, bytes+recordBytes)
+	default:
+		return false
+	}
+	r.usedBytes += bytes
+	return true
+}
+
+func (r *room) isWaiting(site sched.Caller) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, waits := r.line.First(site)
+	return waits
+}
+
+// fit takes room, unless it is full. The caller holds r.mu.
+func (r *room) fit(bytes int64) bool {
+	if r.usedBytes >= r.limitBytes() {
+		return false
+	}
+	r.usedBytes += bytes
+	return true
+}
+
+// free gives a place back.
+func (r *room) free(site *user, p Place) {
+	held := time.Since(p.At)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.controller.answered(p.bytes, p.aheadBytes, held, r.demand())
+	r.ages.add(p.At, -1)
+	r.usedBytes -= p.bytes
+	site.bytes -= p.bytes
+	if site.bytes == 0 {
+		r.users--
+		site.turnBytes = 0
+	}
+	r.call()
+}
+
+func (r *room) saved(s Save) {
+	now := time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.controller.saved(s, now, r.ages.mean(now), r.demand())
+	r.call()
+}
+
+// call admits one upload of each site that waits, for as long as there is room. The caller holds r.mu.
+func (r *room) call() {
+	for r.line.Len() > 0 && r.usedBytes < r.limitBytes() {
+		w := r.line.Pop()
+		r.line.Charge(w.site, w.bytes+recordBytes)
+		r.fit(w.bytes)
+		r.waitingBytes -= w.bytes
+		r.called++
+		close(w.admitted)
+	}
+}
+
+// load is the present limit, and how many wait for room.
+func (r *room) load() (limitBytes int64, waiting int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.limitBytes(), r.line.Len()
+}
