@@ -23,6 +23,8 @@ const (
 	// gain is how much of its error the limit makes up each time that the uploads in flight turn over.
 	// The error is as old as an answer, so a gain of 1 would overshoot.
 	gain = 2.0 / 3
+	// An answer that takes farTooLate times the target cuts the limit at once. One election does not make answers so late.
+	farTooLate = 3
 	// lightForLedgerBytes are too few uploads for their records to make the ledger late.
 	lightForLedgerBytes = 4 << 20
 )
@@ -75,8 +77,10 @@ func (c *controller) answered(bytes, aheadBytes int64, held time.Duration, d dem
 	spare := float64(c.target(d))/float64(max(held, 1)) - 1
 	inUseBytes := float64(max(aheadBytes, d.usedBytes))
 	switch {
-	case spare < 0: // a limit that is far above its use would take long to have any effect
-		c.resize(min(c.limitBytes, 2*inUseBytes) + gain*spare*float64(bytes))
+	case spare < 0:
+		// A limit that is far too high, as after a link has narrowed, would take many long turnovers to come down.
+		mostBytes := inUseBytes * min(2, farTooLate*(1+spare))
+		c.resize(min(c.limitBytes, mostBytes) + gain*spare*float64(bytes))
 	case 2*inUseBytes >= c.limitBytes: // one that is not in use has proved nothing
 		c.resize(c.limitBytes + min(gain*spare, 1)*float64(bytes))
 	}
