@@ -44,7 +44,7 @@ func (m *model) answer(stream *Stream, place Place) {
 }
 
 func newNodeGate() *Gate {
-	return New(Limits{MinBytes: 128 << 10, MaxBytes: 64 << 20, Streams: 1000, SiteStreams: 1, Waiting: 1000})
+	return New(Limits{MinBytes: 128 << 10, MaxBytes: 32 << 20, Streams: 1000, SiteStreams: 1, Waiting: 1000})
 }
 
 // outcome is what one gate's uploads met with in the second half of a flood.
