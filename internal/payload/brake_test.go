@@ -51,7 +51,7 @@ func TestUploadsAreBrakedNearTheReserveOnlyIfSpaceCanBeFreed(t *testing.T) {
 		for _, reserves := range []float64{3, 1.5, 1.3, 1.1} {
 			leaveFree(s, fs, reserves)
 			waits = append(waits, s.Backlog())
-			if took := timeOf(t, upload); took > 2*commitGap {
+			if took := timeOf(t, upload); took > 0 {
 				t.Errorf("an upload waits %v", took)
 			}
 		}
@@ -61,7 +61,7 @@ func TestUploadsAreBrakedNearTheReserveOnlyIfSpaceCanBeFreed(t *testing.T) {
 		repair := func() error {
 			return wait(func(done func(error)) error { return s.AppendRepair(t.Context(), newItems(1, 10), 1, done) })
 		}
-		if took := timeOf(t, repair); took > 2*commitGap {
+		if took := timeOf(t, repair); took > 0 {
 			t.Errorf("a repair waits %v", took)
 		}
 

@@ -40,27 +40,24 @@ func TestAPayloadCanBeReadEarlyButIsNotStoredUntilItsSync(t *testing.T) {
 			batch.Release()
 		}
 	}
-	synced := make(chan error, maxCommits+1)
+	synced := make(chan error, 2)
 	appendItems := func() []Item {
 		items := newItems(5, 7000)
 		must(t, s.Append(t.Context(), items, 1, func(err error) { synced <- err }))
 		return items
 	}
 
-	// Each commit that may be under way gets items that it has written. The last items then stay in memory.
+	// The first items are written, and wait for their sync. The others stay in memory meanwhile.
 	disk.Lock()
-	var items []Item
-	for range maxCommits {
-		items = append(items, appendItems()...)
-		<-syncing
-	}
+	items := appendItems()
+	<-syncing
 	items = append(items, appendItems()...)
 	readEarly(items)
 	if err := s.View(items[0].Digest, func([]byte) {}); !errors.Is(err, ErrMissing) {
 		t.Errorf("before its sync, a plain read of a payload gave %v", err)
 	}
 	disk.Unlock()
-	for range maxCommits + 1 {
+	for range 2 {
 		must(t, <-synced)
 	}
 	readEarly(items)
