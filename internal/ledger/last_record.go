@@ -11,7 +11,7 @@ import (
 )
 
 // A log cannot show that its own end is missing. So the number of each record goes into a second file, once the record is
-// durable and before it is acknowledged. The two syncs cannot overlap: a power cut would then look like such a loss.
+// durable and before it is acknowledged. The two syncs of one record cannot overlap: a power cut would then look like such a loss.
 //
 // A number that is too low, or none, raises no alarm. The anchor's, which is a second old, then still counts.
 const (
@@ -20,7 +20,7 @@ const (
 	lastRecordBytes = 12
 )
 
-// lastRecord is for the goroutine that writes the log.
+// lastRecord belongs to Ledger.acknowledge.
 type lastRecord struct {
 	fs   vfs.FS
 	dir  string
