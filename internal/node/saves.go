@@ -13,6 +13,7 @@ type Save struct {
 	AheadBytes int64
 	RoundTrip  time.Duration
 	HoldBack   time.Duration
+	Crowding   float64
 }
 
 // ReportSavesTo has report called after each save of a batch. It must not block.
@@ -43,7 +44,7 @@ func (s timedSave) end(members *ledger.Membership, err error) {
 	if err != nil {
 		return
 	}
-	s.HoldBack = s.n.Copies.HoldBack(members)
+	s.HoldBack, s.Crowding = s.n.Copies.Queues(members)
 	for _, u := range s.uploads {
 		u.holdBack = s.HoldBack
 	}

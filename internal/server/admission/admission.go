@@ -133,6 +133,9 @@ func (s *Stream) Free(p Place, holdBack time.Duration) {
 // Saved tells the controller of a batch whose payloads are synced.
 func (g *Gate) Saved(s Save) { g.room.saved(s) }
 
+// Crowding is about how many bytes wait for each that the limit admits. Nodes compare it, to share the cluster fairly.
+func (g *Gate) Crowding() float64 { return g.room.crowding() }
+
 // Load is how many requests are open, how many sites are waiting for room, and how high the limit now is.
 func (g *Gate) Load() (streams, waiting int, limitBytes int64) {
 	g.mu.Lock()

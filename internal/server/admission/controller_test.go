@@ -16,7 +16,7 @@ const (
 )
 
 // model is a cluster that stores uploads in order at a fixed speed, and answers each after a fixed latency more.
-// One step of that latency is the save's.
+// A fifth of that latency is the save's.
 type model struct {
 	mu        sync.Mutex
 	bytesPerS float64
@@ -26,6 +26,7 @@ type model struct {
 	// ledgerDelay is more latency, of which saves show nothing.
 	ledgerDelay time.Duration
 	busyUntil   time.Time
+	gates       map[*Gate]bool
 }
 
 // answer takes an admitted upload through the cluster.
@@ -34,11 +35,19 @@ func (m *model) answer(stream *Stream, place Place) {
 	began := time.Now()
 	queued := max(m.busyUntil.Sub(began), 0) + time.Duration(uploadBytes/m.bytesPerS*float64(time.Second))
 	m.busyUntil = began.Add(queued)
+	if m.gates == nil {
+		m.gates = map[*Gate]bool{}
+	}
+	m.gates[stream.gate] = true
+	var crowding float64
+	for g := range m.gates {
+		crowding += g.Crowding() / float64(len(m.gates))
+	}
 	m.mu.Unlock()
 	aheadBytes := max(int64(queued.Seconds()*m.bytesPerS)-uploadBytes, 0)
-	step := m.latency / stepsPerReceipt
+	step := m.latency / 5
 	time.Sleep(queued + step)
-	stream.gate.Saved(Save{Bytes: uploadBytes, Took: queued + step, AheadBytes: aheadBytes, RoundTrip: m.roundTrip, HoldBack: m.holdBack})
+	stream.gate.Saved(Save{Bytes: uploadBytes, Took: queued + step, AheadBytes: aheadBytes, RoundTrip: m.roundTrip, HoldBack: m.holdBack, Crowding: crowding})
 	time.Sleep(m.latency - step + m.ledgerDelay)
 	stream.Free(place, m.holdBack)
 }

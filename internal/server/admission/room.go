@@ -82,17 +82,15 @@ func (a *ages) mean(now time.Time) time.Duration {
 }
 
 func newRoom(limits Limits) *room {
-	least := float64(limits.MinBytes)
 	return &room{
-		controller: controller{minBytes: least, maxBytes: float64(limits.MaxBytes), limitBytes: least},
+		controller: newController(limits.MinBytes, limits.MaxBytes),
 		ages:       ages{epoch: time.Now()},
 		line:       sched.NewQueue[waiter](exchangeBurstBytes, siteBurstBytes),
 	}
 }
 
-// The caller of these two holds r.mu.
+// limitBytes needs r.mu.
 func (r *room) limitBytes() int64 { return int64(r.controller.limitBytes) }
-func (r *room) demand() demand    { return demand{usedBytes: r.usedBytes, waitingBytes: r.waitingBytes} }
 
 // take waits until it is the site's turn and there is room.
 func (r *room) take(site *user, bytes int64) Place {
@@ -146,8 +144,8 @@ func (r *room) windowOf(site *user, bytes int64, now time.Time) int32 {
 		window = max(2*holds, evenShare)
 	case site.waited < queueAim/2:
 		window = max(holds, evenShare)*3/2 + 1
-	default: // it has one upload admitted at a time, and any more would each wait for a whole turn
-		window = max(holds, evenShare)
+	default: // where it has one upload admitted at a time, a second would wait for a whole turn more
+		window = max(holds, evenShare) * 3 / 2
 	}
 	return int32(min(window, wire.MaxWindow))
 }
@@ -202,7 +200,7 @@ func (r *room) free(site *user, p Place) {
 	held := time.Since(p.At)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.controller.answered(p.bytes, p.aheadBytes, held, r.demand())
+	r.controller.answered(p.bytes, max(p.aheadBytes, r.usedBytes), held)
 	r.ages.add(p.At, -1)
 	r.usedBytes -= p.bytes
 	site.bytes -= p.bytes
@@ -217,7 +215,7 @@ func (r *room) saved(s Save) {
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.controller.saved(s, now, r.ages.mean(now), r.demand())
+	r.controller.saved(s, now, r.ages.mean(now), r.waitingBytes)
 	r.call()
 }
 
@@ -231,6 +229,15 @@ func (r *room) call() {
 		r.called++
 		close(w.admitted)
 	}
+}
+
+func (r *room) crowding() float64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.users == 0 { // no save has come to say so
+		return 0
+	}
+	return r.controller.crowding
 }
 
 // load is the present limit, and how many wait for room.
