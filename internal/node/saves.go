@@ -4,53 +4,41 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/payload/replicate"
 )
 
-// Save is how a batch's payloads fared on their way to the disks of a majority. It is what admission.Save describes.
+// Save is how a batch's payloads fared on their way to the disks of a majority. admission.Save describes its fields.
 type Save struct {
-	Bytes      int
-	Took       time.Duration
-	AheadBytes int64
-	RoundTrip  time.Duration
-	HoldBack   time.Duration
-	Crowding   float64
+	Bytes                             int
+	Took                              time.Duration
+	RoundTrip, Sync, PerMiB, HoldBack time.Duration
+	Congested                         bool
+	Crowding                          float64
 }
 
-// ReportSavesTo has report called after each save of a batch. It must not block.
-func (n *Node) ReportSavesTo(report func(Save)) { n.queue.reportSave.Store(&report) }
-
-// timedSave is a save that is under way.
-type timedSave struct {
-	Save
-	n       *Node
-	uploads []*Upload
-	began   time.Time
+// SteerAdmission has saved called after each save of a batch, and crowding whenever the peers are told of this node's
+// queues. Neither may block.
+func (n *Node) SteerAdmission(saved func(Save), crowding func() float64) {
+	n.queue.saved.Store(&saved)
+	n.Copies.ReportWith(func() replicate.Report {
+		return replicate.Report{Backlog: n.Payloads.Backlog(), Sync: n.Ledger.SyncTime(), PerMiB: n.Payloads.TimePerMiB(), Crowding: crowding()}
+	})
 }
 
-func (n *Node) beginSave(uploads []*Upload) timedSave {
-	s := timedSave{n: n, uploads: uploads, began: time.Now()}
-	for _, u := range uploads {
-		s.Bytes += u.contentBytes
-	}
-	// This node's own uploads may be ahead of it on the links, and every node's at the disks.
-	s.AheadBytes = max(n.queue.unsavedBytes.Add(int64(s.Bytes)), n.Payloads.UnsyncedBytes()+int64(s.Bytes))
-	s.AheadBytes -= int64(uploads[0].contentBytes)
-	return s
-}
-
-func (s timedSave) end(members *ledger.Membership, err error) {
-	q := &s.n.queue
-	q.unsavedBytes.Add(-int64(s.Bytes))
-	if err != nil {
+// noteSaved tells admission of uploads whose payloads are synced on a majority.
+func (n *Node) noteSaved(uploads []*Upload, members *ledger.Membership, took time.Duration) {
+	saved := n.queue.saved.Load()
+	if saved == nil {
 		return
 	}
-	s.HoldBack, s.Crowding = s.n.Copies.Queues(members)
-	for _, u := range s.uploads {
-		u.holdBack = s.HoldBack
+	r := n.Copies.Reports(members)
+	s := Save{
+		Took: took, RoundTrip: n.Health.RoundTrip(), Congested: n.Health.Congested(),
+		Sync: r.Sync, PerMiB: r.PerMiB, HoldBack: r.Backlog, Crowding: r.Crowding,
 	}
-	if report := q.reportSave.Load(); report != nil {
-		s.Took = time.Since(s.began)
-		s.RoundTrip = s.n.Health.RoundTrip()
-		(*report)(s.Save)
+	for _, u := range uploads {
+		s.Bytes += u.contentBytes
+		u.holdBack = r.Backlog
 	}
+	(*saved)(s)
 }

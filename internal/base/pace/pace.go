@@ -1,4 +1,4 @@
-// Package pace has the two waits that a context can end, and fits a process's threads to its quota.
+// Package pace has the two waits that a context can end, times work, and fits a process's threads to its quota.
 package pace
 
 import (

@@ -43,9 +43,9 @@ type Copies struct {
 	clock   func() uint64
 	log     *slog.Logger
 
-	turn     atomic.Uint32 // spreads fetches over the peers
-	lag      lag
-	crowding atomic.Pointer[func() float64]
+	turn   atomic.Uint32 // spreads fetches over the peers
+	lag    lag
+	report atomic.Pointer[func() Report]
 
 	// patientReads has a unit for each read of viewUntil.
 	patientReads *semaphore.Weighted

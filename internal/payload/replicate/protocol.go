@@ -25,7 +25,7 @@ import (
 //	answer: number u64, of the push, from 1 | replica u64 | outcome u8
 //
 // A push with no items and an answer numbered 0 are heartbeats, which are neither numbered nor answered.
-// In place of the replica, such an answer has the node's queues. Release 0.3 sends 0, and answers late instead.
+// In place of the replica, such an answer has the node's Report. Release 0.3 sends 0, and answers late instead.
 //
 // On fetchService the caller asks, and reads the whole reply before it asks again:
 //

@@ -24,8 +24,10 @@ const (
 	farTooLate = 3
 	// A save that has queued for less than promptSave shows that the disks and links have room.
 	promptSave = queueAim / 5
-	// lightForLedgerBytes are too few uploads for their records to make the ledger late.
-	lightForLedgerBytes = 4 << 20
+	// lightBytes are too few uploads to make processors or the ledger late, and a disk is not made late by what it
+	// writes in lightForDisk.
+	lightBytes   = 4 << 20
+	lightForDisk = queueAim / syncsPerReceipt
 
 	// A node's aim is from leastBias to mostBias times queueAim. Crowding below slightCrowding hardly counts.
 	leastBias, mostBias = 0.25, 2
@@ -41,14 +43,15 @@ type controller struct {
 	limitBytes         float64
 	// target is how long an upload should hold its room.
 	target time.Duration
-	syncs  syncTimer
+	// floorBytes is the least to which late answers cut the limit now.
+	floorBytes float64
 	// crowding is a moving mean, as of crowdingAt, of the bytes that wait for each byte of the limit.
 	crowding   float64
 	crowdingAt time.Time
 }
 
 func newController(minBytes, maxBytes int64) controller {
-	return controller{minBytes: float64(minBytes), maxBytes: float64(maxBytes), limitBytes: float64(minBytes), target: queueAim}
+	return controller{minBytes: float64(minBytes), maxBytes: float64(maxBytes), limitBytes: float64(minBytes), floorBytes: float64(minBytes), target: queueAim}
 }
 
 // A Save is how a batch of uploads fared on its way to the disks of a majority.
@@ -56,12 +59,11 @@ type Save struct {
 	// Bytes is the content of its uploads.
 	Bytes int
 	Took  time.Duration
-	// AheadBytes is the most that its last upload can have queued behind.
-	AheadBytes int64
-	// RoundTrip is the time to a majority and back when nothing queues.
-	RoundTrip time.Duration
-	// HoldBack is what its uploads will give to Stream.Free.
-	HoldBack time.Duration
+	// With no queue, a majority is RoundTrip away, takes Sync for a sync, and PerMiB for so many payloads.
+	// HoldBack is what the uploads will give to Stream.Free.
+	RoundTrip, Sync, PerMiB, HoldBack time.Duration
+	// Congested says that receipts are late because of a link.
+	Congested bool
 	// Crowding is the mean of Gate.Crowding over the nodes.
 	Crowding float64
 }
@@ -73,7 +75,7 @@ func (c *controller) answered(bytes, inUseBytes int64, held time.Duration) {
 	case spare < 0:
 		// A limit that is far too high, as after a link has narrowed, would take many long turnovers to come down.
 		mostBytes := float64(inUseBytes) * min(2, farTooLate*(1+spare))
-		c.resize(min(c.limitBytes, mostBytes) + gain*spare*float64(bytes))
+		c.resize(max(min(c.limitBytes, mostBytes)+gain*spare*float64(bytes), min(c.limitBytes, c.floorBytes)))
 	case 2*float64(inUseBytes) >= c.limitBytes: // a limit that is not in use has proved nothing
 		c.resize(c.limitBytes + min(gain*spare, 1)*float64(bytes))
 	}
@@ -84,16 +86,29 @@ func (c *controller) answered(bytes, inUseBytes int64, held time.Duration) {
 // Answers take several round trips, and a storm that waited for them to open the limit would begin with a backlog.
 // So while sites wait and nothing queues, each save lets twice as much follow it.
 func (c *controller) saved(s Save, now time.Time, meanAge time.Duration, waitingBytes int64) {
-	sync := c.syncs.add(s, now)
-	unqueued := tripsPerReceipt*s.RoundTrip + syncsPerReceipt*sync
+	unqueued := tripsPerReceipt*s.RoundTrip + syncsPerReceipt*s.Sync
 	c.target = min(unqueued+c.aim(s, now, waitingBytes), longestTarget)
-	switch {
-	case waitingBytes == 0 || s.Took > s.RoundTrip+2*sync+promptSave:
-	case 2*meanAge+s.HoldBack < (unqueued+c.target)/2:
-		c.resize(c.limitBytes + 2*float64(s.Bytes))
-	case c.limitBytes < lightForLedgerBytes && s.HoldBack == 0 && meanAge > c.target: // fewer uploads would not make a slow ledger quicker
-		c.resize(c.limitBytes + float64(s.Bytes))
+	c.floorBytes = floorOf(s)
+	if waitingBytes == 0 {
+		return
 	}
+	savesPromptly := s.Took < s.RoundTrip+3*s.Sync+promptSave
+	answersPromptly := 2*meanAge+s.HoldBack < (unqueued+c.target)/2
+	switch belowFloor := c.limitBytes < c.floorBytes; {
+	case savesPromptly && (answersPromptly || belowFloor):
+		c.resize(c.limitBytes + 2*float64(s.Bytes))
+	case belowFloor:
+		c.resize(c.limitBytes + float64(s.Bytes)/4)
+	}
+}
+
+// floorOf is as much as can be in flight without causing lateness. A cluster may be late whatever its load, as when its
+// processors are starved or its syncs are slow. It then needs large batches, and would only get slower with less to do.
+func floorOf(s Save) float64 {
+	if s.Congested || s.HoldBack > 0 {
+		return 0
+	}
+	return min(float64(lightForDisk+syncsPerReceipt*s.Sync)/float64(max(s.PerMiB, 1))*(1<<20), lightBytes)
 }
 
 // aim is this node's part of the target that is for queues.
@@ -109,30 +124,3 @@ func (c *controller) aim(s Save, now time.Time, waitingBytes int64) time.Duratio
 }
 
 func (c *controller) resize(bytes float64) { c.limitBytes = min(max(bytes, c.minBytes), c.maxBytes) }
-
-// A syncTimer finds what a save takes besides its round trip when nothing queues. It must never take a queue for that,
-// or a queue would justify a longer one. So it gives no more than the quickest of the recent saves took, and no more
-// than one of them has shown that a queue cannot explain.
-type syncTimer struct {
-	// spans has the saves since began, and those of the span before.
-	spans [2]struct{ quickest, unexplained time.Duration }
-	began time.Time
-}
-
-// syncSpan is about how long syncs must have been slow to be believed.
-const syncSpan = 500 * time.Millisecond
-
-func (t *syncTimer) add(s Save, now time.Time) time.Duration {
-	took := max(s.Took-s.RoundTrip, 0)
-	current, before := &t.spans[0], &t.spans[1]
-	if now.Sub(t.began) > syncSpan {
-		*before = *current
-		current.quickest = took
-		current.unexplained = before.unexplained * 3 / 4 // saves with little ahead of them may be rare
-		t.began = now
-	}
-	longestQueue := time.Duration(float64(s.AheadBytes) / timing.LeastBytesPerS * float64(time.Second))
-	current.quickest = min(current.quickest, took)
-	current.unexplained = min(max(current.unexplained, took-longestQueue), current.quickest)
-	return min(current.unexplained, before.quickest)
-}

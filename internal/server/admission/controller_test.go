@@ -44,10 +44,12 @@ func (m *model) answer(stream *Stream, place Place) {
 		crowding += g.Crowding() / float64(len(m.gates))
 	}
 	m.mu.Unlock()
-	aheadBytes := max(int64(queued.Seconds()*m.bytesPerS)-uploadBytes, 0)
 	step := m.latency / 5
 	time.Sleep(queued + step)
-	stream.gate.Saved(Save{Bytes: uploadBytes, Took: queued + step, AheadBytes: aheadBytes, RoundTrip: m.roundTrip, HoldBack: m.holdBack, Crowding: crowding})
+	stream.gate.Saved(Save{
+		Bytes: uploadBytes, Took: queued + step, RoundTrip: m.roundTrip, Sync: (step - m.roundTrip) / 2,
+		PerMiB: time.Duration(1 << 20 / m.bytesPerS * float64(time.Second)), HoldBack: m.holdBack, Crowding: crowding,
+	})
 	time.Sleep(m.latency - step + m.ledgerDelay)
 	stream.Free(place, m.holdBack)
 }

@@ -145,8 +145,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.Spills = admission.NewSpills(n.Payloads.SpareBytes)
 	// The narrowest link carries every node's least limit well within the target. The most is a bound on memory.
 	a.gate = admission.New(admission.Limits{MinBytes: 128 << 10, MaxBytes: 64 << 20, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
-	n.Copies.ReportCrowding(a.gate.Crowding)
-	n.ReportSavesTo(func(s node.Save) { a.gate.Saved(admission.Save(s)) })
+	n.SteerAdmission(func(s node.Save) { a.gate.Saved(admission.Save(s)) }, a.gate.Crowding)
 	a.pulse.confirm = func() error {
 		_, err := n.Barrier()
 		return err

@@ -1,0 +1,45 @@
+package replicate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger"
+)
+
+func TestAReportReachesAPeerWithTheAnswersToItsPushes(t *testing.T) {
+	nodes := startNodes(t, 2, "")
+	nodes[1].ReportWith(func() Report {
+		return Report{Backlog: 800 * time.Millisecond, Sync: time.Millisecond, PerMiB: time.Hour, Crowding: 3}
+	})
+	want := Report{Backlog: 800 * time.Millisecond, Sync: time.Millisecond, PerMiB: 0xffff * timeUnit, Crowding: 1.5}
+	eventually(t, "the report has come", func() bool {
+		_, err := nodes[0].save(t.Context(), newItems(1, 100))
+		must(t, err)
+		return nodes[0].Reports(nodes[0].Membership()) == want
+	})
+}
+
+func TestOnlyAStoreThatReceiptsNeedHoldsUploadsBack(t *testing.T) {
+	m := &ledger.Membership{}
+	for replica := range uint64(3) {
+		m.Members = append(m.Members, ledger.Member{Replica: replica + 1, Voter: true})
+	}
+	for name, c := range map[string]struct {
+		backlogs []time.Duration
+		want     time.Duration
+	}{
+		"one of three":          {[]time.Duration{0, 500, 0}, 0},
+		"two of three":          {[]time.Duration{700, 0, 300}, 300},
+		"one beside a full one": {[]time.Duration{0, 500}, 500},
+		"no majority":           {[]time.Duration{500}, 0},
+	} {
+		var reports []membersReport
+		for i, backlog := range c.backlogs {
+			reports = append(reports, membersReport{uint64(i + 1), Report{Backlog: backlog}})
+		}
+		if got := sumUp(m, reports).Backlog; got != c.want {
+			t.Errorf("%s: %v, want %v", name, got, c.want)
+		}
+	}
+}
