@@ -114,7 +114,7 @@ func TestUploadsOverHTTP(t *testing.T) {
 	admin := cluster.StartTest(t, cluster.Options{Nodes: 3}).Admin()
 	t.Run("bad input", func(t *testing.T) { badInput(t, newUploadRig(t, admin, "bad")) })
 	t.Run("retries and reads", func(t *testing.T) { retriesAndReads(t, newUploadRig(t, admin, "reads")) })
-	t.Run("windows", func(t *testing.T) { windows(t, newUploadRig(t, admin, "windows")) })
+	t.Run("windows", func(t *testing.T) { windows(t, newUploadRig(t, admin, "paced")) })
 }
 
 func windows(t *testing.T, r *uploadRig) {
