@@ -12,3 +12,5 @@ const (
 
 // StandbyHeader on a request lets a node that runs out of connections close this one, until its next request.
 const StandbyHeader = "Logitx-Standby"
+
+const WindowHeader = "Logitx-Window"

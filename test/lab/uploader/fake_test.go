@@ -30,6 +30,8 @@ type fakeCluster struct {
 	afterFrame func(node int, f wire.Frame, r *http.Request)
 	// saysSlow gives a node's advice.
 	saysSlow func(node int) bool
+	// tells gives the window and the gathering on a node's answer, or 0 for none.
+	tells func(node, index int) (window, gatherMs int)
 	// pulsesInVain may have a node send pulses in place of any answer.
 	pulsesInVain func(node int) bool
 	// hangsUp may close the connection in place of a counted frame's answer.
@@ -114,6 +116,9 @@ func (c *fakeCluster) serve(node int, w http.ResponseWriter, r *http.Request) {
 			refusal = c.onFrame(node, f)
 		}
 		a := wire.Answer{Index: index, Shard: f.Shard, Revision: f.Revision, Refusal: refusal, Slow: saysSlow()}
+		if c.tells != nil && r.Header.Get(wire.WindowHeader) != "" {
+			a.Window, a.GatherMs = c.tells(node, index)
+		}
 		if refusal == nil {
 			if a.Receipt = c.accept(f); c.afterFrame != nil {
 				c.afterFrame(node, f, r)

@@ -49,7 +49,7 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 		return began.Add(min(at.Sub(began), route.HedgeAfter))
 	}
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectedAt.CompareAndSwap(nil, new(time.Now())) }}
-	answeredBy, err := client.Along(ctx, c, route, func(ctx context.Context, node int) (int, error) {
+	_, err := client.Along(ctx, c, route, func(ctx context.Context, node int) (struct{}, error) {
 		if node == first {
 			ctx = httptrace.WithClientTrace(ctx, trace)
 		} else if s.path.isLong() { // there is no time for the uploads' handshake to follow this one
@@ -57,15 +57,8 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 				u.doubt()
 			}
 		}
-		return node, try(ctx, node)
+		return struct{}{}, try(ctx, node)
 	})
-	if now := time.Now(); err == nil && now.Sub(began) < client.SilenceTimeout {
-		for _, u := range s.uploaders {
-			u.mu.Lock()
-			u.scoredBy, u.scoredAt = answeredBy, now
-			u.mu.Unlock()
-		}
-	}
 	return err
 }
 

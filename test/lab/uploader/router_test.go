@@ -21,9 +21,11 @@ import (
 
 // A router joins a site to a fakeCluster in memory, so that a test can run on simulated time.
 type router struct {
+	cluster fakeCluster
 	// epoch grows when the router forgets all open connections. It tells neither end.
 	epoch  atomic.Int32
 	paused [3]atomic.Bool
+	dials  [3]atomic.Int32
 }
 
 type pipeListener struct {
@@ -57,7 +59,8 @@ func (w lossyWriter) Write(b []byte) (int, error) {
 }
 
 func (r *router) start(t *testing.T) *client.Client {
-	cluster := &fakeCluster{receipts: map[uint64]*wire.Receipt{}}
+	cluster := &r.cluster
+	cluster.receipts = map[uint64]*wire.Receipt{}
 	credentials := wire.Credentials{Token: "token"}
 	dial := map[string]func() net.Conn{}
 	for node := range len(r.paused) {
@@ -73,6 +76,7 @@ func (r *router) start(t *testing.T) *client.Client {
 		credentials.Addresses = append(credentials.Addresses, "https://"+address)
 		credentials.CA = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
 		dial[address] = func() net.Conn {
+			r.dials[node].Add(1)
 			epoch := r.epoch.Load()
 			relay := func(to, from net.Conn) {
 				_, _ = io.Copy(lossyWriter{to, func() bool { return r.epoch.Load() != epoch || r.paused[node].Load() }}, from)
@@ -94,15 +98,21 @@ func (r *router) start(t *testing.T) *client.Client {
 	return c
 }
 
+// startSite is for a test on simulated time.
+func (r *router) startSite(t *testing.T, path Path) *testSite {
+	s := &testSite{t: t, last: make(chan Attempt, 10_000)}
+	s.Uploader = New(r.start(t), Options{Exchange: "x", FrameBytes: 134, Path: path})
+	go func() { _ = s.Run(t.Context(), nil) }() // if it fails, an upload has no answer
+	return s
+}
+
 func TestASiteResumesInTimeWhenARouterForgetsItsConnections(t *testing.T) {
 	for _, kept := range [][]int{nil, {1}, {1, 2}, {0, 1, 2}} {
 		for _, paused := range []int{client.NoNode, 0, 1, 2} {
 			t.Run(fmt.Sprintf("kept %v, paused %d", kept, paused), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					r := new(router)
-					s := &testSite{t: t, last: make(chan Attempt, 2)}
-					s.Uploader = New(r.start(t), Options{Exchange: "x", FrameBytes: 134})
-					go func() { _ = s.Run(t.Context(), nil) }() // if it fails, an upload has no answer
+					s := r.startSite(t, Path{})
 					s.upload(1)
 					for _, node := range kept {
 						s.refresh(s.idle.place(node), node)

@@ -145,7 +145,7 @@ func (u *Uploader) reach(ctx context.Context, node int, ask question) (*conn, er
 
 func (u *Uploader) reachAt(ctx context.Context, p *idlePlace, node int, ask question) (*conn, error) {
 	// A router may have forgotten a kept connection, so nobody waits long for one, whoever has asked on it.
-	defer time.AfterFunc(client.SilenceTimeout+u.askingTime(u.maxWindow), func() {
+	defer time.AfterFunc(client.SilenceTimeout+u.askingTime(u.Path.Window(u.FrameBytes)), func() {
 		if cancel := p.cancelKept.Load(); cancel != nil {
 			(*cancel)()
 		}
@@ -241,6 +241,25 @@ func (u *Uploader) keep(n *conn) {
 	u.idle.place(n.node).replace(n)
 }
 
+// takeStandby gives a kept connection to another node than the last, or nil. It asks no question, since a node that is
+// electing a leader would answer none, and can meanwhile store the uploads.
+func (u *Uploader) takeStandby() *conn {
+	for _, node := range u.idle.nodes() {
+		if node == u.node || u.c.SaidSlow(node) || u.c.IsShunned(node) {
+			continue
+		}
+		p := u.idle.place(node)
+		select {
+		case n := <-p.turn:
+			if p.putBack(nil); n != nil {
+				return n
+			}
+		default:
+		}
+	}
+	return nil
+}
+
 // refresh has a node answer on the connection that is kept for it, which it opens if there is none.
 func (u *Uploader) refresh(p *idlePlace, node int) {
 	ctx, cancel := context.WithTimeout(p.ctx, u.askingTime(0))
@@ -266,7 +285,7 @@ func nextUpkeep() time.Time { return time.Now().Add(idleLasts/2 + rand.N(idleLas
 // that is late. An idle site has no stream, and so no standby. The caller holds s.mu.
 func (s *stream) wantsStandby(isOpen bool) bool {
 	late := s.stalled || s.pulsedAt.After(s.keptUpAt)
-	return isOpen || !late && s.answered*s.FrameBytes >= standbyAfterBytes
+	return isOpen || !late && s.settled*s.FrameBytes >= standbyAfterBytes
 }
 
 // keepUp sees to the idle connections, if that is due.

@@ -79,12 +79,12 @@ func TestOnlyASiteAtWorkOpensAStandby(t *testing.T) {
 	c := new(fakeCluster).start(t)
 	for name, change := range map[string]func(*stream){
 		"at work":         func(*stream) {},
-		"has sent little": func(s *stream) { s.answered = 10 },
+		"has sent little": func(s *stream) { s.settled = 10 },
 		"at a busy node":  func(s *stream) { s.pulsedAt = s.heard },
 	} {
 		u := New(c, Options{Exchange: "x", FrameBytes: 7000})
 		now := time.Now()
-		s := &stream{Uploader: u, conn: new(conn), answered: 20, heard: now, flowing: true, keptUpAt: now.Add(-time.Minute)}
+		s := &stream{Uploader: u, conn: new(conn), settled: 20, heard: now, flowing: true, keptUpAt: now.Add(-time.Minute)}
 		change(s)
 		if wants := s.wantsStandby(false); wants != (name == "at work") {
 			t.Errorf("%s: it opens one: %t", name, wants)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"sync"
 	"time"
@@ -29,11 +28,6 @@ type stream struct {
 	heard  time.Time // the last answer, or the end of the last idle spell
 	// flowing is true if heard is an answer.
 	flowing bool
-	// answers counts those on this stream up to answersAt, each for less the older it is.
-	answers   float64
-	answersAt time.Time
-	// queueing is a moving mean of how much longer its answers take than the quickest ever did.
-	queueing time.Duration
 	// boardedAt is when uploads were last put in flight, with none left behind.
 	boardedAt time.Time
 	// leaving ends the stream once what is in flight has been answered.
@@ -47,8 +41,8 @@ type stream struct {
 	stalled bool
 	// pulsedAt is when the node last said that it is only busy.
 	pulsedAt time.Time
-	// answered counts all the answers on this stream.
-	answered int
+	// settled counts the last answers on this stream.
+	settled int
 	// The standby was last seen to at keptUpAt, and will be again at upkeepAt.
 	keptUpAt, upkeepAt time.Time
 	// look wakes the watch.
@@ -74,6 +68,9 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	defer s.look.Stop()
 	s.lastResort = n.node == u.advisedToLeave
 	u.advisedToLeave = client.NoNode
+	u.mu.Lock()
+	u.window.carryOver()
+	u.mu.Unlock()
 	ctx, end := context.WithCancelCause(ctx)
 	var halves sync.WaitGroup
 	halves.Go(func() { s.send(ctx) })
@@ -103,8 +100,11 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 		u.advisedToLeave = n.node
 		u.node = u.route(n.node, 0).Nodes[1]
 	}
+	u.gathersUntil = time.Time{}
+	u.carryOn = s.mayCarryOn(cause)
 	// Asking idles the link for a round trip. If answers were flowing up to a cut, less than that has arrived unanswered.
-	u.ask = !s.flowing || wire.AsRefusal(cause) != nil || done.Sub(s.heard) > u.Path.RTT/2+u.Path.Time(u.FrameBytes)
+	cutAmidAnswers := s.flowing && wire.AsRefusal(cause) == nil && done.Sub(s.heard) <= u.Path.RTT/2+u.Path.Time(u.FrameBytes)
+	u.ask = !u.carryOn && !cutAmidAnswers
 	switch refusal := wire.AsRefusal(cause); {
 	case refusal != nil && refusal.Final && next == nil:
 		return nil, refusal
@@ -113,13 +113,20 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	case refusal != nil:
 		u.notBefore[n.node] = done.Add(jittered(client.WaitAfter(cause)))
 		// A lookup shows that the next node has a majority, but not that it can store anything.
-		if refusal.Reason != wire.NoQuorum && refusal.Reason != wire.CatchingUp {
-			u.window = firstWindow
+		if !u.carryOn && refusal.Reason != wire.NoQuorum && refusal.Reason != wire.CatchingUp {
+			u.window.probing = true
 		}
 	case !errors.Is(cause, errLeft):
 		u.notBefore[n.node] = done.Add(jittered(client.WaitAfter(cause)))
 	}
 	return next, nil
+}
+
+// mayCarryOn says whether the uploads of a node that has failed go to the next at once. A lookup would wait for an election,
+// and takes the link a round trip. If they fail there too, that stream has settled none, and so the site then asks first.
+func (s *stream) mayCarryOn(cause error) bool {
+	failed := !errors.Is(cause, errLeft) && client.NodeAtFault(cause)
+	return failed && s.settled > 0 && s.Path.isQuickerToResend(len(s.again)*s.FrameBytes)
 }
 
 // batchBytes is about how much is written at once when uploads are waiting.
@@ -129,8 +136,8 @@ var batches = sync.Pool{New: func() any { return new([]byte) }}
 
 // send writes frames as the window allows. It leaves failures to receive, which may know a better reason.
 func (s *stream) send(ctx context.Context) {
-	head := fmt.Sprintf("POST %s/uploads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n%s: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
-		client.ExchangePath(s.Exchange), s.conn.host, s.c.Credentials().Token, wire.MediaUploads, wire.PulseHeader)
+	head := fmt.Sprintf("POST %s/uploads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n%s: 1\r\n%s: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
+		client.ExchangePath(s.Exchange), s.conn.host, s.c.Credentials().Token, wire.MediaUploads, wire.PulseHeader, wire.WindowHeader)
 	if _, err := io.WriteString(s.conn.tls, head); err != nil {
 		return
 	}
@@ -169,12 +176,17 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 	if pause := s.resume.Sub(now); pause > 0 {
 		return ups, pause
 	}
-	pause := s.gathering(now, limit)
-	s.gathersUntil = now.Add(max(pause, 0))
-	if pause > 0 {
-		return ups, pause
+	room := min(limit, s.window.limit()-len(s.flight))
+	// A write costs a node more than the frame in it. But a slow link must not idle.
+	if len(s.queue) > 0 && s.Path.BytesPerS == 0 {
+		s.gathersUntil = s.boardedAt.Add(s.window.gather)
+		s.gathersUpTo = room
+		if s.isGathering(now) {
+			return ups, s.gathersUntil.Sub(now)
+		}
 	}
-	for len(ups) < limit && len(s.flight) < s.window && !s.leaving && !s.awaitsSlowAnswer(now) {
+	s.gathersUntil = time.Time{}
+	for len(ups) < room && !s.leaving {
 		up := s.take()
 		if up == nil {
 			break
@@ -190,48 +202,6 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 		s.boardedAt = now
 	}
 	return ups, 0
-}
-
-const (
-	// maxGathering is the most that an upload waits at its site for others to go with.
-	maxGathering = 100 * time.Millisecond
-	// quietQueueing is what the pauses of a quiet cluster can add to an answer.
-	quietQueueing = 25 * time.Millisecond
-)
-
-// gathering is how much longer the uploads that are waiting should wait for more. A write costs a node more than the frame
-// in it, so a site spaces its writes by twice the time that its uploads have lately queued in the cluster, beyond what they would
-// in a quiet one, however far away. Uploads that fill a write or the window, or that are going
-// again, never wait. Nor do those on a slow link, which must not idle. The caller holds s.mu.
-func (s *stream) gathering(now time.Time, limit int) time.Duration {
-	waiting := len(s.queue)
-	if waiting == 0 || waiting >= limit || waiting+len(s.flight) >= s.window || len(s.again) > 0 || s.Path.BytesPerS > 0 {
-		return 0
-	}
-	return min(2*max(s.queueing-quietQueueing, 0), maxGathering) - now.Sub(s.boardedAt)
-}
-
-// awaitsSlowAnswer keeps new uploads at the site while the oldest in flight is overdue. The window learns of a queue only
-// from answers, and by then it would be full of uploads that must all go again if the node or the link fails.
-//
-// On a short path it also keeps those that this node has not shown that it can answer in time. The window may have been
-// earned at another node or before a fault, and a crowded node gives a site one receipt in each round of all its sites.
-// The caller holds s.mu.
-func (s *stream) awaitsSlowAnswer(now time.Time) bool {
-	if s.Path.BytesPerS > 0 || len(s.again) > 0 || len(s.flight) < firstWindow {
-		return false
-	}
-	proved := firstWindow + s.recentAnswers(now)
-	if s.scoredBy == s.conn.node && now.Sub(s.scoredAt) < slowAnswer { // the model's uploads have waited for that already
-		proved = max(proved, openingWindow)
-	}
-	unproved := !s.Path.isLong() && float64(len(s.flight)) >= proved
-	return unproved || now.Sub(s.flight[0].sent) > s.slowAfter()
-}
-
-// recentAnswers is about how many have come in the time that one may take. The caller holds s.mu.
-func (s *stream) recentAnswers(now time.Time) float64 {
-	return s.answers * math.Exp(-now.Sub(s.answersAt).Seconds()/s.slowAfter().Seconds())
 }
 
 // doubtIfShunned spares a site a second wait for the same node. A model's uploads follow its score, so if the score had
@@ -323,10 +293,9 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	}
 	s.flight[0], s.flight, s.heard, s.flowing = flying{}, s.flight[1:], now, true
 	s.answeredBy, s.answeredAt = s.conn.node, now
-	s.answers, s.answersAt = s.recentAnswers(now)+1, now
+	s.window.hear(answer, now)
 	s.movedBlindly = false
 	s.impatience = max(s.impatience-1, 0)
-	s.answered++
 	if len(s.flight) == 0 {
 		s.planLook(now)
 	}
@@ -340,9 +309,8 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	last := f.up.Verbatim || isLast(answer)
 	leave := answer.Refusal != nil && client.NodeAtFault(answer.Refusal)
 	if last {
-		s.pace(now.Sub(f.sent), len(s.flight)+1)
-		const meanOf = 8
-		s.queueing += (min(now.Sub(f.sent)-s.quickest, maxGathering) - s.queueing) / meanOf
+		s.settled++
+		s.window.probing = s.window.probing && now.Before(s.resume)
 		s.warnIfSetAside(answer.Refusal)
 	} else if s.putBack(f.up); !leave {
 		s.holdOff(answer.Refusal)
@@ -353,7 +321,7 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	} else if s.interrupt != nil {
 		s.interrupt()
 	}
-	if len(s.queue)+len(s.again) > 0 {
+	if len(s.queue)+len(s.again) > 0 && !s.isGathering(now) {
 		s.nudge()
 	}
 	// On a fast link it is quicker to send again than to wait for a slow node. On a slow one nothing is sent twice.

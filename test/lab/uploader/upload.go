@@ -77,13 +77,16 @@ func (p Path) Time(bytes int) time.Duration {
 // isLong is true of a path whose round trips take a large part of the 3 s that a failover has.
 func (p Path) isLong() bool { return p.RTT >= 100*time.Millisecond }
 
+// isQuickerToResend says whether the link takes no longer over so many bytes than over a question about them.
+func (p Path) isQuickerToResend(bytes int) bool { return p.Time(bytes) <= p.RTT }
+
 // slowAnswer is longer than a cluster takes to answer while it keeps up.
 const slowAnswer = 500 * time.Millisecond
 
 // answerBytes is about the size of a refusal, which for a small upload takes the link longer than its frame.
 const answerBytes = 400
 
-// Window is how many frames of this size may be unanswered. On a slow link it is enough to stay busy through
+// Window is the most frames of this size that may be unanswered, whatever a node allows. On a slow link it is enough to stay busy through
 // TCP's own queue, a lost packet and a slow answer, and no more, because a failed node wastes what is in flight.
 func (p Path) Window(frameBytes int) int {
 	const (

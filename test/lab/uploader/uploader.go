@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -36,9 +35,8 @@ type Options struct {
 type Uploader struct {
 	c *client.Client
 	Options
-	spares    []int // the nodes that hold the same shards as Home, in other zones
-	maxWindow int
-	wake      chan struct{} // there may be something to send
+	spares []int         // the nodes that hold the same shards as Home, in other zones
+	wake   chan struct{} // there may be something to send
 	// doubted is signalled when another call has just found a node to be failing, and uploads are about to be sent.
 	doubted chan struct{}
 	idle    idleConns
@@ -46,7 +44,8 @@ type Uploader struct {
 	// These belong to Run.
 	node      int         // where the last stream went
 	notBefore []time.Time // by node
-	ask       bool        // what was put back is to be looked up before it goes again
+	// ask has what was put back looked up before it goes again. carryOn has it go at once, on a standby if there is one.
+	ask, carryOn bool
 	// advisedToLeave is the node whose advice ended the last stream, or NoNode.
 	advisedToLeave int
 
@@ -54,40 +53,23 @@ type Uploader struct {
 	turns         uint64
 	queue         []*Upload // never sent
 	again         []*Upload // sent, and not finally answered; by turn
-	window        int       // how many may be in flight now
+	window        window
 	resume        time.Time // the end of the wait that an overloaded cluster asked for
 	warned        time.Time // when the user was last told of the quota
 	warnedOfAside time.Time
 	// answeredBy is the node that gave the latest answer, at answeredAt.
 	answeredBy int
 	answeredAt time.Time
-	// gathersUntil is in the future while the queue waits only for more uploads to go with.
+	// gathersUntil is in the future while the queue waits only for more uploads to go with. gathersUpTo of them end that wait.
 	gathersUntil time.Time
-	// scoredBy is the node that last answered a score in time, at scoredAt.
-	scoredBy int
-	scoredAt time.Time
+	gathersUpTo  int
 	// impatience is how often in a row a busy node was left.
 	impatience int
 	// getsPulses is true if the node that last began an answer sends pulses.
 	getsPulses bool
 	// movedBlindly is true from a move to a node that was not asked anything first, until the next answer.
 	movedBlindly bool
-	// submitEvery is a moving mean of the time between two uploads, of which the last came at submittedAt.
-	submitEvery time.Duration
-	submittedAt time.Time
-	// quickest is the least time that a final answer has taken; 0 before the first.
-	quickest time.Duration
-	// usualTook is a moving mean of the answers' times, over about two windows.
-	usualTook time.Duration
-	// windowFraction is by how much the window has moved without a whole step, from -1 to 1.
-	windowFraction float64
 }
-
-// firstWindow is where a window restarts after a node has turned work away, so that little is sent in vain.
-const firstWindow = 2
-
-// openingWindow is that of a site which has met no trouble yet.
-const openingWindow = 16
 
 // New makes an Uploader for a client with a site's credentials. It sends nothing until Run.
 func New(c *client.Client, o Options) *Uploader {
@@ -95,27 +77,29 @@ func New(c *client.Client, o Options) *Uploader {
 	o.FrameBytes = max(o.FrameBytes, answerBytes)
 	o.Linger = cmp.Or(o.Linger, idleLasts)
 	o.Log = cmp.Or(o.Log, slog.Default())
-	u := &Uploader{
-		c: c, Options: o, maxWindow: o.Path.Window(o.FrameBytes),
+	return &Uploader{
+		c: c, Options: o, window: window{path: o.Path, frameBytes: o.FrameBytes, told: defaultWindow},
 		wake: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
 		node: o.Home, advisedToLeave: client.NoNode, notBefore: make([]time.Time, c.Nodes()),
 	}
-	u.window = min(u.maxWindow, openingWindow)
-	return u
 }
 
 // Submit adds an upload to the queue. It never waits.
 func (u *Uploader) Submit(up *Upload) {
 	u.mu.Lock()
-	const meanOf = 16
-	now := time.Now()
-	u.submitEvery += (min(now.Sub(u.submittedAt), slowAnswer) - u.submitEvery) / meanOf
-	u.submittedAt = now
 	u.turns++
 	up.turn = u.turns
 	u.queue = append(u.queue, up)
+	gathering := u.isGathering(time.Now())
 	u.mu.Unlock()
-	u.nudge()
+	if !gathering {
+		u.nudge()
+	}
+}
+
+// isGathering says whether all that waits may go on waiting. The sender then wakes by itself. The caller holds u.mu.
+func (u *Uploader) isGathering(now time.Time) bool {
+	return now.Before(u.gathersUntil) && len(u.queue) < u.gathersUpTo && len(u.again) == 0
 }
 
 func (u *Uploader) nudge() {
@@ -142,10 +126,13 @@ func (u *Uploader) Run(ctx context.Context, connected func()) error {
 	defer u.idle.closeAll()
 	var next *conn
 	for ctx.Err() == nil {
+		if next == nil && connected == nil && !u.awaitWork(ctx) {
+			break
+		}
+		if next == nil && u.carryOn {
+			next = u.takeStandby()
+		}
 		if next == nil {
-			if connected == nil && !u.awaitWork(ctx) {
-				break
-			}
 			var doubtful []*Upload
 			if u.ask {
 				doubtful = u.doubtful(nil)
@@ -231,80 +218,11 @@ func (u *Uploader) putBack(up *Upload) {
 	u.again = slices.Insert(u.again, at, up)
 }
 
-// pace moves the window by how long an answer took. When a cluster is slow, more in flight gains nothing: it
-// waits in socket buffers, and those of hundreds of sites run the kernel short, which stalls every connection
-// for many seconds. And if the node fails, all of it must go again. So the rest of a backlog waits here.
-// The caller holds u.mu.
-func (u *Uploader) pace(took time.Duration, flying int) {
-	if u.quickest == 0 || took < u.quickest {
-		u.quickest = took
-	}
-	// A window of answers scales the window to what would take slowAfter, and at most doubles it. Narrowing it any
-	// further after one slow spell would leave the site with a backlog for seconds, while the cluster has room.
-	step := stepTowards(u.slowAfter(), took)
-	u.usualTook += (min(took, 2*u.slowAfter()) - u.usualTook) / time.Duration(2*u.window)
-	least := u.leastWindow()
-	switch {
-	case u.window < least:
-		u.moveWindow(1)
-	case step < 0:
-		u.moveWindow(step)
-		u.window = max(u.window, least)
-	case 2*(flying+len(u.queue)) <= u.window:
-		// A window that is not in use has proved nothing, and would only let more be sent twice when a node fails.
-		// What waits counts as use, since answers come in bursts, which empty the flight before it can be filled again.
-		if u.Path.BytesPerS == 0 && !u.Path.isLong() && u.window > u.usualWindow() {
-			u.window--
-		}
-	case u.Path.BytesPerS > 0:
-		u.moveWindow(1)
-	default:
-		// Near its aim, or after one quick spell among slow ones, it grows by only one. A site's share of a full node
-		// varies, and whatever is in flight when that node fails must go again through a smaller share.
-		aim := u.slowAfter() - (u.slowAfter()-u.quickest)/4
-		u.moveWindow(max(stepTowards(aim, max(took, u.usualTook)), 1/float64(u.window)))
-	}
-}
-
-// stepTowards is how far one answer moves a window whose answers should take aim.
-func stepTowards(aim, took time.Duration) float64 { return min(aim.Seconds()/took.Seconds()-1, 1) }
-
-// slowAfter is how long an answer may take without showing a queue. A cluster whose nodes are far apart is slow however
-// little is in flight. The caller holds u.mu.
-func (u *Uploader) slowAfter() time.Duration {
-	return max(slowAnswer+2*u.Path.RTT, u.quickest*3/2)
-}
-
-// usualWindow is what the site sends in a little more than the time of a prompt answer. The caller holds u.mu.
-func (u *Uploader) usualWindow() int {
-	const least, span = 4, slowAnswer * 3 / 5
-	return max(int(span/max(u.submitEvery, time.Microsecond)), least)
-}
-
-func (u *Uploader) moveWindow(by float64) {
-	whole, fraction := math.Modf(u.windowFraction + by)
-	u.window = min(u.window+int(whole), u.maxWindow)
-	u.windowFraction = fraction
-}
-
-// leastWindow is how far slow answers may narrow the window. On a fast link they can only mean a queue at the cluster.
-// On a slow one they may also mean a lost packet, and a narrow window would then leave the link idle.
-// Nor is it narrow while uploads wait to go again: they have used up part of their 3 s already.
-func (u *Uploader) leastWindow() int {
-	const (
-		slowLinkBytes  = 128 << 10
-		slowLinkFrames = 32
-	)
-	if u.Path.BytesPerS == 0 && len(u.again) == 0 {
-		return firstWindow
-	}
-	return min(slowLinkBytes/u.FrameBytes+firstWindow, slowLinkFrames)
-}
-
 // holdOff obeys a refusal that asks the site to wait. The caller holds u.mu.
 func (u *Uploader) holdOff(refusal error) {
 	if now := time.Now(); now.After(u.resume) { // the refusals of one window are one event
-		u.resume, u.window = now.Add(jittered(client.WaitAfter(refusal))), firstWindow
+		u.resume = now.Add(jittered(client.WaitAfter(refusal)))
+		u.window.probing = true
 	}
 }
 
@@ -344,7 +262,7 @@ func (u *Uploader) doubtful(s *stream) []*Upload {
 	if u.Path.BytesPerS == 0 || u.FrameBytes < 4*answerBytes {
 		return ups[:min(len(ups), 1)]
 	}
-	return ups[:min(len(ups), u.maxWindow)]
+	return ups[:min(len(ups), u.Path.Window(u.FrameBytes))]
 }
 
 // settle reports lookups, and ends the uploads that they answer for good and that still wait to go again.

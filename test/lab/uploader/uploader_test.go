@@ -275,8 +275,7 @@ func TestABacklogOnANarrowLinkLeavesASlowNodeWithoutSendingTwice(t *testing.T) {
 // On a fast link it is quicker to send again what is in flight than to wait for its answers.
 func TestABacklogOnAFastLinkRepeatsAtMostItsFirstWindow(t *testing.T) {
 	t.Parallel()
-	const firstWindow = 16
-	leaveSlowNode(t, Path{}, firstWindow)
+	leaveSlowNode(t, Path{}, defaultWindow)
 }
 
 func leaveSlowNode(t *testing.T, path Path, mostRepeats int) {
@@ -310,7 +309,6 @@ func TestAFailoverKeepsTheWindow(t *testing.T) {
 	const uploads = 10
 	last := make(chan Attempt, uploads)
 	for revision := uint64(1); revision <= uploads; revision++ {
-		// Of new uploads, only two would be in flight when node 0 refuses.
 		u.putBack(&Upload{Revision: revision, Generation: 1, Body: &testBody{revision, last}, turn: revision})
 	}
 	var running sync.WaitGroup

@@ -212,7 +212,7 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 	// A question costs a round trip, and on a long path that is more than it takes to send a few uploads again.
 	const fewUploads = 4
 	blindly := s.Path.isLong() && !s.movedBlindly && s.c.Nodes() > 1 &&
-		len(s.flight) <= fewUploads && s.Path.Time(len(s.flight)*s.FrameBytes) <= s.Path.RTT
+		len(s.flight) <= fewUploads && s.Path.isQuickerToResend(len(s.flight)*s.FrameBytes)
 	slow := s.slow && s.anotherIsWell()
 	// A node that sends pulses has said so if it is only busy. But on a slow link the silence may be a lost packet's,
 	// and a move would send much again.
