@@ -137,6 +137,10 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 				c.Shun(o.node, c.hedgeAfter)
 			} else {
 				moveOn = notBefore[o.node]
+				if route.WaitsInPlace {
+					next = slices.Index(route.Nodes, o.node)
+					notBefore[o.node] = time.Time{} // moveOn has the wait, and the others must not look free sooner
+				}
 			}
 		}
 	}

@@ -16,6 +16,8 @@ type Route struct {
 	FirstOverdueAt func() time.Time
 	// NotBefore, if not nil, holds by node the waits that earlier refusals asked for.
 	NotBefore []time.Time
+	// WaitsInPlace asks a node again that has said to wait for the whole cluster. To ask the next would cost that a handshake.
+	WaitsInPlace bool
 	// hedges, if not nil, pays for each try that begins beside another.
 	hedges *hedges
 }

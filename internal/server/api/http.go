@@ -34,16 +34,24 @@ const (
 	maxAdminBody = 16 << 20
 )
 
-func (a *API) refuse(w http.ResponseWriter, r *http.Request, err error) {
+// refusalOf counts the refusal for an error, and jitters its wait.
+func (a *API) refusalOf(r *http.Request, err error) *wire.Refusal {
 	refusal := wire.AsRefusal(err)
 	if refusal == nil {
 		a.log.Error("request failed", "route", r.Pattern, "error", err)
 		refusal = wire.Refuse(wire.Unavailable, "the node could not answer")
 	}
 	a.Metrics.Refused(refusal.Reason)
+	if refusal.Final {
+		return refusal
+	}
+	return refusal.Jittered()
+}
+
+func (a *API) refuse(w http.ResponseWriter, r *http.Request, err error) {
+	refusal := a.refusalOf(r, err)
 	h := w.Header()
 	if !refusal.Final {
-		refusal = refusal.Jittered()
 		h.Set("Retry-After", strconv.FormatInt((refusal.RetryAfterMs+999)/1000, 10))
 	}
 	if refusal.Reason == wire.BadToken {

@@ -1,9 +1,14 @@
 package api
 
 import (
+	"encoding/json"
+	"io"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -22,8 +27,8 @@ type pulse struct {
 	confirm func() error
 	// slow says whether this node advises its clients to leave.
 	slow func() bool
-	// receipts counts those that the node has given on any stream.
-	receipts atomic.Uint64
+	// receipts counts those that the node has given on any stream, and scores the models that it has answered for.
+	receipts, scores atomic.Uint64
 
 	mu      sync.Mutex
 	streams map[*pulsed]struct{}
@@ -40,8 +45,10 @@ type pulsed struct {
 	pulses atomic.Int32
 	// advised is true if it has had a pulse since the node last turned slow. It is guarded by pulse.mu.
 	advised bool
-	// receiptsSeen is the node's count at the last pulse.
-	receiptsSeen uint64
+	// awaitsScore is true of a request for one. Its progress is then the node's count of scores, and not of receipts.
+	awaitsScore bool
+	// progressSeen is that count at the last pulse.
+	progressSeen uint64
 	// due is set, before wake is called, when the stream should send a pulse.
 	due  atomic.Bool
 	wake func()
@@ -122,13 +129,77 @@ func (p *pulse) look() (anyQuiet, running bool) {
 func (p *pulse) beat() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	receipts := p.receipts.Load()
 	for s := range p.streams {
-		if s.quiet.Load() >= quietLooks && (s.pulses.Load() < trustedPulses || s.receiptsSeen < receipts) {
-			s.receiptsSeen = receipts
+		progress := p.receipts.Load()
+		if s.awaitsScore {
+			progress = p.scores.Load()
+		}
+		if s.quiet.Load() >= quietLooks && (s.pulses.Load() < trustedPulses || s.progressSeen < progress) {
+			s.progressSeen = progress
 			s.pulses.Add(1)
 			s.quiet.Store(0)
 			s.send()
 		}
 	}
+}
+
+// whileScoring runs score, and meanwhile writes pulses for as long as the node answers other sites' scores. All sites send
+// one when a generation begins, and a site that heard nothing would have a second node make the same fit.
+// It returns whether any pulse was written, and with it the response's headers.
+func (p *pulse) whileScoring(w http.ResponseWriter, score func()) (pulsing bool) {
+	due := make(chan struct{}, 1)
+	s := &pulsed{awaitsScore: true, progressSeen: p.scores.Load(), wake: func() {
+		select {
+		case due <- struct{}{}:
+		default:
+		}
+	}}
+	s.owed.Store(1)
+	s.pulses.Store(trustedPulses) // none is given on trust, since the model's uploads have their own wait still to come
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for range due {
+			if p.slow() {
+				continue // the site had better leave
+			}
+			if !pulsing {
+				w.Header().Set("Content-Type", wire.MediaAnswers)
+				w.Header().Set("X-Accel-Buffering", "no")
+				w.Header().Set(wire.PulseHeader, "1")
+				pulsing = true
+			}
+			allowTimeToSend(w, len(wire.Pulse))
+			_, _ = io.WriteString(w, wire.Pulse) // a site that has gone will send its predictions again
+			_ = http.NewResponseController(w).Flush()
+		}
+	})
+	defer writing.Wait()
+	defer close(due)
+	p.add(s)
+	defer p.remove(s)
+	score()
+	return
+}
+
+// replyToScore gives the outcome of score as any other, unless pulses have come before it. It is then the last line.
+func (a *API) replyToScore(w http.ResponseWriter, r *http.Request, score func() (wire.SiteStatus, error)) error {
+	var siteStatus wire.SiteStatus
+	var err error
+	run := func() {
+		if siteStatus, err = score(); err == nil {
+			a.pulse.scores.Add(1)
+		}
+	}
+	if r.Header.Get(wire.PulseHeader) == "" {
+		run()
+	} else if a.pulse.whileScoring(w, run) {
+		var last any = siteStatus
+		if err != nil {
+			last = map[string]*wire.Refusal{"refusal": a.refusalOf(r, err)}
+		}
+		line, _ := json.Marshal(last)                  // plain data
+		_, _ = writeInPieces(w, w, append(line, '\n')) // as for a pulse
+		return nil
+	}
+	return reply(w, siteStatus, err)
 }

@@ -23,10 +23,12 @@ func (a *API) scoreModel(w http.ResponseWriter, r *http.Request, c node.Caller) 
 	if p.frame.Revision != revision {
 		return wire.Refuse(wire.Malformed, "the body must be one frame, for shard 0 and revision %d", revision)
 	}
-	siteStatus, err := a.node.Score(c, p.set, p.shape, p.frame)
-	// Classes may have been appended that the model knows nothing of.
-	siteStatus.Weights = siteStatus.Weights[:min(len(siteStatus.Weights), p.classes)]
-	return reply(w, siteStatus, err)
+	return a.replyToScore(w, r, func() (wire.SiteStatus, error) {
+		siteStatus, err := a.node.Score(c, p.set, p.shape, p.frame)
+		// Classes may have been appended that the model knows nothing of.
+		siteStatus.Weights = siteStatus.Weights[:min(len(siteStatus.Weights), p.classes)]
+		return siteStatus, err
+	})
 }
 
 // predictions are a model's for the present validation set.

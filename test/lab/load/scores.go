@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/history"
+	"github.com/lanternway/logitx/test/lab/uploader"
 )
 
 // scoring holds a site's uploads back until their model has been scored, as the Python client does.
@@ -131,12 +131,13 @@ func exchangeBytes(ctx context.Context, c *client.Client, node int, method, path
 		return nil, err
 	}
 	request.Header.Set(header, value)
+	request.Header.Set(wire.PulseHeader, "1")
 	response, err := c.Send(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
-	return io.ReadAll(response.Body)
+	return uploader.ReadPulsed(ctx, response)
 }
 
 // watchCalibrations fetches each calibration soon after a list has named it, while the cluster must still have it.

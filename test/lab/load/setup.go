@@ -209,7 +209,9 @@ func (l *Load) enrolReaders(ctx context.Context) error {
 	for _, g := range l.groups {
 		uploadsPerS += min(g.Rate, 1000) * float64(len(g.sites))
 	}
-	c, err := add(fmt.Sprintf("auditor-%d", l.Part+1), uploadsPerS/maxStride)
+	// It follows more than its share of small groups and of the busiest shard, and with a node away it has only one other to ask.
+	const room = 6
+	c, err := add(fmt.Sprintf("auditor-%d", l.Part+1), room*uploadsPerS/maxStride)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,11 @@
 package uploader
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
+	"io"
+	"net/http"
 	"net/http/httptrace"
 	"slices"
 	"sync/atomic"
@@ -9,6 +13,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // Precede makes a call of so many bytes that the site's next uploads wait for, such as a model's score. See client.Along for try.
@@ -29,10 +34,11 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 		nodes = append(nodes, oneOfEachZone[1:]...) // the other nodes of its own zone may have failed with it
 	}
 	route := c.RouteThrough(nodes, last, client.NoNode)
+	route.WaitsInPlace = true
 	first, began := route.Nodes[0], time.Now()
 	connecting := client.SilenceTimeout + 2*s.path.RTT + s.path.Time(handshakeBytes)
 	sending := client.SilenceTimeout + s.path.RTT + s.path.Time(bytes)
-	var connectedAt atomic.Pointer[time.Time]
+	var connectedAt, pulsedAt atomic.Pointer[time.Time]
 	route.FirstWaits = []time.Duration{min(connecting, sending, route.HedgeAfter)}
 	for range (c.Nodes()-1)/2 - 1 { // the rest of a minority may be silent too
 		route.FirstWaits = append(route.FirstWaits, min(connecting+s.path.RTT+s.path.Time(bytes), route.HedgeAfter))
@@ -46,12 +52,16 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 		if node, heard := s.lastAnswer(); node == first && heard.Add(sending).After(at) {
 			at = heard.Add(sending)
 		}
-		return began.Add(min(at.Sub(began), route.HedgeAfter))
+		wait := min(at.Sub(began), route.HedgeAfter)
+		if pulsed := pulsedAt.Load(); pulsed != nil {
+			wait = max(wait, min(pulsed.Sub(began), longestPulsing)+client.SilenceTimeout+latePulse)
+		}
+		return began.Add(wait)
 	}
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectedAt.CompareAndSwap(nil, new(time.Now())) }}
 	_, err := client.Along(ctx, c, route, func(ctx context.Context, node int) (struct{}, error) {
 		if node == first {
-			ctx = httptrace.WithClientTrace(ctx, trace)
+			ctx = context.WithValue(httptrace.WithClientTrace(ctx, trace), pulsedAtKey{}, &pulsedAt)
 		} else if s.path.isLong() { // there is no time for the uploads' handshake to follow this one
 			for _, u := range s.uploaders {
 				u.doubt()
@@ -60,6 +70,32 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 		return struct{}{}, try(ctx, node)
 	})
 	return err
+}
+
+type pulsedAtKey struct{}
+
+// ReadPulsed reads the answer to a request that has asked for pulses. Within Precede, they keep the call at its node.
+func ReadPulsed(ctx context.Context, resp *http.Response) ([]byte, error) {
+	if resp.Header.Get(wire.PulseHeader) == "" {
+		return io.ReadAll(resp.Body)
+	}
+	pulsedAt, _ := ctx.Value(pulsedAtKey{}).(*atomic.Pointer[time.Time])
+	for lines := bufio.NewReader(resp.Body); ; {
+		line, err := lines.ReadBytes('\n')
+		var last wire.Answer
+		switch {
+		case err != nil:
+			return nil, err
+		case string(line) == wire.Pulse && pulsedAt != nil:
+			pulsedAt.Store(new(time.Now()))
+		case string(line) == wire.Pulse || string(line) == wire.SlowPulse:
+		case json.Unmarshal(line, &last) == nil && last.Refusal != nil:
+			return nil, last.Refusal
+		default:
+			_, _ = lines.Discard(1) // reaching the end keeps the connection
+			return line, nil
+		}
+	}
 }
 
 const backlogPoll = 10 * time.Millisecond

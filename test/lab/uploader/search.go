@@ -115,7 +115,7 @@ func (n *conn) call(ctx context.Context, c *client.Client, method, path string, 
 // Those that hold the same shards come before those that would have to pass every upload on.
 // Next are those to which a connection is open, and slow ones come last.
 func (u *Uploader) route(first, lookups int) client.Route {
-	r := client.Route{Nodes: []int{first}, NotBefore: u.notBefore}
+	r := client.Route{Nodes: []int{first}, NotBefore: u.notBefore, WaitsInPlace: true}
 	var spares, slow []int
 	for _, i := range rand.Perm(len(u.spares)) {
 		spares = append(spares, u.spares[i])
@@ -132,7 +132,9 @@ func (u *Uploader) route(first, lookups int) client.Route {
 	r.Nodes = append(r.Nodes, slow...)
 	// Uploads that are held up cannot wait long for each node. A mere handshake can: when thousands of sites
 	// return at once all handshakes are slow, and more of them would not help.
-	if r.HedgeAfter = u.askingTime(lookups); lookups == 0 {
+	// The waits are jittered, so that sites which have met one silence do not all dial a third node together.
+	r.HedgeAfter = u.askingTime(lookups) + rand.N(nodeTime)
+	if lookups == 0 {
 		r.HedgeAfter += client.SilenceTimeout
 	}
 	if u.Path.isLong() {

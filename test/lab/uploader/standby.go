@@ -284,7 +284,7 @@ func nextUpkeep() time.Time { return time.Now().Add(idleLasts/2 + rand.N(idleLas
 // wantsStandby says whether to refresh the standby now, or to open one if none is. It adds no handshake to a cluster
 // that is late. An idle site has no stream, and so no standby. The caller holds s.mu.
 func (s *stream) wantsStandby(isOpen bool) bool {
-	late := s.stalled || s.pulsedAt.After(s.keptUpAt)
+	late := s.pulsedAt.After(s.keptUpAt)
 	return isOpen || !late && s.settled*s.FrameBytes >= standbyAfterBytes
 }
 

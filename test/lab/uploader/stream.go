@@ -36,9 +36,6 @@ type stream struct {
 	slow, advised bool
 	// allSlowAt is when the site last found that every other node had said so too.
 	allSlowAt time.Time
-	// stalled is true from a silence until an answer comes in time. A node that runs for a moment now and then
-	// would otherwise get a whole new wait for each answer that it lets out.
-	stalled bool
 	// pulsedAt is when the node last said that it is only busy.
 	pulsedAt time.Time
 	// settled counts the last answers on this stream.
@@ -222,7 +219,6 @@ func (s *stream) receive() error {
 		return client.RefusalIn(resp, s.conn.host)
 	}
 	s.mu.Lock()
-	s.getsPulses = resp.Header.Get(wire.PulseHeader) != ""
 	s.hearAdvice(s.c.NoteAdvice(s.conn.node, resp.Header))
 	s.mu.Unlock()
 	lines := bufio.NewReaderSize(resp.Body, 4<<10) // far more than the longest answer
@@ -295,11 +291,9 @@ func (s *stream) land(answer *wire.Answer, index int) error {
 	s.answeredBy, s.answeredAt = s.conn.node, now
 	s.window.hear(answer, now)
 	s.movedBlindly = false
-	s.impatience = max(s.impatience-1, 0)
 	if len(s.flight) == 0 {
 		s.planLook(now)
 	}
-	s.stalled = s.stalled && now.Sub(f.sent) > client.SilenceTimeout
 	if answer.Receipt != nil {
 		s.hearAdvice(answer.Slow)
 	}

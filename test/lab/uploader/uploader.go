@@ -63,10 +63,7 @@ type Uploader struct {
 	// gathersUntil is in the future while the queue waits only for more uploads to go with. gathersUpTo of them end that wait.
 	gathersUntil time.Time
 	gathersUpTo  int
-	// impatience is how often in a row a busy node was left.
-	impatience int
-	// getsPulses is true if the node that last began an answer sends pulses.
-	getsPulses bool
+	moves        budget
 	// movedBlindly is true from a move to a node that was not asked anything first, until the next answer.
 	movedBlindly bool
 }
@@ -220,7 +217,7 @@ func (u *Uploader) putBack(up *Upload) {
 
 // holdOff obeys a refusal that asks the site to wait. The caller holds u.mu.
 func (u *Uploader) holdOff(refusal error) {
-	if now := time.Now(); now.After(u.resume) { // the refusals of one window are one event
+	if now := time.Now(); !now.Before(u.resume) { // the refusals of one window are one event
 		u.resume = now.Add(jittered(client.WaitAfter(refusal)))
 		u.window.probing = true
 	}

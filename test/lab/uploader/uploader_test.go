@@ -255,6 +255,39 @@ func TestASiteReturnsToItsNode(t *testing.T) {
 	}
 }
 
+func TestABusySiteGoesHomeWithoutSendingTwice(t *testing.T) {
+	t.Parallel()
+	var back, home atomic.Bool
+	c := &fakeCluster{onFrame: func(node int, _ wire.Frame) *wire.Refusal {
+		switch {
+		case node == 0 && !back.Load():
+			return wire.Refuse(wire.CatchingUp, "")
+		case node == 0:
+			home.Store(true)
+		default:
+			time.Sleep(20 * time.Millisecond) // so that an upload is nearly always in flight
+		}
+		return nil
+	}}
+	s := startSite(t, c, Path{})
+	s.upload(1)
+	back.Store(true)
+	for deadline := time.Now().Add(time.Minute); !home.Load(); s.upload(1) {
+		if time.Now().After(deadline) {
+			t.Fatal("the site stayed away")
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	seen := map[uint64]bool{}
+	for _, f := range c.frames {
+		if seen[f.revision] && f.revision > 1 {
+			t.Errorf("revision %d was sent twice", f.revision)
+		}
+		seen[f.revision] = true
+	}
+}
+
 func TestABadTokenEndsTheRun(t *testing.T) {
 	t.Parallel()
 	c := &fakeCluster{onRequest: func(int, *http.Request) *wire.Refusal { return wire.Refuse(wire.BadToken, "") }}

@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"context"
 	"math/rand/v2"
-	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,11 +14,7 @@ import (
 )
 
 const (
-	// busyGrace is how much longer a node gets if it still answers lookups, and so is only busy.
-	// It doubles with each node that is left in a row: when all are busy, moving only adds to their work.
-	busyGrace     = 1500 * time.Millisecond
-	maxImpatience = 4
-	// A node that has sent a pulse is taken to be busy for busyLasts, and gets latePulse longer. That doubles as busyGrace does.
+	// A node that has sent a pulse is taken to be busy for busyLasts, and gets latePulse longer.
 	busyLasts = 5 * time.Second
 	latePulse = 300 * time.Millisecond
 	// longestPulsing is how long pulses can hold a site that gets no answer. A node stops them by itself if nobody gets receipts.
@@ -58,7 +52,7 @@ func (s *stream) watch(ctx context.Context) *conn {
 		flying, waiting, heard := s.state()
 		switch quiet := time.Since(heard); {
 		case flying > 0 && (doubted || s.isOverdue()):
-			if next := s.lookElsewhere(ctx, heard, doubted); next != nil {
+			if next := s.lookElsewhere(ctx, heard); next != nil {
 				return next
 			}
 		case doubted && !waiting:
@@ -171,14 +165,9 @@ func (s *stream) answerTimeout(flying int) time.Duration {
 	}
 	if s.heard.Sub(s.pulsedAt) < busyLasts {
 		// A busy node's next pulse may be late too.
-		return usual + min(max(s.pulsedAt.Sub(s.heard), 0), longestPulsing) + latePulse<<s.impatience
+		usual += min(max(s.pulsedAt.Sub(s.heard), 0), longestPulsing) + latePulse
 	}
-	if s.stalled && len(s.flight) > 0 {
-		// The oldest upload still gets its whole time. Otherwise, after one stall, all sites would dial at each answer that is a little late.
-		waited := s.heard.Sub(s.flight[0].sent)
-		return min(usual, max(s.lateAfter(flying), usual-waited))
-	}
-	return usual
+	return max(usual, s.moves.allowsAt().Sub(s.heard))
 }
 
 // lateAfter is longer than an upload takes at a node that keeps up, if it is one of so many in flight.
@@ -200,9 +189,10 @@ func (s *stream) connectElsewhere(ctx context.Context) *conn {
 	return next
 }
 
-// lookElsewhere finds a node to take over from one that has been silent since heard.
-// The stream stays open meanwhile, and if it speaks again the result is nil. A node that is doubted is asked last.
-func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted bool) *conn {
+// lookElsewhere is the hedge: it finds a node to take over from one that has been silent since heard. That one is asked
+// last, on another connection, since it would have sent pulses had it only been busy.
+// The stream stays open meanwhile, and if it speaks again the result is nil.
+func (s *stream) lookElsewhere(ctx context.Context, heard time.Time) *conn {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.mu.Lock()
@@ -214,11 +204,6 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 	blindly := s.Path.isLong() && !s.movedBlindly && s.c.Nodes() > 1 &&
 		len(s.flight) <= fewUploads && s.Path.isQuickerToResend(len(s.flight)*s.FrameBytes)
 	slow := s.slow && s.anotherIsWell()
-	// A node that sends pulses has said so if it is only busy. But on a slow link the silence may be a lost packet's,
-	// and a move would send much again.
-	hasHadItsSay := s.getsPulses && s.Path.Time(len(s.flight)*s.FrameBytes) <= nodeTime
-	busy := s.pulsedAt.After(heard)
-	s.stalled = s.stalled || !s.Path.isLong()
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
@@ -228,35 +213,21 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 
 	doubtful := s.doubtful(s)
 	route := s.route(s.conn.node, max(len(doubtful), 1))
-	if blindly || slow || doubted || hasHadItsSay {
-		route.Nodes = append(route.Nodes[1:], s.conn.node)
-	}
+	route.Nodes = append(route.Nodes[1:], s.conn.node)
 	if blindly {
 		doubtful = nil
 	}
-	if blindly || hasHadItsSay && !slow && s.Path.isLong() {
+	if blindly || !slow && s.Path.isLong() {
 		route.FirstWaits = route.FirstWaits[1:] // the silent node is one of those that may fail
 	}
 	began := time.Now()
 	next, err := s.search(ctx, route, doubtful)
-	if err == nil && hasHadItsSay && !slow && !s.Path.isLong() && time.Since(began) > route.HedgeAfter {
-		// The whole cluster was held up, so the stream's own answers may be about to come. No failover takes longer than Resume.
-		s.awaitAnswers(ctx, max(nodeTime, min(time.Since(heard)-timing.Resume, timing.Resume/3)))
-	}
-	// If a node answers a question, yet its stream has brought not even a pulse, then that connection has died.
-	streamIsDead := hasHadItsSay && !busy && !slow && !doubted
-	if err == nil && next.node == s.conn.node && !streamIsDead {
-		route.Nodes = slices.DeleteFunc(route.Nodes, func(node int) bool { return node == s.conn.node })
-		busy = s.giveGrace(ctx, next, route.Nodes)
-		s.keep(next)
-		if ctx.Err() != nil {
-			return nil
-		}
-		route.Nodes = append(route.Nodes, s.conn.node) // it may be the only one that the site can reach
-		next, err = s.search(ctx, route, doubtful)
-	}
 	if err != nil {
 		return nil
+	}
+	if !slow && !s.Path.isLong() && time.Since(began) > s.askingTime(max(len(doubtful), 1)) {
+		// The whole cluster was held up, so the stream's own answers may be about to come. No failover takes longer than Resume.
+		s.awaitAnswers(ctx, max(nodeTime, min(time.Since(heard)-timing.Resume, timing.Resume/3)))
 	}
 	if ctx.Err() != nil {
 		s.keep(next)
@@ -265,9 +236,7 @@ func (s *stream) lookElsewhere(ctx context.Context, heard time.Time, doubted boo
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.movedBlindly = blindly
-	if busy && !slow {
-		s.impatience = min(s.impatience+1, maxImpatience)
-	}
+	s.moves.spend(time.Now())
 	return next
 }
 
@@ -279,25 +248,4 @@ func (s *stream) awaitAnswers(ctx context.Context, wait time.Duration) {
 	if !slow {
 		pace.Sleep(ctx, wait)
 	}
-}
-
-// giveGrace waits for a node that has answered a question on n, for as long as it seems to be only busy.
-// One that says that it is slow is more than that. It may find that out only a moment later, so it is asked a few more times.
-func (s *stream) giveGrace(ctx context.Context, n *conn, others []int) (ranOut bool) {
-	const looks = 4
-	s.mu.Lock()
-	grace := busyGrace << s.impatience
-	s.mu.Unlock()
-	waiting, cancel := context.WithTimeout(ctx, grace)
-	defer cancel()
-	var err error
-	for waiting.Err() == nil {
-		if s.c.SaidSlow(n.node) && slices.ContainsFunc(others, func(node int) bool { return !s.c.SaidSlow(node) }) {
-			return false
-		}
-		if pace.Sleep(waiting, grace/looks) && err == nil {
-			err = n.call(waiting, s.c, http.MethodGet, "/healthz", nil, nil) // this waits for no other node, and its answer has the advice
-		}
-	}
-	return true
 }
