@@ -2,7 +2,6 @@ package wire
 
 // PulseHeader on a request of uploads asks for pulses, and on the response says that the node sends them. A pulse is a
 // line among the answers. It says that the node has the site's uploads and a majority, and is only busy.
-// A request for a score may ask for them too. Its answer is then the last line, if any pulse was sent.
 const PulseHeader = "Logitx-Pulse"
 
 // The two pulses. The second also does for SlowHeader.
@@ -13,5 +12,3 @@ const (
 
 // StandbyHeader on a request lets a node that runs out of connections close this one, until its next request.
 const StandbyHeader = "Logitx-Standby"
-
-const WindowHeader = "Logitx-Window"
