@@ -2,6 +2,7 @@ package wire
 
 // PulseHeader on a request of uploads asks for pulses, and on the response says that the node sends them. A pulse is a
 // line among the answers. It says that the node has the site's uploads and a majority, and is only busy.
+// A request for a score may ask for them too. Its answer is then the last line, if any pulse was sent.
 const PulseHeader = "Logitx-Pulse"
 
 // The two pulses. The second also does for SlowHeader.

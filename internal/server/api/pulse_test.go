@@ -4,11 +4,13 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternway/logitx/internal/server/metrics"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -96,5 +98,43 @@ func TestAnAnswerDoesNotCallANodeSlowThatHasRecoveredSinceTheRequestCame(t *test
 	write(&response{ResponseWriter: recorder, advisesAll: func() bool { return false }}, http.StatusOK, "application/json", []byte("{}"))
 	if recorder.Header().Get(wire.SlowHeader) != "" {
 		t.Error("the answer has the old advice")
+	}
+}
+
+func TestAScoreGetsPulsesOnlyWhileOtherScoresAreAnswered(t *testing.T) {
+	const answer, refusal = `{"name":"a",`, `{"refusal":{`
+	for name, c := range map[string]struct {
+		asks, othersScored, slow bool
+		err                      error
+		begins                   string
+	}{
+		"in a queue that moves":  {asks: true, othersScored: true, begins: wire.Pulse + wire.Pulse + answer},
+		"and then refused":       {asks: true, othersScored: true, err: wire.Refuse(wire.Stale, ""), begins: wire.Pulse + wire.Pulse + refusal},
+		"at a node that's stuck": {asks: true, begins: answer},
+		"at a slow node":         {asks: true, othersScored: true, slow: true, begins: answer},
+		"for a client of 0.3":    {othersScored: true, begins: answer},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			a := &API{Metrics: metrics.New(), pulse: pulse{slow: func() bool { return c.slow }, confirm: func() error { return nil }}}
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", nil)
+			if c.asks {
+				r.Header.Set(wire.PulseHeader, "1")
+			}
+			err := a.replyToScore(&response{ResponseWriter: w, api: a}, r, func() (wire.SiteStatus, error) {
+				for range 10 {
+					time.Sleep(130 * time.Millisecond)
+					a.pulse.receipts.Add(1)
+					if c.othersScored {
+						a.pulse.scores.Add(1)
+					}
+				}
+				return wire.SiteStatus{Site: wire.Site{Name: "a"}}, c.err
+			})
+			saysSo := w.Header().Get(wire.PulseHeader) != ""
+			if body := w.Body.String(); err != nil || !strings.HasPrefix(body, c.begins) || saysSo != (c.begins != answer) {
+				t.Errorf("%s: the body is %q, the header is set: %t, and the error is %v", name, body, saysSo, err)
+			}
+			time.Sleep(time.Second) // the pulse ends
+		})
 	}
 }

@@ -132,10 +132,12 @@ func (u *Uploader) route(first, lookups int) client.Route {
 	r.Nodes = append(r.Nodes, slow...)
 	// Uploads that are held up cannot wait long for each node. A mere handshake can: when thousands of sites
 	// return at once all handshakes are slow, and more of them would not help.
-	// The waits are jittered, so that sites which have met one silence do not all dial a third node together.
-	r.HedgeAfter = u.askingTime(lookups) + rand.N(nodeTime)
+	r.HedgeAfter = u.askingTime(lookups)
 	if lookups == 0 {
 		r.HedgeAfter += client.SilenceTimeout
+	}
+	if len(u.idle.nodes()) == 0 { // each try is then a handshake, which sites that have met one silence must not all begin together
+		r.HedgeAfter += rand.N(nodeTime)
 	}
 	if u.Path.isLong() {
 		r.FirstWaits = u.overlappingTries(lookups)

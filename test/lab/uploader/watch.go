@@ -134,15 +134,15 @@ func (s *stream) awaitHome(ctx context.Context, home chan<- *conn) {
 	}
 }
 
-// finish sends no more, and waits for the answers to what is in flight for as long as they keep coming. A busy cluster would
-// otherwise store those uploads twice, just when a node has come back and has its catching up to do.
+// finish sends no more, and waits for the answers to what is in flight unless the node falls silent. A busy cluster would
+// otherwise queue those uploads twice, just when a node has come back and has its catching up to do.
 func (s *stream) finish(ctx context.Context) {
-	s.mu.Lock()
-	s.leaving = true
-	s.mu.Unlock()
-	for began := time.Now(); ; {
-		flying, _, heard := s.state()
-		left := client.SilenceTimeout/2 - min(time.Since(heard), time.Since(began))
+	for {
+		s.mu.Lock()
+		s.leaving = true
+		flying := len(s.flight)
+		left := s.answerTimeout(flying) - time.Since(s.heard)
+		s.mu.Unlock()
 		if flying == 0 || left <= 0 || !pace.Sleep(ctx, left) { // the last answer ends ctx
 			return
 		}

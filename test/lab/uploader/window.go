@@ -18,7 +18,6 @@ const (
 	// probeWindow holds from when work was turned away until some is taken again, so that little is sent in vain.
 	probeWindow = 2
 
-	mostWindow    = 512
 	mostGathering = 200 * time.Millisecond
 )
 
@@ -40,7 +39,7 @@ type window struct {
 // hear takes in an answer. A node gives its word on the first of a stream, and then whenever that changes.
 func (w *window) hear(a *wire.Answer, now time.Time) {
 	if a.Window > 0 {
-		w.told = min(a.Window, mostWindow)
+		w.told = min(a.Window, wire.MaxWindow)
 		w.gather = time.Duration(min(max(int64(a.GatherMs), 0), mostGathering.Milliseconds())) * time.Millisecond
 	} else if a.Index == 0 {
 		w.told = defaultWindow

@@ -63,7 +63,7 @@ func TestAWindowHasWhatThePathHoldsAndLastsUntilTheNextWord(t *testing.T) {
 	for what, limit := range map[string][2]int{
 		"a later answer with no word":  {limitAfter(Path{}, wire.Answer{Window: 3}, wire.Answer{Index: 1}), 3},
 		"a node of release 0.3":        {limitAfter(Path{}, wire.Answer{Window: 3}, wire.Answer{}), defaultWindow},
-		"a window beyond the range":    {limitAfter(Path{}, wire.Answer{Window: 1e6}), mostWindow},
+		"a window beyond the range":    {limitAfter(Path{}, wire.Answer{Window: 1e6}), wire.MaxWindow},
 		"a slow link that loses":       {limitAfter(Path{BytesPerS: 1e6, RTT: 50 * time.Millisecond}, wire.Answer{Window: 1}), 20},
 		"a satellite, at a quiet node": {limitAfter(satellite, wire.Answer{Window: 512}), satellite.Window(7000)},
 		"a fast and long path":         {limitAfter(Path{RTT: 100 * time.Millisecond}, flowing...), 101},
