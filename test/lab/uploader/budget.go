@@ -23,3 +23,6 @@ func (b *budget) spend(now time.Time) {
 
 // allowsAt is when the site may next move.
 func (b *budget) allowsAt() time.Time { return b.repaidAt.Add(-(freeMoves - 1) * moveEvery) }
+
+// isOwing is true after several moves in quick succession. The site then does not go home, which is one more.
+func (b *budget) isOwing(now time.Time) bool { return b.repaidAt.Sub(now) > moveEvery }

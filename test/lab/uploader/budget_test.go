@@ -35,7 +35,7 @@ func TestSilenceMovesASiteOnlyWithinItsBudget(t *testing.T) {
 			t.Errorf("the first %d moves took %v", freeMoves, took)
 		}
 		// Without a budget there is one for each second.
-		if most := 2 * (freeMoves + int(busyFor/moveEvery)); r.allDials() > most {
+		if most := 2*(freeMoves+int(busyFor/moveEvery)) + len(r.dials); r.allDials() > most {
 			t.Errorf("the site dialled %d times, and may %d", r.allDials(), most)
 		}
 	})

@@ -123,6 +123,12 @@ func (s *stream) awaitHome(ctx context.Context, home chan<- *conn) {
 		for flying, _, _ := s.state(); flying > 0 && s.Path.BytesPerS > 0 && pace.Sleep(ctx, client.SilenceTimeout); {
 			flying, _, _ = s.state()
 		}
+		s.mu.Lock()
+		restless := s.moves.isOwing(time.Now())
+		s.mu.Unlock()
+		if restless {
+			continue
+		}
 		if next := s.tryHome(ctx); next != nil {
 			select {
 			case home <- next:
