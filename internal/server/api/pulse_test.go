@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/admission"
 	"github.com/lanternway/logitx/internal/server/metrics"
 	"github.com/lanternway/logitx/internal/wire"
@@ -121,7 +122,7 @@ func TestAScoreGetsPulsesOnlyWhileOtherScoresAreAnswered(t *testing.T) {
 			if c.asks {
 				r.Header.Set(wire.PulseHeader, "1")
 			}
-			err := a.replyToScore(&response{ResponseWriter: w, api: a, memory: admission.NewMemory(1 << 20).Reserve("a")}, r, func() (wire.SiteStatus, error) {
+			err := a.replyToScore(&response{ResponseWriter: w, api: a, memory: admission.NewMemory(1 << 20).Reserve(node.Caller{}.Account())}, r, func() (wire.SiteStatus, error) {
 				for range 10 {
 					time.Sleep(130 * time.Millisecond)
 					a.pulse.receipts.Add(1)
