@@ -14,15 +14,26 @@ const avx2Values, avx512Values = 32, 64
 
 // readQuotients fills dst with count quotients, and returns what follows them.
 func readQuotients(dst []byte, count int, packed []byte) (rest []byte, ok bool) {
-	if !hasVBMI2 || count == 0 {
+	if count == 0 {
 		return readQuotientsPortably(dst, count, packed, 0)
 	}
-	filled, read, zeros := readQuotientsVBMI2(dst[:count+Slack-groupValues], count, packed)
+	var filled, read int
+	var zeros uint8
+	if hasVBMI2 {
+		filled, read, zeros = readQuotientsVBMI2(dst[:count+Slack-groupValues], count, packed)
+	} else {
+		filled, read, zeros = readQuotientsAMD64(dst[:count+groupValues], count, packed, &unary)
+	}
 	if filled >= count {
 		return packed[read:], true
 	}
 	return readQuotientsPortably(dst[filled:], count-filled, packed[read:], zeros)
 }
+
+// readQuotientsAMD64 reads four bytes at a time. It stops early where fewer are left, or the first three could hold the last quotient.
+//
+//go:noescape
+func readQuotientsAMD64(dst []byte, count int, packed []byte, table *[256]unaryByte) (filled, read int, zeros uint8)
 
 // merge turns a row's quotients into its values.
 func merge(row, planes []byte, h header) {
@@ -50,3 +61,18 @@ func mergeGFNI(row, planes []byte, planeBytes int, centre, step uint8)
 //
 //go:noescape
 func readQuotientsVBMI2(dst []byte, count int, packed []byte) (filled, read int, zeros uint8)
+
+// add adds the prediction to the count values from start on. It may change up to a register beyond them.
+func (p *prediction) add(values []byte, start, count int, step uint8) {
+	if !hasAVX2 {
+		p.addPortably(values[start:][:count], values, step)
+		return
+	}
+	whole := (count + avx2Values - 1) / avx2Values * avx2Values
+	addPredictionAVX2(values[start:][:whole], values, p, uint16(uint8(0xff)<<step))
+}
+
+// addPredictionAVX2 needs rows that begin before the one that it changes.
+//
+//go:noescape
+func addPredictionAVX2(row, values []byte, p *prediction, mask uint16)
