@@ -12,7 +12,7 @@ import (
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
-// These tests show the open waits in overload. Their modelled disks are so slow that they set the pace, and processors would
+// These tests hold the waits in overload to their limits. Their modelled disks are so slow that they set the pace, and processors would
 // be nearly idle. So virtual time shows all that matters.
 
 // runOverloaded plays eight seconds of a workload. However long the waits, no promise of safety may break, and receipts must go on.
@@ -52,27 +52,21 @@ var killOfTheLeader = []workload.Event{{At: 3 * time.Second, For: 3 * time.Secon
 func TestVirtualOverloadHoldsUpNoLightSite(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	if knownbug.Expect(t, "L-31", asKnown) {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		r := runOverloaded(t, "overload.toml", 0.05, floodSlowDisks)
-		judgeWait(t, "the p99 of light sites", r.Groups["light"].P99Ms/1000, load.Target, 11*time.Second)
+		limitWait(t, "the p99 of light sites", r.Groups["light"].P99Ms/1000, load.Target)
 	})
 }
 
 func TestVirtualOverloadAndAKillHoldUpNoSite(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	if knownbug.Expect(t, "KNOWN-A10", asKnown) {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		r := runOverloaded(t, "overload.toml", 0.05, func(w *workload.Workload) {
 			floodSlowDisks(w)
 			w.Events = killOfTheLeader
 		})
-		judgeWait(t, "the longest wait for a receipt", r.LongestGapS, gapLimit, 11500*time.Millisecond)
+		limitWait(t, "the longest wait for a receipt", r.LongestGapS, gapLimit)
 	})
 }
 

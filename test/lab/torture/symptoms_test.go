@@ -63,14 +63,10 @@ func judgeOutcome(t *testing.T, o Outcome, known symptom) {
 	}
 }
 
-// judgeWait takes a wait between the limit and the ceiling for the symptom of a known bug.
-func judgeWait(t *testing.T, what string, tookS bench.Figure, limit, ceiling time.Duration) {
+func limitWait(t *testing.T, what string, tookS bench.Figure, limit time.Duration) {
 	t.Logf("%s was %.2f s", what, tookS)
-	switch took := float64(tookS); {
-	case !(took <= ceiling.Seconds()):
-		t.Errorf("%s is over %v", what, ceiling)
-	case took > limit.Seconds():
-		t.Errorf("%s: %s is over %v", asKnown, what, limit)
+	if !(float64(tookS) <= limit.Seconds()) {
+		t.Errorf("%s is over %v", what, limit)
 	}
 }
 
