@@ -96,8 +96,10 @@ func (s *Stream) Close() {
 // Take waits for room for one upload.
 func (s *Stream) Take(bytes int) Place { return s.gate.room.take(&s.shared.user, int64(bytes)) }
 
-// Window is how many uploads the site should have unanswered here. It is 0 until one has had room.
-func (s *Stream) Window() int { return int(s.shared.user.window.Load()) }
+// Window is how many uploads the site should have unanswered here. It is 0 if no upload has had room yet.
+func (s *Stream) Window() int {
+	return int(max(s.shared.user.window.Load(), s.gate.room.leastWindow.Load()))
+}
 
 // Pace runs work that no ordinary frame needs. All of a site's streams get a quarter of one core for it,
 // even on an idle node, where the scheduler would give them every core.
@@ -135,6 +137,9 @@ func (g *Gate) Saved(s Save) { g.room.saved(s) }
 
 // Crowding is about how many bytes wait for each that the limit admits. Nodes compare it, to share the cluster fairly.
 func (g *Gate) Crowding() float64 { return g.room.crowding() }
+
+// BeatsTheOthers says whether the other nodes are so crowded that a site is served sooner here.
+func (g *Gate) BeatsTheOthers() bool { return g.room.beatsTheOthers() }
 
 // Load is how many requests are open, how many sites are waiting for room, and how high the limit now is.
 func (g *Gate) Load() (streams, waiting int, limitBytes int64) {

@@ -48,6 +48,8 @@ type controller struct {
 	// crowding is a moving mean, as of crowdingAt, of the bytes that wait for each byte of the limit.
 	crowding   float64
 	crowdingAt time.Time
+	// clusterCrowding is the mean of that over the nodes.
+	clusterCrowding float64
 }
 
 func newController(minBytes, maxBytes int64) controller {
@@ -88,7 +90,7 @@ func (c *controller) answered(bytes, inUseBytes int64, held time.Duration) {
 func (c *controller) saved(s Save, now time.Time, meanAge time.Duration, waitingBytes int64) {
 	unqueued := tripsPerReceipt*s.RoundTrip + syncsPerReceipt*s.Sync
 	c.target = min(unqueued+c.aim(s, now, waitingBytes), longestTarget)
-	c.floorBytes = floorOf(s)
+	c.floorBytes = floorOf(s, waitingBytes)
 	if waitingBytes == 0 {
 		return
 	}
@@ -104,9 +106,14 @@ func (c *controller) saved(s Save, now time.Time, meanAge time.Duration, waiting
 
 // floorOf is as much as can be in flight without causing lateness. A cluster may be late whatever its load, as when its
 // processors are starved or its syncs are slow. It then needs large batches, and would only get slower with less to do.
-func floorOf(s Save) float64 {
-	if s.Congested || s.HoldBack > 0 {
+//
+// A backlog that is only reported may never end, so beside one the floor still gives each site a turn about every second.
+func floorOf(s Save, waitingBytes int64) float64 {
+	switch {
+	case s.Congested:
 		return 0
+	case s.HoldBack > 0:
+		return min(2*float64(waitingBytes), lightBytes/2)
 	}
 	return min(float64(lightForDisk+syncsPerReceipt*s.Sync)/float64(max(s.PerMiB, 1))*(1<<20), lightBytes)
 }
@@ -119,8 +126,15 @@ func (c *controller) aim(s Save, now time.Time, waitingBytes int64) time.Duratio
 	weight := 1 - math.Exp(-float64(now.Sub(c.crowdingAt))/float64(queueAim))
 	c.crowding += weight * (float64(waitingBytes)/c.limitBytes - c.crowding)
 	c.crowdingAt = now
+	c.clusterCrowding = s.Crowding
 	bias := (c.crowding + slightCrowding) / (s.Crowding + slightCrowding)
 	return time.Duration(min(max(bias, leastBias), mostBias) * float64(queueAim))
+}
+
+// beatsTheOthers says whether a site waits less here, where uploads have this mean age, than at an average node that is crowded.
+func (c *controller) beatsTheOthers(meanAge time.Duration) bool {
+	const crowded = 0.5
+	return c.clusterCrowding > crowded && 2*float64(meanAge)*(1+c.crowding) < mostBias*float64(queueAim)*(1+c.clusterCrowding)
 }
 
 func (c *controller) resize(bytes float64) { c.limitBytes = min(max(bytes, c.minBytes), c.maxBytes) }

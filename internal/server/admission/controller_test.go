@@ -219,11 +219,27 @@ func TestAWindowFollowsTheSitesShare(t *testing.T) {
 			flooding.Go(func() { m.flood(g, c.sites, 6*time.Second) })
 			time.Sleep(5 * time.Second)
 			g.mu.Lock()
-			window := int(g.sites[Holder{}].user.window.Load())
+			window := (&Stream{gate: g, shared: g.sites[Holder{}]}).Window()
 			g.mu.Unlock()
 			if window < c.least || window > c.most {
 				t.Errorf("%s: the window is %d, want %d to %d", name, window, c.least, c.most)
 			}
 		})
+	}
+}
+
+func TestANodeBeatsTheOthersOnlyWhileTheyAreCrowdedAndItAnswers(t *testing.T) {
+	for name, c := range map[string]struct {
+		clusterCrowding float64
+		meanAge         time.Duration
+		want            bool
+	}{
+		"a quiet cluster":   {0, time.Millisecond, false},
+		"a crowded cluster": {1.5, 200 * time.Millisecond, true},
+		"a stalled node":    {1.5, time.Second, false},
+	} {
+		if got := (&controller{clusterCrowding: c.clusterCrowding}).beatsTheOthers(c.meanAge); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
 	}
 }

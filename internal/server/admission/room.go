@@ -17,7 +17,7 @@ const (
 	recordBytes = 128
 	// leastBytes is the room that even the smallest upload takes. Below about this size it is the counting that bounds a node's rate.
 	leastBytes = 2 << 10
-	// quietWindow is a site's least window while nobody waits for room.
+	// quietWindow is the least window in a cluster that is not crowded.
 	quietWindow = 32
 )
 
@@ -33,9 +33,9 @@ type room struct {
 	line         *sched.Queue[waiter]
 	called       int64
 	waitingBytes int64
-	// waitedAt is when anyone last had to wait.
-	waitedAt time.Time
-	ages     ages
+	ages         ages
+	// leastWindow is half of a site's even share at an average node.
+	leastWindow atomic.Int32
 }
 
 // A user is one site's part of the room. All but its window is guarded by room.mu.
@@ -107,7 +107,6 @@ func (r *room) take(site *user, bytes int64) Place {
 		site.waited = time.Since(now)
 		now = now.Add(site.waited)
 		site.waitedAt = now
-		r.waitedAt = now
 	}
 	site.window.Store(r.windowOf(site, bytes, now))
 	r.ages.add(now, +1)
@@ -138,10 +137,8 @@ func (r *room) windowOf(site *user, bytes int64, now time.Time) int32 {
 	holds, evenShare := site.bytes/bytes, r.limitBytes()/r.users/bytes
 	var window int64
 	switch {
-	case r.line.Len() == 0 && now.Sub(r.waitedAt) > longestTarget:
-		window = max(2*holds, evenShare, quietWindow)
 	case now.Sub(site.waitedAt) > longestTarget:
-		window = max(2*holds, evenShare)
+		window = 2 * holds
 	case site.waited < queueAim/2:
 		window = max(holds, evenShare)*3/2 + 1
 	default: // where it has one upload admitted at a time, a second would wait for a whole turn more
@@ -216,6 +213,8 @@ func (r *room) saved(s Save) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.controller.saved(s, now, r.ages.mean(now), r.waitingBytes)
+	// It follows the whole cluster, since a site may have to take what it has in flight to any node.
+	r.leastWindow.Store(int32(min(0.5/s.Crowding, quietWindow)))
 	r.call()
 }
 
@@ -238,6 +237,12 @@ func (r *room) crowding() float64 {
 		return 0
 	}
 	return r.controller.crowding
+}
+
+func (r *room) beatsTheOthers() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.controller.beatsTheOthers(r.ages.mean(time.Now()))
 }
 
 // load is the present limit, and how many wait for room.

@@ -150,7 +150,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 		_, err := n.Barrier()
 		return err
 	}
-	a.pulse.slow = n.Health.Slow
+	a.pulse.slow = a.sendsSitesAway
 	a.Metrics.Panics = n.Panics
 	a.Metrics.Watch(a.reportPanics)
 	a.Metrics.Watch(a.report)

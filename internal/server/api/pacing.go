@@ -3,8 +3,7 @@ package api
 // pacing is what a node tells a site with its answers: see wire.Answer.
 type pacing struct{ window, gatherMs int }
 
-// newPacing is zero unless the site has asked to be told, and there is news. A site whose uploads have all been refused
-// before they had room has no window yet.
+// newPacing is zero unless the site has asked to be told, and there is news.
 func (s *uploadStream) newPacing() pacing {
 	if s.told == nil {
 		return pacing{}
@@ -19,3 +18,7 @@ func (s *uploadStream) newPacing() pacing {
 
 // isNear spares a slow link the news of a change by an eighth or less.
 func isNear(now, told int) bool { return 8*max(now-told, told-now) <= told }
+
+// sendsSitesAway says whether the sites that are uploading here are advised to leave. One that left for a longer line
+// would only send its uploads twice.
+func (a *API) sendsSitesAway() bool { return a.node.Health.Slow() && !a.gate.BeatsTheOthers() }

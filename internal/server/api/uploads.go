@@ -339,7 +339,7 @@ func (s *uploadStream) appendPulse(b []byte) []byte {
 	switch {
 	case !s.pulsed.due.CompareAndSwap(true, false):
 		return b
-	case s.api.node.Health.Slow():
+	case s.api.sendsSitesAway():
 		return append(b, wire.SlowPulse...)
 	}
 	return append(b, wire.Pulse...)
@@ -368,7 +368,7 @@ func (s *uploadStream) appendAnswer(b []byte, index int, p *pending) []byte {
 	digest := p.upload.Digest()
 	b = hex.AppendEncode(append(b, `,"digest":"`...), digest[:])
 	b = append(b, `"}`...)
-	if s.api.node.Health.Slow() {
+	if s.api.sendsSitesAway() {
 		b = append(b, `,"slow":true`...)
 	}
 	if news.window > 0 {
