@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/timing"
+	"github.com/lanternway/logitx/internal/payload"
 )
 
 const (
@@ -112,8 +113,10 @@ func floorOf(s Save, waitingBytes int64) float64 {
 	switch {
 	case s.Congested:
 		return 0
+	case s.HoldBack > payload.MostBacklogOfReaders: // a disk is about to refuse uploads, which is worse than a long turn
+		return min(float64(waitingBytes), lightBytes/4)
 	case s.HoldBack > 0:
-		return min(2*float64(waitingBytes), lightBytes/2)
+		return min(4*float64(waitingBytes), lightBytes)
 	}
 	return min(float64(lightForDisk+syncsPerReceipt*s.Sync)/float64(max(s.PerMiB, 1))*(1<<20), lightBytes)
 }
@@ -131,10 +134,10 @@ func (c *controller) aim(s Save, now time.Time, waitingBytes int64) time.Duratio
 	return time.Duration(min(max(bias, leastBias), mostBias) * float64(queueAim))
 }
 
-// beatsTheOthers says whether a site waits less here, where uploads have this mean age, than at an average node that is crowded.
+// beatsTheOthers says whether the cluster is crowded, and this node less so, while its uploads, of this mean age, are still answered.
 func (c *controller) beatsTheOthers(meanAge time.Duration) bool {
 	const crowded = 0.5
-	return c.clusterCrowding > crowded && 2*float64(meanAge)*(1+c.crowding) < mostBias*float64(queueAim)*(1+c.clusterCrowding)
+	return c.clusterCrowding > crowded && c.crowding < c.clusterCrowding && 2*meanAge < timing.Stalled
 }
 
 func (c *controller) resize(bytes float64) { c.limitBytes = min(max(bytes, c.minBytes), c.maxBytes) }

@@ -195,7 +195,7 @@ func TestAStormIsAtFullSpeedWithinHalfASecond(t *testing.T) {
 func TestAQueueThatIsOnlyReportedSlowsUploadsAndDelaysNoAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{bytesPerS: 50e6, latency: 10 * time.Millisecond, holdBack: 800 * time.Millisecond}
-		if o := m.flood(newNodeGate(), 20, 20*time.Second); o.bytesPerS == 0 || o.bytesPerS > 1e6 || o.longestHeld > 100*time.Millisecond {
+		if o := m.flood(newNodeGate(), 20, 20*time.Second); o.bytesPerS == 0 || o.bytesPerS > 2e6 || o.longestHeld > 100*time.Millisecond {
 			t.Errorf("%.0f bytes a second were answered, and an upload took %v", o.bytesPerS, o.longestHeld)
 		}
 		time.Sleep(2 * m.holdBack)

@@ -45,9 +45,8 @@ type user struct {
 	bytes int64
 	// turnBytes is how much more it may take while others who were called with it have yet to run.
 	turnBytes int64
-	// Its last wait in the line took waited, and ended at waitedAt.
-	waited   time.Duration
-	waitedAt time.Time
+	// waited is its longest recent wait in the line. It halves with each upload.
+	waited time.Duration
 	window   atomic.Int32
 }
 
@@ -102,13 +101,14 @@ func (r *room) take(site *user, bytes int64) Place {
 		r.users++
 	}
 	site.bytes += bytes
+	site.waited /= 2
 	if !r.takeFree(site, bytes) && !r.overdraw(site, bytes) {
 		r.wait(site, bytes)
-		site.waited = time.Since(now)
-		now = now.Add(site.waited)
-		site.waitedAt = now
+		waited := time.Since(now)
+		site.waited = max(site.waited, waited)
+		now = now.Add(waited)
 	}
-	site.window.Store(r.windowOf(site, bytes, now))
+	site.window.Store(r.windowOf(site, bytes))
 	r.ages.add(now, +1)
 	return Place{At: now, bytes: bytes, aheadBytes: r.usedBytes}
 }
@@ -133,16 +133,16 @@ func (r *room) wait(site *user, bytes int64) {
 
 // windowOf is how many uploads of this size a site should have unanswered. It is more than the site holds, so that the line
 // and not the window decides its share. But what it cannot have soon is better kept at the site. The caller holds r.mu.
-func (r *room) windowOf(site *user, bytes int64, now time.Time) int32 {
+func (r *room) windowOf(site *user, bytes int64) int32 {
 	holds, evenShare := site.bytes/bytes, r.limitBytes()/r.users/bytes
 	var window int64
 	switch {
-	case now.Sub(site.waitedAt) > longestTarget:
+	case site.waited == 0:
 		window = 2 * holds
-	case site.waited < queueAim/2:
+	case site.waited < queueAim/4:
 		window = max(holds, evenShare)*3/2 + 1
 	default: // where it has one upload admitted at a time, a second would wait for a whole turn more
-		window = max(holds, evenShare) * 3 / 2
+		window = max(holds*5/4, evenShare*3/2)
 	}
 	return int32(min(window, wire.MaxWindow))
 }
