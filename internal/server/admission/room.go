@@ -47,7 +47,7 @@ type user struct {
 	turnBytes int64
 	// waited is its longest recent wait in the line. It halves with each upload.
 	waited time.Duration
-	window   atomic.Int32
+	window atomic.Int32
 }
 
 type waiter struct {
