@@ -46,6 +46,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Overload](overload.md): A node admits only what it can answer in a fraction of a second.
 - [Scheduler](scheduler.md): Each class of work earns a share of the processor time.
 - [Light sites in a flood](light-sites-in-a-flood.md): A site under half of an even share never waits for the others.
+- [One controller](one-controller.md): Resources report their queues, and only admission slows uploads.
 - [Blocked shards](blocked-shards.md): Each set of owners has its own line of batches.
 - [Redialling](redialling.md): A busy node sends pulses, and a site at work keeps a standby connection.
 - [Upload path](upload-path.md): Batches follow the load by one rule, and hashing and packing use vector instructions.
