@@ -1,6 +1,5 @@
-"""How long to wait and how much to send, learnt from the link itself."""
+"""How long to wait and how much a request may hold, learnt from the link itself."""
 
-import math
 import random
 import threading
 from collections import deque
@@ -18,10 +17,6 @@ MAX_BATCH = 256
 """The most frames that a client which reads only after it has sent may put in a request."""
 LANES = 3
 _BATCH_AFTER_SCORE = 6
-MAX_GATHERING_S = 0.1
-"""The most that an upload waits in the spool, because the cluster is busy, for others to go with."""
-_QUIET_QUEUEING_S = 0.025
-"""What the pauses of a quiet cluster can add to an answer."""
 _REPLY_LASTS_S = 10.0
 """How long a slow reply counts. The link may only have stalled, and a site that sends little gets no later one soon."""
 _READS_PER_HEDGE = 10
@@ -45,9 +40,10 @@ class Pace:
         self._owed_reads = 0
         self._timeouts = 0
         self._batch = 1
-        self._quickest_s = math.inf
-        self._queueing_s = 0.0
-        """A moving mean of how much longer requests of uploads take than the quickest did."""
+        self._was_cut = False
+        """True from a failure until a request of uploads is answered."""
+        self._bytes_per_s = 0.0
+        """The most that the link has been seen to carry."""
 
     def timeout_s(self) -> float:
         """It doubles with every time-out after the first, so no link is too slow to make progress on."""
@@ -90,9 +86,10 @@ class Pace:
         size = self._batch
         return chance.randint(size - size // 3, size)
 
-    def gathering_s(self) -> float:
-        """How far apart to send requests that are not full. Each costs a busy node more than the frames in it."""
-        return min(2 * max(self._queueing_s - _QUIET_QUEUEING_S, 0.0), MAX_GATHERING_S)
+    def takes_long_over(self, size_bytes: int) -> bool:
+        """Whether the link may take longer to send so much again than a failover takes to answer a question."""
+        with self._lock:
+            return size_bytes > self._bytes_per_s * max(SLACK_S / 2, self._round_trip_s())
 
     def answered(self, took_s: float) -> None:
         """Notes a small request."""
@@ -120,18 +117,20 @@ class Pace:
         with self._lock:
             self._read_s += (took_s - self._read_s) / 16 if self._read_s else took_s
 
-    def delivered(self, frames: int, took_s: float) -> None:
-        """Aims at requests of several round trips: their headers and turn-round are then a small share."""
+    def delivered(self, frames: int, took_s: float, carried_bytes: int) -> None:
+        """Notes a request of uploads, during which those of all requests that were answered had `carried_bytes`.
+
+        It aims at requests of several round trips: their headers and turn-round are then a small share.
+        That holds back only a slow link. A node's own window keeps its answers well within twice the aim.
+        """
         with self._lock:
             if frames > 1 or took_s < SLACK_S / 2:  # one frame alone says little about a slow link
                 self._timeouts = 0
-            self._quickest_s = min(self._quickest_s, took_s)
-            self._queueing_s += (min(took_s - self._quickest_s, MAX_GATHERING_S) - self._queueing_s) / 8
-            aim_s = max(0.25, 6 * self._round_trip_s())
-            if took_s < max(aim_s, SLACK_S / 2) and 2 * frames > self._batch:
-                # Nodes that are far apart miss the aim however little they are sent.
-                growth = 2 * aim_s / max(took_s, aim_s)
-                self._batch = min(max(math.ceil(growth * self._batch), 4), MAX_BATCH)
+            self._was_cut = False
+            self._bytes_per_s = max(self._bytes_per_s, carried_bytes / max(took_s, 0.001))
+            aim_s = max(SLACK_S / 2, 6 * self._round_trip_s())
+            if took_s < aim_s and 2 * frames > self._batch:
+                self._batch = min(max(2 * self._batch, 4), MAX_BATCH)
             elif took_s > 2 * aim_s or self._batch == 1:
                 self._batch = max(self._batch * 2 // 3, 2)
 
@@ -141,10 +140,15 @@ class Pace:
             if took_s < SLACK_S:
                 self._batch = max(self._batch, _BATCH_AFTER_SCORE)
 
-    def cut(self, *, timed_out: bool) -> None:
+    def cut(self, *, timed_out: bool, was_refused: bool = False) -> None:
+        """One node's failure says nothing of the link, so the site goes on at its pace."""
         with self._lock:
             self._timeouts += timed_out
-            self._batch = 1
+            if timed_out or self._was_cut:
+                self._bytes_per_s = 0.0
+            if timed_out or self._was_cut or was_refused:
+                self._batch = 1
+            self._was_cut = True
 
     def _round_trip_s(self) -> float:
         return min(self._round_trips_s, default=0.0)

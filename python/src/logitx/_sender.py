@@ -25,7 +25,7 @@ from ._exchange import Credentials
 from ._frames import frame, made_for
 from ._growth import appended, is_outdated
 from ._lanes import Answered, Lanes, ReplacedError, blocks_shard, lookups
-from ._link import Link, SilenceError, is_verdict
+from ._link import Link, OverloadedError, SilenceError, is_verdict
 from ._made_for import Fit, MadeFor, Verdict
 from ._pace import backoff_s, chance
 from ._signal import Signal
@@ -163,7 +163,7 @@ class Sender:
         # While a lane is open, an upload in doubt may simply be on its way.
         if not self._lanes.open and any(self._look_up(model) for model in models):
             return True
-        if self._lanes.open < self._link.pace.lanes() and self._send_next(models):
+        if self._lanes.room() and self._send_next(models):
             return True
         if not models:
             self._failures = 0
@@ -200,9 +200,15 @@ class Sender:
     def _leave_lanes(self, replaced: ReplacedError) -> None:
         """Goes on at once at the node that has just answered. Each further question would cost a round trip."""
         log.info("%s", replaced)
-        self._lanes = Lanes(self._link, self.wake)
+        self._abandon_lanes()
+        self._link.moves.spend()
+        self._link.window.carry_over()
         self._link.pace.cut(timed_out=False)
         self._settle(replaced.uploads, replaced.lines)
+
+    def _abandon_lanes(self) -> None:
+        self._lanes.is_abandoned = True
+        self._lanes = Lanes(self._link, self.wake)
 
     def _learn_status(self, *, idle: bool) -> None:
         if unfixed := self._backlog.unfixed(revisions.AT_ONCE):
@@ -332,7 +338,7 @@ class Sender:
 
     def _send_uploads(self, model: sqlite3.Row, *, is_last: bool) -> bool:
         held_back = self._blocked.held_back(self._longest_pause_s())
-        batch = self._link.pace.batch()
+        batch = max(self._lanes.room(), 1)
         uploads = self._backlog.take(model["id"], batch, held_back)
         verdicts, checked_in = self._compare(model["id"], (upload.shard for upload in uploads))
         # The others stay in doubt, so a lookup settles them: they may have counted before the exchange changed.
@@ -342,7 +348,7 @@ class Sender:
         if fitting:
             self._lanes.send(fitting)
         if is_last and 0 < len(uploads) < batch:
-            self._gathers_until = _clock.now() + max(_LINGER_S, self._link.pace.gathering_s())
+            self._gathers_until = _clock.now() + max(_LINGER_S, self._link.window.gather_s)
         return bool(uploads)
 
     def _send_validation(self, model: sqlite3.Row, checked_in: int | None) -> None:
@@ -385,7 +391,7 @@ class Sender:
         """Lets the open lanes end, then pauses. The next step asks for the status and looks up what is in doubt."""
         errors = [error]
         if isinstance(error, SilenceError):  # the other lanes lead to the same node
-            self._lanes = Lanes(self._link, self.wake)
+            self._abandon_lanes()
         try:
             while self._lanes.open and not self._closed.is_set():
                 self.wake.wait(_POLL_S)
@@ -398,7 +404,11 @@ class Sender:
         if self._closed.is_set():
             return
         self._turn.give_up()  # another process may have a newer token, or a proxy that works
-        self._link.pace.cut(timed_out=any(isinstance(e, SilenceError) for e in errors))
+        self._link.window.carry_over()
+        self._link.pace.cut(
+            timed_out=any(isinstance(e, SilenceError) for e in errors),
+            was_refused=any(isinstance(e, OverloadedError) for e in errors),
+        )
         self._status_at = -math.inf
         self._failures += 1
         if isinstance(error, UnreachableError):
