@@ -133,10 +133,11 @@ func (u *Uploader) route(first, lookups int) client.Route {
 	// Uploads that are held up cannot wait long for each node. A mere handshake can: when thousands of sites
 	// return at once all handshakes are slow, and more of them would not help.
 	r.HedgeAfter = u.askingTime(lookups)
-	if lookups == 0 {
-		r.HedgeAfter += client.SilenceTimeout
-	}
-	if len(u.idle.nodes()) == 0 { // each try is then a handshake, which sites that have met one silence must not all begin together
+	// If no connection is kept, each try is a handshake. Sites that have met one silence must not all begin those together.
+	switch {
+	case lookups == 0:
+		r.HedgeAfter += client.SilenceTimeout - rand.N(nodeTime)
+	case len(u.idle.nodes()) == 0:
 		r.HedgeAfter += rand.N(nodeTime)
 	}
 	if u.Path.isLong() {
