@@ -51,7 +51,6 @@ type Load struct {
 	shape    wire.Shape
 	exchange wire.Exchange
 	admin    *client.Client
-	layout   wire.Layout
 	recorder *history.Recorder
 	// header is the record's. All content derives from it.
 	header history.Header

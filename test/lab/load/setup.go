@@ -43,7 +43,8 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 	if err != nil {
 		return nil, fmt.Errorf("creating the exchange: %w", err)
 	}
-	if l.layout, err = admin.LearnLayout(ctx, l.Exchange); err != nil {
+	layout, err := admin.LearnLayout(ctx, l.Exchange)
+	if err != nil {
 		return nil, fmt.Errorf("asking which nodes hold which shards: %w", err)
 	}
 	for _, shard := range l.random("ranks", 0).Perm(w.Exchange.Shards) {
@@ -55,7 +56,7 @@ func New(ctx context.Context, w *workload.Workload, admin *client.Client, o Opti
 	l.header.Exchange = l.exchange.Settings // with the defaults filled in
 	l.planChanges()
 	l.header.Incarnation = l.exchange.Incarnation
-	l.header.Zones = len(l.layout.Zones)
+	l.header.Zones = len(layout.Zones)
 	l.recorder = history.NewRecorder(l.header)
 	if err := l.enrolReaders(ctx); err != nil {
 		return nil, fmt.Errorf("enrolling the readers: %w", err)
@@ -109,7 +110,7 @@ func (l *Load) enrolSites(ctx context.Context) error {
 		}
 		credentials := l.admin.NewCredentials(wire.RoleSite, site.Name, l.exchange)
 		enrol = append(enrol, wire.Enrolment{Name: site.Name, TokenHash: wire.HashToken(credentials.Token), Kind: kind, Region: site.Region})
-		sockets -= l.socketsOf(g)
+		sockets -= g.sockets()
 		standbys -= min(g.sockets(), g.stripes)
 		s, err := l.newSite(g, index, credentials, sockets < 0, standbys >= 0)
 		l.sites, g.sites = append(l.sites, s), append(g.sites, s)
@@ -159,19 +160,11 @@ func (l *Load) Shortage() string {
 	return "the limit on open files is too low " + l.shortage + "; raise it, or play the workload in more parts"
 }
 
-// socketsOf is how many connections one of a group's sites keeps open, apart from that for its repeats.
-func (l *Load) socketsOf(g *group) int {
-	if zones := l.layout.Zones; len(zones) > 0 && g.path.BytesPerS == 0 {
-		return g.sockets() + len(zones[0].Addresses) - 1
-	}
-	return g.sockets()
-}
-
 // socketsWanted is how many connections this machine's sites would keep open if there were no limit.
 func (l *Load) socketsWanted() (sockets int) {
 	for _, spec := range l.w.Sites {
 		g := l.newGroup(spec)
-		sockets += spec.Count * l.socketsOf(g)
+		sockets += spec.Count * g.sockets()
 		if g.repeats() {
 			sockets += spec.Count
 		}

@@ -112,15 +112,16 @@ func (n *conn) call(ctx context.Context, c *client.Client, method, path string, 
 }
 
 // route is from first to the other nodes in random order, so that the sites of a failed node spread over all the rest.
-// Those that hold the same shards come before those that would have to pass every upload on.
-// Next are those to which a connection is open, and slow ones come last.
+// Those to which a connection is open come first, and slow ones last. A whole zone can fail, so its nodes come after the others.
 func (u *Uploader) route(first, lookups int) client.Route {
 	r := client.Route{Nodes: []int{first}, NotBefore: u.notBefore, WaitsInPlace: true}
-	var spares, slow []int
-	for _, i := range rand.Perm(len(u.spares)) {
-		spares = append(spares, u.spares[i])
+	others := slices.Concat(u.idle.nodes(), rand.Perm(u.c.Nodes()))
+	if zones := u.c.Layout(); len(zones) > 0 {
+		isBeside := func(node int) bool { return zones.ZoneOf(node) == zones.ZoneOf(first) }
+		others = append(slices.DeleteFunc(slices.Clone(others), isBeside), others...)
 	}
-	for _, node := range slices.Concat(spares, u.idle.nodes(), rand.Perm(u.c.Nodes())) {
+	var slow []int
+	for _, node := range others {
 		switch {
 		case slices.Contains(r.Nodes, node) || slices.Contains(slow, node):
 		case u.c.SaidSlow(node):

@@ -269,10 +269,9 @@ func (u *Uploader) refresh(p *idlePlace, node int) {
 	}
 }
 
-// standbyFor gives the node to keep a standby connection to, or NoNode. With zones a site has a stream to each node of
-// one zone, and a standby for each would double the connections of a national network.
+// standbyFor gives the node to keep a standby connection to, or NoNode.
 func (u *Uploader) standbyFor(node int) int {
-	if u.NoStandby || u.c.Nodes() == 1 || len(u.spares) > 0 {
+	if u.NoStandby || u.c.Nodes() == 1 {
 		return client.NoNode
 	}
 	return u.route(node, 0).Nodes[1]

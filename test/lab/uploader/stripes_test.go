@@ -7,13 +7,11 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
-
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-func TestUploadsGoToTheHolders(t *testing.T) {
+func TestWithZonesASiteUsesOneNodeAndTurnsToAnotherZone(t *testing.T) {
 	var layout wire.Layout
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(layout) }))
 	address := func(node int) string { return fmt.Sprintf("http://%s/%d", server.Listener.Addr(), node) }
@@ -30,19 +28,13 @@ func TestUploadsGoToTheHolders(t *testing.T) {
 	if _, err := c.LearnLayout(t.Context(), "x"); err != nil {
 		t.Fatal(err)
 	}
-	homes := func(o Options) (nodes []int) {
-		for _, u := range NewStripes(c, o, 1).byPartition {
-			nodes = append(nodes, u.Home)
-		}
-		return nodes
+	site := NewStripes(c, Options{Home: 4}, 1)
+	if len(site.uploaders) != 1 {
+		t.Fatalf("it has %d streams", len(site.uploaders))
 	}
-	for what, nodes := range map[string][2][]int{
-		"uploads":                 {homes(Options{Home: 4}), {1, 4}},
-		"uploads, holder unknown": {homes(Options{Home: 2}), {2, 2}},
-		"uploads on a slow link":  {homes(Options{Home: 4, Path: Path{BytesPerS: 1000}}), {4}},
-	} {
-		if diff := cmp.Diff(nodes[1], nodes[0]); diff != "" {
-			t.Errorf("%s: %s", what, diff)
+	for range 20 {
+		if nodes := site.uploaders[0].route(4, 1).Nodes; len(nodes) != 5 || nodes[0] != 4 || nodes[4] != 1 {
+			t.Fatalf("the route is %v", nodes)
 		}
 	}
 }

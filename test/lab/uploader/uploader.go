@@ -35,8 +35,7 @@ type Options struct {
 type Uploader struct {
 	c *client.Client
 	Options
-	spares []int         // the nodes that hold the same shards as Home, in other zones
-	wake   chan struct{} // there may be something to send
+	wake chan struct{} // there may be something to send
 	// doubted is signalled when another call has just found a node to be failing, and uploads are about to be sent.
 	doubted chan struct{}
 	idle    idleConns
