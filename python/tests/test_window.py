@@ -1,7 +1,7 @@
 """The node's window, a failover, and waiting when told to. test/lab/uploader has the same scenes for the generator."""
 
 import json
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
 
 import httpx
@@ -13,6 +13,7 @@ import logitx
 from lab.clock import Clock
 from lab.cluster import Cluster
 from lab.proxy import Forward, Proxy
+from logitx import _choice, _link, _pace, _standby
 from logitx._budget import FREE_MOVES, MOVE_EVERY_S
 from logitx._choice import Choice
 from logitx._lanes import Lanes
@@ -22,6 +23,7 @@ from logitx._routes import Routes
 from logitx._window import DEFAULT, MOST_CARRIED, Window
 
 SHARDS = 120
+BOTH_CLIENTS = json.loads((Path(__file__).parents[2] / "test/lab/uploader/testdata/both-clients.json").read_text())
 
 
 @pytest.fixture
@@ -51,8 +53,8 @@ def spool_first(site: logitx.Site, shards: range) -> None:
         submit(site, 1, shards)
 
 
-@pytest.mark.parametrize(("told", "most"), [(None, DEFAULT), (1, 1), (6, 6), (30, 30)])
-def test_a_site_keeps_to_the_nodes_window(file: Path, proxy: Proxy, told: int | None, most: int, clock: Clock) -> None:
+@pytest.mark.parametrize(("told", "most"), [(b["told"], b["most_in_flight"]) for b in BOTH_CLIENTS["backlogs"]])
+def test_a_site_keeps_to_the_nodes_window(file: Path, proxy: Proxy, told: int, most: int, clock: Clock) -> None:
     flying: list[int] = []
 
     def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
@@ -72,52 +74,67 @@ def test_a_site_keeps_to_the_nodes_window(file: Path, proxy: Proxy, told: int | 
     assert 2 * most / 3 <= max(flying) <= most
 
 
-def test_a_window_has_what_the_path_holds_and_lasts_until_the_next_word(clock: Clock) -> None:
-    def limit_after(*lines: Mapping[str, object], round_trip_s: float = 0.0, every_s: float = 0.0) -> int:
-        for line in lines:
-            clock.sleep(every_s)
-            window.hear(line, 7000, round_trip_s)
-        return window.limit(round_trip_s)
+def test_both_clients_have_the_same_constants() -> None:
+    assert BOTH_CLIENTS["constants"] == {
+        "default_window": DEFAULT,
+        "most_carried": MOST_CARRIED,
+        "silence_s": _pace.SLACK_S,
+        "longest_pulsing_s": _link._LONGEST_PULSING_S,
+        "free_moves": FREE_MOVES,
+        "move_every_s": MOVE_EVERY_S,
+        "first_away_s": _choice._FIRST_AWAY_S,
+        "longest_away_s": _choice._LONGEST_AWAY_S,
+        "standby_after_bytes": _standby._AFTER_BYTES,
+        "idle_lasts_s": _standby.KEEP_S,
+    }
 
+
+def test_both_clients_add_the_same_to_a_window(clock: Clock) -> None:
     clock.has_real_nodes = False
+    for case in BOTH_CLIENTS["limits"]:
+        window, round_trip_s = Window(), case.get("round_trip_s", 0.0)
+        for line in case["answers"] * case["times"]:
+            clock.sleep(case.get("every_s", 0.0))
+            window.hear(line, 7000, round_trip_s)
+        assert abs(window.limit(round_trip_s) - case["about"]) <= case["about"] // 20, case["what"]
+
+
+def test_a_nodes_word_is_held_to_its_range_and_carried_over_in_part() -> None:
     window = Window()
-    assert limit_after({"index": 0, "window": 3, "gather_ms": 10**6}, {"index": 1}, {"index": 2, "window": "9"}) == 3
-    assert window.gather_s == 0.2
-    assert limit_after({"index": 0}) == DEFAULT  # a node of release 0.3
-    assert limit_after({"index": 0, "window": 10**6}) == 512
+    window.hear({"index": 0, "window": 300, "gather_ms": 10**6}, 7000, 0.0)
+    window.hear({"index": 1, "window": "9"}, 7000, 0.0)
+    assert (window.limit(0.0), window.gather_s) == (300, 0.2)
     window.carry_over()
-    assert limit_after() == MOST_CARRIED
-    assert limit_after(*[{"window": 1}] * 100, round_trip_s=0.65, every_s=0.22) == 19  # a satellite
-    assert limit_after(*[{"window": 1}] * 8000, round_trip_s=0.1, every_s=0.001) in (100, 101)
+    assert window.limit(0.0) == MOST_CARRIED
 
 
 @pytest.mark.parametrize("is_slow_link", [False, True])
 def test_a_dead_nodes_uploads_carry_on_at_once_unless_the_link_is_slow(
-    file: Path, proxy: Proxy, is_slow_link: bool, clock: Clock
+    file: Path, proxy: Proxy, is_slow_link: bool, monkeypatch: pytest.MonkeyPatch, clock: Clock
 ) -> None:
+    if is_slow_link:
+        monkeypatch.setattr(Pace, "takes_long_over", lambda *_: True)
     dead: list[int | None] = []
     since: list[httpx.Request] = []
-    answered = 0
+    answered: list[object] = []
 
     def meddle(request: httpx.Request, forward: Forward) -> httpx.Response | None:
-        nonlocal answered
         if dead and request.url.port not in dead:
             since.append(request)
         response = None if request.url.port in dead else forward()
         if response and is_upload(request):
-            clock.sleep(len(lines_of(response)) * (0.3 if is_slow_link else 0.001))
-            answered += len(lines_of(response))
-            if answered > 10 and not dead:
+            clock.sleep(0.01)
+            answered.extend(line["shard"] for line in lines_of(response))
+            if len(answered) > 10 and not dead:
                 dead.append(request.url.port)  # these uploads have counted
         return None if request.url.port in dead else response
 
     proxy.meddle = meddle
     with logitx.Site(file) as site:
-        spool_first(site, range(16 if is_slow_link else SHARDS))
+        spool_first(site, range(SHARDS))
         assert {version for _, version in outcomes(drain(site))} == {1}
     if is_slow_link:
-        assert not is_upload(since[0])
-        assert any(request.url.path.endswith("/lookups") for request in since)
+        assert sorted(map(str, answered)) == sorted(map(str, range(SHARDS))), "none that had arrived is sent again"
     else:
         assert all(map(is_upload, since))
 

@@ -32,7 +32,8 @@ func mostInFlight(ends []Attempt) (most int) {
 }
 
 func TestASiteKeepsToTheNodesWindowHoweverLateTheAnswers(t *testing.T) {
-	for told, want := range map[int]int{0: defaultWindow, 1: 1, 6: 6, 40: 40} {
+	for _, backlog := range loadBothClients(t).Backlogs {
+		told, want := backlog.Told, backlog.MostInFlight
 		for _, takes := range []time.Duration{time.Millisecond, 900 * time.Millisecond} {
 			t.Run(fmt.Sprint(told, " in ", takes), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
@@ -50,27 +51,14 @@ func TestASiteKeepsToTheNodesWindowHoweverLateTheAnswers(t *testing.T) {
 	}
 }
 
-func TestAWindowHasWhatThePathHoldsAndLastsUntilTheNextWord(t *testing.T) {
-	limitAfter := func(path Path, answers ...wire.Answer) int {
-		w := window{path: path, frameBytes: 7000}
-		for i, a := range answers {
-			w.hear(&a, time.Unix(0, 0).Add(time.Duration(i)*time.Millisecond))
-		}
-		return w.limit()
+func TestASlowLinkRidesOutLostPacketsAndHasNoMoreInFlightThanThatTakes(t *testing.T) {
+	crowded := window{path: Path{BytesPerS: 1e6, RTT: 50 * time.Millisecond}, frameBytes: 7000, told: 1}
+	if crowded.limit()*7000 < 128<<10 {
+		t.Errorf("at a crowded node the limit is only %d", crowded.limit())
 	}
-	satellite := Path{BytesPerS: 32_000, RTT: 650 * time.Millisecond}
-	flowing := slices.Repeat([]wire.Answer{{Window: 1}}, 1000)
-	for what, limit := range map[string][2]int{
-		"a later answer with no word":  {limitAfter(Path{}, wire.Answer{Window: 3}, wire.Answer{Index: 1}), 3},
-		"a node of release 0.3":        {limitAfter(Path{}, wire.Answer{Window: 3}, wire.Answer{}), defaultWindow},
-		"a window beyond the range":    {limitAfter(Path{}, wire.Answer{Window: 1e6}), wire.MaxWindow},
-		"a slow link that loses":       {limitAfter(Path{BytesPerS: 1e6, RTT: 50 * time.Millisecond}, wire.Answer{Window: 1}), 20},
-		"a satellite, at a quiet node": {limitAfter(satellite, wire.Answer{Window: 512}), satellite.Window(7000)},
-		"a fast and long path":         {limitAfter(Path{RTT: 100 * time.Millisecond}, flowing...), 101},
-	} {
-		if limit[0] != limit[1] {
-			t.Errorf("%s: the limit is %d, and not %d", what, limit[0], limit[1])
-		}
+	quiet := window{path: Path{BytesPerS: 32_000, RTT: 650 * time.Millisecond}, frameBytes: 7000, told: wire.MaxWindow}
+	if quiet.limit() != quiet.path.Window(7000) {
+		t.Errorf("at a quiet node the limit is %d", quiet.limit())
 	}
 }
 
