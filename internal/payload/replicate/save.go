@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger"
@@ -39,8 +38,6 @@ type waiter struct {
 	holder  int
 	entry   *health.Peer
 	piece   health.Piece
-	// saved is set once the save has ended.
-	saved *atomic.Bool
 }
 
 func (w waiter) tell(replica uint64, o outcome) {
@@ -64,7 +61,6 @@ type saving struct {
 	holders    []holder
 	parcels    []*parcel
 	results    chan result
-	saved      *atomic.Bool
 }
 
 // holder is a member that is to have some of the items.
@@ -134,8 +130,7 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 	if len(items) == 0 || m == nil {
 		return nil, errors.New("saving payloads: there are none, or there is no membership")
 	}
-	s := saving{Copies: c, stamp: stamp, began: time.Now(), saved: new(atomic.Bool)}
-	defer s.saved.Store(true)
+	s := saving{Copies: c, stamp: stamp, began: time.Now()}
 	s.deal(m, items)
 	defer func() {
 		for _, p := range s.parcels {
@@ -223,7 +218,7 @@ func (c *Copies) SaveWatching(ctx context.Context, m *ledger.Membership, items [
 func (s *saving) try(i int) (err error) {
 	h := &s.holders[i]
 	c := s.Copies
-	w := waiter{results: s.results, holder: i, entry: c.health.Peer(h.Name), saved: s.saved}
+	w := waiter{results: s.results, holder: i, entry: c.health.Peer(h.Name)}
 	h.retryAt = time.Time{}
 	if h.Name == c.self {
 		w.piece = c.health.Store.Begin()
