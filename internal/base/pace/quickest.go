@@ -6,7 +6,7 @@ import (
 )
 
 // quickestSpan is for how long at least a quick time is remembered.
-const quickestSpan = 400 * time.Millisecond
+const quickestSpan = 250 * time.Millisecond
 
 // Quickest is the least of the recent times of some work. That is what the work takes when it meets no queue.
 // Once the work stops, the last times stand. The zero value is ready, and gives 0.

@@ -95,6 +95,9 @@ func (c *controller) saved(s Save, now time.Time, meanAge time.Duration, waiting
 	if waitingBytes == 0 {
 		return
 	}
+	if s.Sync > promptSave && !s.Congested { // slow syncs make every other way up slow too
+		c.resize(max(c.limitBytes, c.floorBytes))
+	}
 	savesPromptly := s.Took < s.RoundTrip+3*s.Sync+promptSave
 	answersPromptly := 2*meanAge+s.HoldBack < (unqueued+c.target)/2
 	switch belowFloor := c.limitBytes < c.floorBytes; {

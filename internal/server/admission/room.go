@@ -135,14 +135,17 @@ func (r *room) wait(site *user, bytes int64) {
 // and not the window decides its share. But what it cannot have soon is better kept at the site. The caller holds r.mu.
 func (r *room) windowOf(site *user, bytes int64) int32 {
 	holds, evenShare := site.bytes/bytes, r.limitBytes()/r.users/bytes
+	// What it has beyond that waits outside, for no longer than queueAim.
+	slack := min(float64(queueAim)/float64(r.controller.target), 0.5)
+	withSlack := func(uploads int64) int64 { return int64(float64(uploads) * (1 + slack)) }
 	var window int64
 	switch {
 	case site.waited == 0:
 		window = 2 * holds
 	case site.waited < queueAim/4:
-		window = max(holds, evenShare)*3/2 + 1
+		window = withSlack(max(holds, evenShare)) + 1
 	default: // where it has one upload admitted at a time, a second would wait for a whole turn more
-		window = max(holds*5/4, evenShare*3/2)
+		window = max(holds, withSlack(evenShare))
 	}
 	return int32(min(window, wire.MaxWindow))
 }
