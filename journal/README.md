@@ -88,6 +88,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Weaker labels](weaker-labels.md): The agent holds a class back while its teachers are away.
 - [The contest of heads](contest-of-heads.md): The agent's old and new heads compete on the validation set.
 - [Scoring a patient](scoring-a-patient.md): `predict`, thresholds from the validation set, and a model that makes up for an omitted normalisation.
+- [Approval and the record](approval-and-the-record.md): The learner writes a candidate, and the site keeps the receipts behind each model.
 - [Student](student.md): The student and clinics with no cases distil the same labels, so no weights pass through the cluster.
 - [Misread inputs](misread-inputs.md): The agent refuses a file that it would have to guess about.
 - [Reading records](reading-records.md): How the agent finds the order and the length of a record's leads.

@@ -7,5 +7,6 @@ from `archives`, which may be `downloads`; `trainers` say which model is current
 The built-in `learner` fits a `head` to the site's `cases` and the consensus. If the `keeper` finds it no worse
 than the last, `export` tries it and writes it out.
 `predict` scores `patients` with that file, and flags them by its `thresholds`.
+With `approval`, a person puts each model in use. The `history` has them all, with their `receipts`, for the `card`.
 All that `status` tells is in the `record`.
 """

@@ -107,7 +107,8 @@ class _Trial:
         learner = self._settings.learner
         if learner is None:
             return None
-        export.refuse_foreign(learner.export)
+        for file in {learner.export, learner.in_use.export}:
+            export.refuse_foreign(file)
         if learner.cases is None:
             return "There are no cases, so the agent learns from the consensus alone, and uploads nothing into it."
         cases = case_table.read(learner.cases, self._context.exchange, self._context.warn)

@@ -26,6 +26,7 @@ from .. import _disk as disk
 from .._database import Turn
 from .._exchange import Exchange
 from . import export
+from .history import LEARNT, MENDED, History, Occasion
 from .labels import RoundLabels, file_of_labels
 from .problems import ProblemError
 from .room import reserve_bytes
@@ -113,9 +114,6 @@ class KeptModels(ABC):
 
     @abstractmethod
     def keep_present(self, *, is_tried: bool) -> Entry | None: ...
-
-    @abstractmethod
-    def go_back_to(self, entry: Entry, exchange: Exchange) -> None: ...
 
     def entry_of(self, digest: str | None) -> Entry | None:
         return next((entry for entry in self.entries() if entry.digest == digest), None)
@@ -250,6 +248,12 @@ class EarlierModels(KeptModels):
 
     def __init__(self, settings: ExchangeSettings, learner: LearnerSettings) -> None:
         super().__init__(settings, learner.export, learner.models_folder)
+        self._is_candidate = learner.approved is not None
+
+    def tidy(self, *, has_failed: bool = False) -> None:
+        if self._is_candidate and self.folder.exists():  # nobody goes back to an earlier one
+            self._delete_all_but([*self.history()[:1], *filter(None, [self.present()])])
+        super().tidy(has_failed=has_failed)
 
     def _exists(self) -> bool:
         return self.file.exists()
@@ -258,9 +262,16 @@ class EarlierModels(KeptModels):
         return export.digest_of(self.file) if self._exists() else None
 
     def install(
-        self, content: bytes, trial: Callable[[Path], None], labels: RoundLabels | None = None, *, hold: bool = False
+        self,
+        content: bytes,
+        trial: Callable[[Path], None],
+        labels: RoundLabels | None = None,
+        *,
+        hold: bool = False,
+        occasion: Occasion = LEARNT,
     ) -> None:
         """`trial` is shown the model as a file, and raises to refuse it."""
+        record = None if self._is_candidate else History(self._settings)
 
         def prepare(note: Callable[[str], None], unfinished: Path) -> None:
             trial(unfinished)
@@ -268,7 +279,10 @@ class EarlierModels(KeptModels):
             if labels is not None:
                 self._keep_labels(labels)  # first, so that no crash leaves a model without them
             self._keep(unfinished, is_tried=True)
-            note(export.digest_of(unfinished))
+            digest = export.digest_of(unfinished)
+            if record:
+                record.begin(digest, export.notes_of(unfinished) or {}, occasion, self._digest())
+            note(digest)
 
         file = self.file.resolve()  # it may be a link into the triage software's folder
         disk.delete_unfinished(file)
@@ -282,6 +296,10 @@ class EarlierModels(KeptModels):
                 raise
             self.tidy(has_failed=True)  # the present model is about to become the earlier one
             write()
+        finally:
+            if record:
+                with suppress(OSError):  # the next turn does it
+                    record.settle(self._digest())
 
     def keep_present(self, *, is_tried: bool) -> Entry | None:
         """For a file that may not have come by `install`. Gives None if there is none that reads as the agent's."""
@@ -315,7 +333,7 @@ class EarlierModels(KeptModels):
         if len(labels):
             labels.save(file)
 
-    def go_back_to(self, entry: Entry, exchange: Exchange) -> None:
+    def go_back_to(self, entry: Entry, exchange: Exchange, occasion: Occasion = MENDED, *, hold: bool = True) -> None:
         file = self.file_of(entry)
 
         def trial(copy: Path) -> None:
@@ -328,7 +346,7 @@ class EarlierModels(KeptModels):
             if fault:
                 raise self._refusal(entry, fault)
 
-        self.install(file.read_bytes(), trial, hold=True)
+        self.install(file.read_bytes(), trial, hold=hold, occasion=occasion)
 
 
 def worth_keeping(entries: Sequence[Entry]) -> list[Entry]:

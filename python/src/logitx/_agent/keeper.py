@@ -32,6 +32,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from .._release import __version__
 from .._values import Doubles, Floats
 from . import export
 from .contest import CASES, EXPORTED, LEARNER, Classes, Contest, Terms
@@ -39,6 +40,7 @@ from .context import Context
 from .depth import SliverError
 from .earlier import EarlierModels
 from .head import Head
+from .history import MADE
 from .holds import Holds, lost_teachers
 from .labels import RoundLabels
 from .learner import HeldOut, Lesson, load_heads, pack_heads
@@ -80,6 +82,7 @@ def replace_export(
     paths: Sequence[Path],
     features: Floats,
     choose: Callable[[Exported, Contest], Choice],
+    cases_digest: str | None = None,
 ) -> tuple[dict[str, Head], dict[str, Any]]:
     """Installs what `choose` makes of the triage model, unless that is to be left alone. Both are tried on `paths`."""
     record, x, models = context.record, context.exchange, EarlierModels(context.settings, settings)
@@ -102,7 +105,8 @@ def replace_export(
             heads, notes, facts = choose(old, contest)
             if notes is not None:
                 head, threads = heads["triage"], context.top.threads
-                notes = notes | {"heads": packed(heads, heads_key(context, backbone))}
+                made = _made(x.classes, backbone, old, head, cases_digest)
+                notes = notes | {"heads": packed(heads, heads_key(context, backbone)), MADE: made}
                 models.install(
                     export.joined(backbone, head, x, notes, paths),
                     lambda new: export.try_new(new, settings.export, backbone, head, x, threads, paths, features),
@@ -124,6 +128,19 @@ def replace_export(
     for name, why in facts["held_back"].items():
         log.info("%s: the triage model keeps what stronger labels taught of %s: %s", x.name, name, why)
     return heads | contest.to_save, facts | {"why_no_contest": contest.why_unanswered}
+
+
+def _made(
+    classes: Sequence[str], backbone: Network, old: Exported, head: Head, cases_digest: str | None
+) -> dict[str, Any]:
+    """A class that stays as it was is still from the table that taught it then."""
+    before, tables = old.heads.get("triage"), old.notes.get(MADE, {}).get("cases", {})
+    cases = {
+        name: tables.get(name) if before and np.array_equal(before.weights[:, c], head.weights[:, c]) else cases_digest
+        for c, name in enumerate(classes)
+        if np.isfinite(head.weights[-1, c])
+    }
+    return {"release": __version__, "backbone": backbone.files_digest, "cases": {k: v for k, v in cases.items() if v}}
 
 
 def examine(
@@ -414,10 +431,9 @@ def saved_heads(context: Context, backbone: Network) -> dict[str, Head]:
     return _heads_of_any_time(context, backbone, partial(load_heads, context.settings.state / "heads.npz"))
 
 
-def head_in_use(context: Context, backbone: Network, file: Path) -> Head | None:
-    """That of the exported file, if it is for this backbone."""
-    noted = (export.notes_of(file) or {}).get("heads", "")
-    return _heads_of_any_time(context, backbone, partial(unpacked, noted)).get("triage")
+def heads_in(context: Context, backbone: Network, notes: Mapping[str, Any] | None) -> dict[str, Head]:
+    """Those of an exported file that has these notes, if it is for this backbone."""
+    return _heads_of_any_time(context, backbone, partial(unpacked, (notes or {}).get("heads", "")))
 
 
 def _heads_of_any_time(context: Context, backbone: Network, load: Callable[[str], dict[str, Head]]) -> dict[str, Head]:

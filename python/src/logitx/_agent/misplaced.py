@@ -38,7 +38,7 @@ def refuse(
         labels,
         consensus,
         x,
-        in_use=keeper.head_in_use(context, backbone, settings.export),
+        in_use=keeper.heads_in(context, backbone, export.notes_of(settings.export)).get("triage"),
         last=Vetted.load(file, len(x.classes)),
         reliable=teaching.reliable_classes(),
     )

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 
 from .._reader import Reader
-from . import export
+from . import export, history, tracing
 from .earlier import EarlierModels, Entry, KeptModels
 from .problems import ProblemError
 from .settings import ExchangeSettings, Settings, chosen
@@ -17,7 +17,12 @@ from .trained import TrainedModels
 
 def obey(settings: Settings, arguments: argparse.Namespace, say: Callable[[str], None]) -> None:
     x = _chosen(settings, arguments.exchange)
-    models = EarlierModels(x, x.learner) if x.learner else TrainedModels(x, settings)
+    models = EarlierModels(x, x.learner.in_use) if x.learner else TrainedModels(x, settings)
+    is_approved = bool(x.learner and x.learner.approved)
+    if arguments.resume and is_approved:
+        raise ProblemError(
+            f"Only an approval replaces {models.file}. To take the newest model, run: logitx-site approve"
+        )
     with models.locked(), ExitStack() as stack:
         if arguments.resume:
             if was_held := models.is_held():
@@ -38,11 +43,16 @@ def obey(settings: Settings, arguments: argparse.Namespace, say: Callable[[str],
             return
         wanted = _wanted(models, present, arguments.to)
         with Reader(x.credentials) as reader:  # it knows of appended classes, also offline
-            models.go_back_to(wanted, reader.exchange)
+            occasion = history.by_user("put back")
+            if isinstance(models, TrainedModels):
+                models.go_back_to(wanted, reader.exchange)
+                tracing.note_own_model(x, occasion)
+            else:
+                models.go_back_to(wanted, reader.exchange, occasion)
     say(f"{models.file} is now {_described(wanted)}. Have your triage software load it again.")
     for file in models.set_aside:
         say(f"{file.with_suffix('')} was put back too. What it held is in {file}.")
-    say("The agent leaves it as it is until you run: logitx-site rollback --resume")
+    say(f"The agent leaves it as it is until you run: logitx-site {'approve' if is_approved else 'rollback --resume'}")
 
 
 def _chosen(settings: Settings, name: str | None) -> ExchangeSettings:

@@ -76,7 +76,12 @@ class Room:
 
     def _export_bytes(self) -> int:
         """What is still needed for the exported file and its copy. The next two are written beside them."""
-        learning = [(x.model.file, x.learner.export) for x in self._settings.exchanges if x.learner]
+        learning = {
+            (x.model.file, of.export)
+            for x in self._settings.exchanges
+            if x.learner
+            for of in (x.learner, x.learner.in_use)
+        }
         return sum(max(0, 4 * _size_of(backbone) - 2 * _size_of(export)) for backbone, export in learning)
 
     def _rollback_bytes(self) -> int:

@@ -14,7 +14,7 @@ from .. import _frames as frames
 from .._errors import RefusedError, UnreachableError
 from .._pace import backoff_s
 from .._values import Doubles, Layout, Values, positives_codes
-from . import export, keeper, thresholds
+from . import approval, export, keeper, thresholds
 from .contest import Terms, UnansweredError
 from .context import Context
 from .earlier import EarlierModels
@@ -69,18 +69,26 @@ def score(context: Context, outputs: Outputs, validation: Validation, table: Tab
 def _score_triage(
     context: Context, settings: LearnerSettings, outputs: Outputs, validation: Validation, table: Table
 ) -> bool:
-    """Keeps the thresholds that come with the score."""
-    x, models = context.exchange, EarlierModels(context.settings, settings)
-    triage = export.present(settings.export, outputs.network, x, context.top.threads)
-    if triage is None:
+    """Keeps the thresholds that come with a score. The operator sees the last, which is that of the model in use."""
+    x, folder = context.exchange, settings.in_use.models_folder
+    kept = [EarlierModels(context.settings, of) for of in dict.fromkeys([settings, settings.in_use])]
+    scored = [models for models in kept if models.file.exists()]
+    if not scored:
         raise UnansweredError(f"there is no {settings.export}")
-    codes, values = _encoded(context, _triage_logits(context, triage, outputs, validation, table), table)
-    answer = _answer_to(context, validation, codes, values)
-    if answer["scored"] and (entry := models.entry_of(triage.digest)):
-        folder = settings.in_use.models_folder
-        thresholds.save(folder, entry.weights, Thresholds.of(answer, validation.name, x.classes, values))
-        thresholds.delete_all_but(folder, {kept.weights for kept in models.entries()})
-    return bool(answer["scored"])
+    if len(scored) > 1 and not (_lacks_thresholds(context, validation) and approval.waiting(context.settings)):
+        del scored[0]
+    for models in scored:
+        triage = export.present(models.file, outputs.network, x, context.top.threads)
+        if triage is None:
+            raise UnansweredError(f"{models.file} has just been deleted")
+        codes, values = _encoded(context, _triage_logits(context, triage, outputs, validation, table), table)
+        answer = _answer_to(context, validation, codes, values)
+        if not answer["scored"]:
+            return False
+        if entry := models.entry_of(triage.digest):
+            thresholds.save(folder, entry.weights, Thresholds.of(answer, validation.name, x.classes, values))
+    thresholds.delete_all_but(folder, {entry.weights for models in kept for entry in models.entries()})
+    return True
 
 
 def _answer_to(context: Context, validation: Validation, codes: bytes, values: Values) -> Any:
@@ -107,7 +115,14 @@ def _sensitivity(context: Context) -> int:
 def _offer(context: Context, validation: Validation) -> str:
     """Patients go without flags until the model is scored, so with a sensitivity it is offered in each generation."""
     sensitivity = _sensitivity(context)
-    return f"{validation.name} {sensitivity} {context.generation}" if sensitivity else validation.name
+    parts = [*[sensitivity, context.generation] * bool(sensitivity), *_approval(context)]
+    return " ".join([validation.name, *map(str, parts)])
+
+
+def _approval(context: Context) -> list[int]:
+    """It changes when a person puts another model in use."""
+    learner = context.settings.learner
+    return keeper.export_stamp(learner.approved) if learner and learner.approved and learner.approved.exists() else []
 
 
 def compare(
@@ -208,4 +223,4 @@ def _key(context: Context, validation: Validation) -> str:
     lesson = context.record.lesson
     model = lesson.get("weights") or lesson["export"] if context.settings.learner else context.outputs().key
     origin = context.described.get("history"), context.described.get("identity")
-    return fingerprint(model, validation.part, *origin, *filter(None, [_sensitivity(context)]))
+    return fingerprint(model, validation.part, *origin, *filter(None, [_sensitivity(context)]), *_approval(context))

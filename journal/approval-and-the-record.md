@@ -1,0 +1,30 @@
+# Approval and the record
+
+A clinic's model was replaced every two hours with nobody's approval. Its labels named only version numbers, and after the horizon the cluster no longer had their lists.
+
+The options below were weighed by reasoning. Only the chosen ones were built.
+
+## Where a candidate waits
+
+| option | verdict |
+| --- | --- |
+| Each round competes with the model in use, and stops before it installs | Every guard reads the exported file's notes and the last round's facts as one. An unapproved head could have come in when a damaged file was mended. A good candidate would also be lost to a later, poorer one that still beat an old model. |
+| The learner exports to another file, and `approve` copies that | Chosen. The guards, the contest and the rule for withdrawals work unchanged, and one command writes the file that patients meet. |
+
+A round then uses two of a generation's three scores: the contest, and the model in use again, so that the operator sees the right one.
+
+## The record
+
+A record is written before the model's file is replaced, and gets its number afterwards. After a kill, the file's digest says whether it came about. A test kills `approve` between its renames.
+
+The time is in the record and not in the model's file, since a round that learns the same must still write the same bytes.
+
+## The receipts
+
+| option | verdict |
+| --- | --- |
+| The cluster keeps the lists of versions that sites have learnt from | Nearly every version is one, so the horizon would bound nothing. |
+| Lists come with every refresh of the labels | Most rounds' labels never reach a model, and a slow link would pay before it could upload. |
+| The site fetches the lists of a model's versions at the end of the turn | Chosen. The cluster keeps them for days, so an outage costs nothing unless it outlasts the horizon. |
+
+A receipt's id already ends in its site's name, and every participant may read the lists. So the operator needs no further command to turn receipts into names.
