@@ -415,8 +415,8 @@ def test_the_clinics_guide_leads_to_a_receipt(clinic: Clinic, server: WebServer)
     clinic.credentials.rename(home / "clinic-7.json")
     rows = ["file,patient,c1,c0"]
     for number in range(40):
-        files.write_dicom(home / f"images/{number}.dcm", rng.random((20, 30)))
-        rows.append(f"images/{number}.dcm,{number // 2},{number % 2},{rng.choice(['', '0', '1'])}")
+        files.write_dicom(home / f"images/{number:04}.dcm", rng.random((20, 30)))
+        rows.append(f"images/{number:04}.dcm,{number // 2},{number % 2},{rng.choice(['', '0', '1'])}")
     (home / "cases.csv").write_text("\n".join(rows))
     guide = (Path(__file__).parents[2] / "docs/guides/clinic.md").read_text()
     typed = [line.split()[1:] for line in guide.splitlines() if line.startswith("logitx-site ")]

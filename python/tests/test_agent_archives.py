@@ -330,3 +330,9 @@ def test_an_agent_that_was_killed_while_fetching_first_uploads_what_it_has(clust
         with agents.running(tmp_path):
             assert is_over.wait(120), "it never went back to fetching"
     assert receipts[0] == SHARDS + 2
+
+
+def test_a_network_that_asks_for_a_login_is_named(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path)
+    with hostile_server(clinic, lambda caller: caller.sendall(b"HTTP/1.1 511 Log in\r\nContent-Length: 0\r\n\r\n")):
+        assert "log in with a browser" in clinic.once(ok=False)

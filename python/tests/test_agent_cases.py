@@ -9,7 +9,7 @@ import pytest
 
 import logitx
 from lab import files
-from logitx._agent import cases, sheet
+from logitx._agent import cases, settings, sheet
 from logitx._agent.problems import ProblemError
 
 XRAY = logitx.Exchange("xray", ("nodule", "effusion"), 1, 1)
@@ -177,3 +177,9 @@ def test_rows_of_deleted_files_and_thumbnails_are_left_out_and_named(tmp_path: P
         found = cases.read(tmp_path / "cases.csv", logitx.Exchange("x", ("nodule",), 1, 1), notes.append)
         assert [case.path.name for case in found] == ["a.png", "b.png"], name
         assert "in row 3" in notes[0]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_settings_are_read_as_notepad_saves_them(tmp_path: Path, encoding: str) -> None:
+    (tmp_path / "site.toml").write_text('credentials = "é.json"\nreference = "r"\nmodel.backbone = "b"\n', encoding)
+    assert settings.load(tmp_path / "site.toml").exchanges[0].credentials.name == "é.json"

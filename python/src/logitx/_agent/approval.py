@@ -105,8 +105,9 @@ def warn_of_withdrawals(context: Context) -> None:
     names = [name for name, is_lost in zip(classes, lost, strict=True) if is_lost and name in in_use.get("labels", ())]
     if names and waiting(context.settings):
         context.complain(
-            f"A site that may have taught {', '.join(names)} to the model in use has been withdrawn or muted. That "
-            "model stays until somebody approves the new one. See `logitx-site card`, and run: logitx-site approve"
+            f"A site that may have taught {', '.join(names)} to the model in use has been withdrawn or muted, or "
+            "the cluster has been restored. That model stays until somebody approves the new one. See `logitx-site "
+            "card`, and run: logitx-site approve"
         )
 
 

@@ -211,7 +211,8 @@ class Downloader:
                     _of_archive(beginning)
             if is_past_the_end:
                 return True
-            if response.is_client_error and status not in (httpx.codes.REQUEST_TIMEOUT, httpx.codes.TOO_MANY_REQUESTS):
+            is_refusal = response.is_client_error or status == httpx.codes.NETWORK_AUTHENTICATION_REQUIRED
+            if is_refusal and status not in (httpx.codes.REQUEST_TIMEOUT, httpx.codes.TOO_MANY_REQUESTS):
                 raise ProblemError(f"The web server answers {status} for {url}. {_LOG_IN} Or tell the operator.")
             response.raise_for_status()
             in_pieces = status == httpx.codes.PARTIAL_CONTENT

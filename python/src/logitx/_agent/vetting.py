@@ -111,17 +111,18 @@ def vet(
     luck = np.log(len(_SLIPS) * (len(names) + 1)) / _BEYOND_CHANCE
 
     def faults() -> Iterator[str]:
-        for by, where in _SLIPS.items():
-            unbiased = [of.gains_by_slip(by) for of in (itself, teachers)]
-            by_past = [of.gains_by_slip(by) for of in past if is_weaker]
-            if _is_shown([*(gains - luck for gains in unbiased), *by_past], unbiased):
-                yield f"many of its labels fit the file {where} better than their own, so they seem to have slipped"
         for c, d in combinations(range(len(names)), 2):
             if _is_shown(*([of.gain_by_swap(c, d) for of in some] for some in (accusers, hearers))):
                 yield f"its labels of {names[c]} fit {names[d]} better, and the reverse, so the two seem to be swapped"
         for c, name in enumerate(names):
             if _is_shown(*([-of.skill[c] for of in some] for some in (accusers, hearers))):
                 yield f"the cases that it gives {name} look least like that, so its 0 and 1 seem to be swapped"
+        # These come after those, since any slip would improve on labels that are inverted.
+        for by, where in _SLIPS.items():
+            unbiased = [of.gains_by_slip(by) for of in (itself, teachers)]
+            by_past = [of.gains_by_slip(by) for of in past if is_weaker]
+            if _is_shown([*(gains - luck for gains in unbiased), *by_past], unbiased):
+                yield f"many of its labels fit the file {where} better than their own, so they seem to have slipped"
         is_borne_out = table.skill > _BORNE_OUT
         for c in np.flatnonzero(was_borne_out & ~is_borne_out & is_weaker).tolist():
             if earlier.has_lost_skill([c], share=1.0):
