@@ -1,0 +1,44 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/payload/replicate"
+)
+
+// Save is how a batch's payloads fared on their way to the disks of a majority. admission.Save describes its fields.
+type Save struct {
+	Bytes                             int
+	Took                              time.Duration
+	RoundTrip, Sync, PerMiB, HoldBack time.Duration
+	Congested                         bool
+	Crowding                          float64
+}
+
+// SteerAdmission has saved called after each save of a batch, and crowding whenever the peers are told of this node's
+// queues. Neither may block.
+func (n *Node) SteerAdmission(saved func(Save), crowding func() float64) {
+	n.queue.saved.Store(&saved)
+	n.Copies.ReportWith(func() replicate.Report {
+		return replicate.Report{Backlog: n.Payloads.Backlog(), Sync: n.Ledger.SyncTime(), PerMiB: n.Payloads.TimePerMiB(), Crowding: crowding()}
+	})
+}
+
+// noteSaved tells admission of uploads whose payloads are synced on a majority.
+func (n *Node) noteSaved(uploads []*Upload, members *ledger.Membership, took time.Duration) {
+	saved := n.queue.saved.Load()
+	if saved == nil {
+		return
+	}
+	r := n.Copies.Reports(members)
+	s := Save{
+		Took: took, RoundTrip: n.Health.RoundTrip(), Congested: n.Health.Congested(),
+		Sync: r.Sync, PerMiB: r.PerMiB, HoldBack: r.Backlog, Crowding: r.Crowding,
+	}
+	for _, u := range uploads {
+		s.Bytes += u.contentBytes
+		u.holdBack = r.Backlog
+	}
+	(*saved)(s)
+}
