@@ -92,6 +92,17 @@ func (e *Exchange) uploader(id uint32, revision uint64) *Site {
 	return site
 }
 
+// testWeighing tests what a site's quality weights are worked out from. While many sites are being scored, the reference loss
+// moves, and most uploads come here. The score may be nil.
+func (e *Exchange) testWeighing(id uint32, score *Score) {
+	site := e.Sites[id]
+	if n := len(site.Scores); score != nil && score != &site.Scores[n-1] {
+		e.TestedSite(id)
+		return
+	}
+	e.state.expect(site.storedWeighingChecksum, site.weighingChecksum())
+}
+
 // recogniseUploader is Recognise for an upload's site. Only an unusual upload has the whole profile tested.
 func (s *State) recogniseUploader(u *Upload) *wire.Refusal {
 	if int(u.Exchange) < len(s.Exchanges) && int(u.Site) < len(s.Exchanges[u.Exchange].Sites) {

@@ -141,6 +141,7 @@ var (
 	validationLayout  = checksum.LayoutOf[ValidationSet]()
 	auditLayout       = checksum.LayoutOf[AuditSet]()
 	profileLayout     = checksum.LayoutOf[Profile]()
+	scoreLayout       = checksum.LayoutOf[Score]()
 	accountLayout     = checksum.LayoutOf[Account]()
 	metaLayout        = checksum.LayoutOf[Meta]()
 	requestsLayout    = checksum.LayoutOf[[]Request]()
@@ -241,7 +242,17 @@ func (s *Site) scoresChecksum() (sum checksum.Sum) {
 	return sum
 }
 
+// weighingChecksum covers all that AppendQualityWeights and YieldedClasses read of a site, if they are given its newest score.
+func (s *Site) weighingChecksum() checksum.Sum {
+	sum := checksum.Sum(0).WithText(s.Kind)
+	if n := len(s.Scores); n > 0 {
+		sum = scoreLayout.Of(sum, &s.Scores[n-1])
+	}
+	return sum
+}
+
 func (s *Site) updateProfileChecksums() {
+	s.storedWeighingChecksum = s.weighingChecksum()
 	s.storedChecksum = s.checksum()
 	s.storedBriefChecksum = s.briefChecksum()
 	s.storedUploadChecksum = s.uploadChecksum()

@@ -272,6 +272,29 @@ func TestRememberedWeightsInWhichABitHasFlippedReachNoReceipt(t *testing.T) {
 	}
 }
 
+func TestAScoreInWhichABitHasFlippedWeighsNoUpload(t *testing.T) {
+	for score, revision := range []uint64{3, 5} { // an earlier score, and the newest
+		newState := func() (*State, []bitflip.Place) {
+			s := scoredState()
+			s.Apply(scoreOfSite(s, 5))
+			site := s.Exchanges[0].Sites[1]
+			return s, append(bitflip.Places(&site.Scores[score]), bitflip.Places(&site.Kind)...)
+		}
+		_, places := newState()
+		for i := range places {
+			s, places := newState()
+			places[i].Flip()
+			func() {
+				defer func() { _ = recover() }() // a wrong calibration is not found, which stops the node
+				s.Submit(s.ClockMs, []Upload{{Site: 1, Revision: revision, Generation: 1, Positives: []byte{1, 1}}})
+			}()
+			if s.CheckIntact() == nil {
+				t.Errorf("revision %d was weighed after a flip in %s, and nothing has noticed", revision, places[i].Path)
+			}
+		}
+	}
+}
+
 func TestATokenInWhoseIndexABitHasFlippedIsNotRefused(t *testing.T) {
 	s := hashedState(3, 1)
 	hash := wire.HashToken("site-1")

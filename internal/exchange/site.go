@@ -25,7 +25,7 @@ type Site struct {
 	weighed     weighed
 	// storedChecksum covers the Profile, the group and the pool, and storedCountChecksum the Activity and the Usage.
 	storedChecksum, storedBriefChecksum, storedCountChecksum               checksum.Sum
-	storedUploadChecksum, storedScoresChecksum                             checksum.Sum
+	storedUploadChecksum, storedScoresChecksum, storedWeighingChecksum     checksum.Sum
 	storedPredictionsChecksum, storedEarlierChecksum, storedRecentChecksum checksum.Sum
 	// These are as in Exchange.hashes.
 	profileHash, predictionsHash sum

@@ -72,7 +72,20 @@ func (s *State) Warm(uploads []Upload) (sum byte) {
 	for _, q := range searches {
 		sum += q.sh.touchSlot(q.from, 2*len(q.e.Classes))
 	}
-	return sum
+	if !s.applying {
+		return sum
+	}
+	// An upload that is accepted begins to use its score's calibration, and ends the use of its slot's.
+	kept := make([]*keptCalibration, 0, 2*WarmTogether)
+	for _, q := range searches {
+		if scores := q.e.Sites[q.site].Scores; len(scores) > 0 {
+			kept = append(kept, q.e.likelyCalibration(scores[len(scores)-1].Calibration))
+		}
+		if p, at := q.sh.pageIfAny(q.from); p != nil && at < len(p.receipts) && p.receipts[at].Site == q.site {
+			kept = append(kept, q.e.likelyCalibration(p.receipts[at].Calibration))
+		}
+	}
+	return sum + warmKept(kept)
 }
 
 // warm is for the slots of some seats.
@@ -85,14 +98,23 @@ func (sh *shard) warm(seats []uint32, weightBytes int) (sum byte) {
 	return sum
 }
 
-// warmCalibrations is for at most WarmTogether lines of a list. Each calibration is three steps away.
+// warmCalibrations is for at most WarmTogether lines of a list.
+func (e *Exchange) warmCalibrations(list []wire.Listed) {
+	kept := make([]*keptCalibration, 0, WarmTogether)
+	for i := range list {
+		kept = append(kept, e.likelyCalibration(list[i].Calibration))
+	}
+	warmKept(kept)
+}
+
+// warmKept goes the three steps to the maps of some calibrations, of which any may be nil.
 //
 //go:noinline
-func (e *Exchange) warmCalibrations(list []wire.Listed) (sum byte) {
-	maps := make([]*wire.Calibration, 0, WarmTogether)
-	for i := range list {
-		if kept := e.likelyCalibration(list[i].Calibration); kept != nil {
-			maps = append(maps, kept.row.Calibration)
+func warmKept(kept []*keptCalibration) (sum byte) {
+	maps := make([]*wire.Calibration, 0, 2*WarmTogether)
+	for _, k := range kept {
+		if k != nil {
+			maps = append(maps, k.row.Calibration)
 		}
 	}
 	for _, m := range maps {

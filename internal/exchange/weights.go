@@ -238,7 +238,7 @@ func (e *Exchange) weigh(r *Receipt, weights []byte, site *Site, u *Upload) {
 	e.testReferenceLoss()
 	known := &site.weighed
 	if len(known.weights) == 0 || known.scoredRevision != scoredRevision || known.referenceLossSerial != e.referenceLoss.serial {
-		site = e.TestedSite(u.Site)
+		e.testWeighing(u.Site, score)
 		*known = weighed{
 			scoredRevision: scoredRevision, referenceLossSerial: e.referenceLoss.serial,
 			weights: e.AppendQualityWeights(known.weights[:0], site, score), yielded: e.YieldedClasses(site, score),

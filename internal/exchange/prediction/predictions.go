@@ -49,15 +49,8 @@ type Bounds struct {
 func BoundsOf(values []byte, classes int) Bounds {
 	b := Bounds{Items: len(values) / classes}
 	for row := range slices.Chunk(values, b.Items) {
-		var seen [256]bool // to mark the values is three times as quick as to compare each
-		for _, value := range row {
-			seen[value^0x80] = true
-		}
-		lowest, highest := slices.Index(seen[:], true), len(seen)-1
-		for !seen[highest] {
-			highest--
-		}
-		b.Lowest, b.Highest = append(b.Lowest, byte(lowest)^0x80), append(b.Highest, byte(highest)^0x80)
+		lowest, highest := extremes(row)
+		b.Lowest, b.Highest = append(b.Lowest, byte(lowest)), append(b.Highest, byte(highest))
 	}
 	return b
 }

@@ -64,13 +64,7 @@ func (l *look) run(ctx context.Context) verdict {
 	if l.known.Kind != "" {
 		first = append(first, l.known.Shard)
 	} else {
-		// The first upload may be alone on its shard, so a second and a third are at hand.
-		const tries = 3
-		samples := l.samples(nil, tries, screeningPeers)
-		if !l.latestFirst && len(samples) > 1 && samples[0].Shard == l.screened {
-			samples[0], samples[1] = samples[1], samples[0] // one sound upload must not stand for the site twice running
-		}
-		c, sample, ok := l.screen(ctx, samples)
+		c, sample, ok := l.screenAny(ctx)
 		l.screened = sample.Shard
 		if ok && c.doubtful && len(sample.Peers) == screeningPeers { // broken peers may be hiding a fault
 			c, sample, ok = l.screen(ctx, l.samples([]uint32{sample.Shard}, 1, closePeers))
@@ -150,6 +144,28 @@ func (c *comparison) couldFind(f *exchange.Fault) bool {
 		return c.byClass[f.Class].ratio != 0 && !slices.Contains(c.withoutPeers, int(f.Class))
 	}
 	return true
+}
+
+// screenAny screens one of the site's uploads. If the first cannot be compared, it tries a second and a third.
+// It takes those only then, since a sample tests the predictions of all its parties under the state's lock.
+func (l *look) screenAny(ctx context.Context) (c comparison, of exchange.Sample, ok bool) {
+	const tries = 3
+	first := l.samples(nil, 1, screeningPeers)
+	if len(first) == 0 {
+		return c, of, false
+	}
+	shard := first[0].Shard
+	isRepeat := !l.latestFirst && shard == l.screened // one sound upload must not stand for the site twice running
+	if !isRepeat {
+		if c, of, ok = l.screen(ctx, first); ok {
+			return c, of, true
+		}
+	}
+	others := slices.DeleteFunc(l.samples([]uint32{shard}, tries, screeningPeers), func(s exchange.Sample) bool { return s.Shard == shard })
+	if isRepeat {
+		others = slices.Insert(others, min(1, len(others)), first...)
+	}
+	return l.screen(ctx, others)
 }
 
 // screen compares the first of the samples that can be compared.
