@@ -60,6 +60,7 @@ with another node, so that it can come back even while a third is dead. deploy/l
 			return fmt.Errorf("--pprof needs a monitoring port: set monitor_listen in %s", *path)
 		}
 		slog.Info("starting", "node", cfg.Name, "release", wire.Release(), "cluster", cfg.Cluster, "data", cfg.DataDir)
+		server.PrepareHeap()
 		signalled, stopSignals := endOnHangUp(cmd.Context())
 		defer stopSignals()
 		ctx, goingDown, stopWatching := server.WatchMachine(signalled)

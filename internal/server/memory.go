@@ -7,13 +7,15 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/lanternway/logitx/internal/base/memory"
 )
 
 // Garbage may grow until the heap has heapBytes, within these percentages of what is live. At full size, with what
 // the runtime adds, that keeps a node under 2 GB.
 const (
 	heapBytes              = 1600 << 20
-	minPercent, maxPercent = 8, 40
+	minPercent, maxPercent = 8, 100
 	freeBytes              = 32 << 20
 	adjustEvery            = 100 * time.Millisecond
 )
@@ -22,8 +24,16 @@ const (
 // garbage whatever the heap, up to a doubling, or thousands of sites would keep the collector running without a break.
 const goroutineBytes = 64 << 10
 
+// PrepareHeap is for a process that is about to become a node, and does nothing else yet. A node of the full size fills
+// heapBytes anyway, so huge pages cost it no memory. An operator who limits the heap gets small pages.
+func PrepareHeap() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		memory.PreferHugePages(min(heapBytes, memory.Total()/4))
+	}
+}
+
 // limitGarbage runs until ctx ends, unless the operator has set GOGC or GOMEMLIMIT. Nearly all of the heap has no pointers,
-// so collecting often is cheap, and doubling it is not. A fixed limit would instead bring a larger state to a crawl.
+// so collecting often is cheap, and doubling a large one is not. A fixed limit would instead bring a larger state to a crawl.
 func limitGarbage(ctx context.Context) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
