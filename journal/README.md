@@ -46,6 +46,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Overload](overload.md): A node admits only what it can answer in a fraction of a second.
 - [Scheduler](scheduler.md): Each class of work earns a share of the processor time.
 - [Light sites in a flood](light-sites-in-a-flood.md): A site under half of an even share never waits for the others.
+- [One controller](one-controller.md): Resources report their queues, and only admission slows uploads.
 - [Blocked shards](blocked-shards.md): Each set of owners has its own line of batches.
 - [Redialling](redialling.md): A busy node sends pulses, and a site at work keeps a standby connection.
 - [Upload path](upload-path.md): Batches follow the load by one rule, and hashing and packing use vector instructions.
@@ -87,6 +88,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Site agent](site-agent.md): A clinic learns a linear head on a fixed backbone, and held-out cases decide how far it trusts the consensus.
 - [Weaker labels](weaker-labels.md): The agent holds a class back while its teachers are away.
 - [The contest of heads](contest-of-heads.md): The agent's old and new heads compete on the validation set.
+- [Scoring a patient](scoring-a-patient.md): `predict`, thresholds from the validation set, and a model that makes up for an omitted normalisation.
 - [Student](student.md): The student and clinics with no cases distil the same labels, so no weights pass through the cluster.
 - [Misread inputs](misread-inputs.md): The agent refuses a file that it would have to guess about.
 - [Reading records](reading-records.md): How the agent finds the order and the length of a record's leads.
