@@ -15,7 +15,7 @@ import (
 // the runtime adds, that keeps a node under 2 GB.
 const (
 	heapBytes              = 1600 << 20
-	minPercent, maxPercent = 8, 100
+	minPercent, maxPercent = 8, 40
 	freeBytes              = 32 << 20
 	adjustEvery            = 100 * time.Millisecond
 )
@@ -33,7 +33,7 @@ func PrepareHeap() {
 }
 
 // limitGarbage runs until ctx ends, unless the operator has set GOGC or GOMEMLIMIT. Nearly all of the heap has no pointers,
-// so collecting often is cheap, and doubling a large one is not. A fixed limit would instead bring a larger state to a crawl.
+// so collecting often is cheap, and doubling it is not. A fixed limit would instead bring a larger state to a crawl.
 func limitGarbage(ctx context.Context) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
