@@ -54,6 +54,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Checking release 0.2](check-of-release-0.2.md): Reading found eleven faults that random faults had missed.
 - [Processor time](processor-time.md): A special decoder and AVX2 save time, but the hospitals' wait begins at the disk.
 - [Packed payloads](packed-payloads.md): Nodes store and send payloads in a Rice code.
+- [Fewer bytes and fewer passes](hot-bytes.md): Sites send the stored form, classes predict each other, a blend unpacks once, and the heap has huge pages.
 - [Packed predictions](packed-predictions.md): A score's predictions stay in the log, packed.
 - [Reclaiming space](reclaiming-space.md): Compaction waits, because uploads that arrive together expire together.
 - [Blend](blend.md): Sums are exact integers, so an upload can be taken out of them again.
