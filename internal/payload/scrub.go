@@ -16,13 +16,19 @@ import (
 // retryScrubAfter is the wait for a segment that could not be checked.
 const retryScrubAfter = time.Minute
 
+// A storm delays the scrub by at most one part in stormsPerScrub of its period.
+const stormsPerScrub = 100
+
 func (s *Store) newScrub() *integrity.Scrub[*segment] {
 	return &integrity.Scrub[*segment]{
 		Every: s.options.ScrubEvery, RetryAfter: retryScrubAfter,
 		Files: func() []*segment {
 			return slices.DeleteFunc(s.segments.all(), func(g *segment) bool { return !g.sealed.Load() })
 		},
-		Check: func(g *segment, _ time.Time) bool { return s.scrubSegment(g) },
+		Check: func(g *segment, _ time.Time) bool {
+			s.outwaitStorm(min(longestStorm, s.options.ScrubEvery/stormsPerScrub))
+			return s.scrubSegment(g)
+		},
 	}
 }
 
