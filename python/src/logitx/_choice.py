@@ -13,7 +13,7 @@ _ADVICE_S = 4.0
 """How long a node is believed that has said that it is slow, unless it says otherwise."""
 _SILENT_S = 15.0
 """How long a node that has let another answer first counts as slow, unless it answers after all."""
-_FIRST_AWAY_S, _LONGEST_AWAY_S = 4.0, 64.0
+_FIRST_AWAY_S, _LONGEST_AWAY_S = 4.0, 16.0
 """How long to stay away before looking whether the home node is well again. Each look costs a handshake."""
 _FEWEST_WITH_ZONES = 6
 """A cluster has three zones or five. In a smaller one, no zone has more nodes than a link allows to fail anyway."""
