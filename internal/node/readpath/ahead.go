@@ -34,9 +34,17 @@ func (p *Path) blendAhead(ctx context.Context) {
 	for p.host.Ready() != nil && pace.Sleep(ctx, reviewWhileStarting) {
 		_ = p.panics.Run("the blending ahead of readers", func() { p.review() })
 	}
-	for pace.Sleep(ctx, p.lists.AheadEvery) {
+	for pace.Sleep(ctx, p.aheadPause()) {
 		_ = p.panics.Run("the blending ahead of readers", func() { p.blendAheadOnce(ctx) }) // readers blend for themselves
 	}
+}
+
+// aheadPause is shorter while a storm's payloads could fill the residents' memory within a round.
+func (p *Path) aheadPause() time.Duration {
+	if p.SparesDisk() && p.store.ResidentRoom() < tightRoom {
+		return p.lists.AheadEvery / 4
+	}
+	return p.lists.AheadEvery
 }
 
 func (p *Path) blendAheadOnce(ctx context.Context) {
@@ -92,9 +100,9 @@ func (p *Path) timeForUnread() time.Duration {
 	case !p.store.IsInStorm():
 		return 10 * p.lists.AheadEvery
 	case p.host.ReceiptsLate():
-		return p.lists.AheadEvery / 16
+		return p.aheadPause() / 16
 	}
-	return p.lists.AheadEvery / 2
+	return p.aheadPause() / 2
 }
 
 func (r *reader) moveAhead(ctx context.Context, s shardBehind) {
