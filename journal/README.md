@@ -89,11 +89,13 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Weaker labels](weaker-labels.md): The agent holds a class back while its teachers are away.
 - [The contest of heads](contest-of-heads.md): The agent's old and new heads compete on the validation set.
 - [Scoring a patient](scoring-a-patient.md): `predict`, thresholds from the validation set, and a model that makes up for an omitted normalisation.
+- [Approval and the record](approval-and-the-record.md): The learner writes a candidate, and the site keeps the receipts behind each model.
 - [Student](student.md): The student and clinics with no cases distil the same labels, so no weights pass through the cluster.
 - [Misread inputs](misread-inputs.md): The agent refuses a file that it would have to guess about.
 - [Reading records](reading-records.md): How the agent finds the order and the length of a record's leads.
 - [Ordinary surroundings](ordinary-surroundings.md): Common proxies, authorities and forms of DICOM work as they are.
 - [Agent costs](agent-costs.md): Each thread takes an image from start to end, and a slow link carries only the labels that differ.
+- [A full pass, reading and verify](submit-speed.md): Many shards share a commit, and verify takes one cut.
 - [What users call](what-users-call.md): The client gathers larger requests, and keeps its sync for each upload.
 - [What a saved thing was made for](made-for.md): One record says whether it fits the exchange.
 - [Knowing a site's function](knowing-a-function.md): By what it predicts, and not by its files.
