@@ -17,7 +17,7 @@ func (r *run) plan() (plan []cluster.Fault) {
 	for _, e := range r.w.NodeEvents() {
 		plan = append(plan, cluster.Fault{
 			At: e.At, For: e.For, Do: cluster.Kind(e.Do), Target: string(e.Target), Peer: string(e.Peer), By: e.By, Age: e.Age,
-			Kbit: e.Kbit, Cores: e.Cores,
+			Kbit: e.Kbit, Cores: e.Cores, Percent: e.Percent,
 		})
 	}
 	return plan
@@ -62,7 +62,7 @@ func (r *run) playFaults(ctx context.Context) (err error) {
 const returnTime = 10 * time.Second
 
 // excusesNothing has the faults under which a node still counts as healthy.
-var excusesNothing = []cluster.Kind{cluster.Slow, cluster.Throttle, cluster.Starve, cluster.Skew, history.Membership}
+var excusesNothing = []cluster.Kind{cluster.Slow, cluster.Throttle, cluster.Starve, cluster.Steal, cluster.Skew, history.Membership}
 
 // withoutMajority returns the times when, by the faults alone, no majority of the nodes need have been healthy.
 // With zones, each of them stands for a node, and is out if any of its nodes is.

@@ -40,6 +40,8 @@ const (
 	Throttle Kind = "throttle"
 	// Starve gives a node only so many Cores of processor time.
 	Starve Kind = "starve"
+	// Steal stops a node for Percent of every few tens of milliseconds, as the neighbours of a virtual machine do.
+	Steal Kind = "steal"
 	// Hang blocks every read, write and sync of the disk until the fault ends. The process goes on.
 	Hang Kind = "hang"
 	// FailSync fails every sync. A node that stops is started again when the fault ends.
@@ -101,7 +103,7 @@ type Fault struct {
 	FreeBytes int64 `json:"free_bytes,omitempty"`
 	// In is a subdirectory of the node's data. The default is all of it for a Wipe or a FailRead, and otherwise that of the payloads.
 	In string `json:"in,omitempty"`
-	// Percent is 100 by default.
+	// Percent is 100 by default for a FailRead. A Steal needs one from 1 to 99.
 	Percent int `json:"percent,omitempty"`
 }
 

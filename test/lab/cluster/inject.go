@@ -61,6 +61,12 @@ func (a *Active) apply(n *node, step int) error {
 		} else {
 			a.lifts[i]()
 		}
+	case Steal:
+		if i := slices.Index(a.nodes, n); step > 0 {
+			a.lifts[i] = n.steal(f.Percent, rand.New(rand.NewPCG(n.cluster.options.Seed, a.serial<<8|uint64(n.number))))
+		} else {
+			a.lifts[i]()
+		}
 	case Hang:
 		trouble.Hanging.Add(int32(step))
 	case Skew:

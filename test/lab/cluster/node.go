@@ -24,7 +24,7 @@ type node struct {
 
 	mu            sync.Mutex
 	downs, pauses int
-	// starved counts the Starve faults whose allowance the process has used up for now.
+	// starved counts the Starve and Steal faults that keep the process from running for now.
 	starved int
 	process process
 	// ended is what the earlier processes used.

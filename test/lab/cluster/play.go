@@ -30,7 +30,7 @@ type Active struct {
 	peers  []int
 	ending sync.Once
 	serial uint64
-	// lifts has what lifts the fault from each of nodes, if it is a Starve or one that fails reads.
+	// lifts has what lifts the fault from each of nodes, if it is a Starve, a Steal or one that fails reads.
 	lifts []func()
 }
 
@@ -50,6 +50,9 @@ func (c *Cluster) begin(ctx context.Context, f Fault, serial uint64) (_ *Active,
 	}
 	if f.Do == Throttle && f.Kbit <= 0 || f.Do == Starve && f.Cores <= 0 {
 		return nil, errors.New("a throttle needs a speed, and a starve some cores")
+	}
+	if f.Do == Steal && (f.Percent < 1 || f.Percent > 99) {
+		return nil, errors.New("a steal needs a percentage from 1 to 99")
 	}
 	a := &Active{Span: Span{Fault: f}, serial: serial}
 	if a.nodes, err = c.pick(ctx, f.Target, rand.New(rand.NewPCG(c.options.Seed, serial<<8))); err != nil {

@@ -146,7 +146,7 @@ func (s *stage) noticedAt() (at time.Time) {
 
 // harmless is true of a fault with which a node still does its part.
 func harmless(f cluster.Fault) bool {
-	return f.Do == cluster.Skew || f.Do == cluster.Throttle || f.Do == cluster.Starve || f.Do == cluster.Slow && f.By < stall
+	return f.Do == cluster.Skew || f.Do == cluster.Throttle || f.Do == cluster.Starve || f.Do == cluster.Steal || f.Do == cluster.Slow && f.By < stall
 }
 
 // untroubledFirst sorts nodes, or zones. Striking one that is failing already would prove little.

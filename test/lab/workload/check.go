@@ -61,7 +61,7 @@ func (p *problems) link(where string, l Link) {
 
 func (p *problems) event(w *Workload, where string, e Event) {
 	isNode := func(t Target) bool { return 1 <= t.Number() && t.Number() <= w.Cluster.Nodes }
-	p.need(slices.Contains([]Action{Outage, Rollback, Kill, Powercut, Reboot, Pause, Isolate, Cut, BlackHole, Slow, Throttle, Starve, Skew, Wipe}, e.Do), "%s: no such action", where)
+	p.need(slices.Contains([]Action{Outage, Rollback, Kill, Powercut, Reboot, Pause, Isolate, Cut, BlackHole, Slow, Throttle, Starve, Steal, Skew, Wipe}, e.Do), "%s: no such action", where)
 	p.need(e.At >= 0 && e.For >= 0 && e.Age >= 0, "%s: at, for and age must not be negative", where)
 	if w.OnSites(e) {
 		p.need(w.Group(string(e.Target)) >= 0, "%s: no site group is named %q", where, e.Target)
@@ -74,4 +74,5 @@ func (p *problems) event(w *Workload, where string, e Event) {
 	p.need(e.Do != Slow || e.By >= 0, "%s: by must not be negative", where)
 	p.need(e.Do != Throttle || e.Kbit > 0 && !math.IsInf(e.Kbit, 0), "%s: kbit must be finite and above 0", where)
 	p.need(e.Do != Starve || e.Cores > 0 && !math.IsInf(e.Cores, 0), "%s: cores must be finite and above 0", where)
+	p.need(e.Do != Steal || 1 <= e.Percent && e.Percent <= 99, "%s: percent must be from 1 to 99", where)
 }

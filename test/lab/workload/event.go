@@ -20,6 +20,8 @@ type Event struct {
 	Kbit float64 `toml:"kbit"`
 	// Cores is the processor time that Starve leaves.
 	Cores float64 `toml:"cores"`
+	// Percent is the share of the time that Steal takes.
+	Percent int `toml:"percent"`
 	// Peer is whose packets a Cut drops: a number, or All. A BlackHole without one drops large packets both ways.
 	Peer Target `toml:"peer"`
 }
@@ -41,6 +43,7 @@ const (
 	Slow      Action = "slow"
 	Throttle  Action = "throttle"
 	Starve    Action = "starve"
+	Steal     Action = "steal"
 	Skew      Action = "skew"
 	Wipe      Action = "wipe"
 )
