@@ -12,12 +12,7 @@ import (
 const (
 	// On a congested link, reads and repair get at least one byte for every payloadsPerBackground that payloads move, in or out.
 	payloadsPerBackground = 4
-	// They get most of a link that payloads leave idle. A shaper lets a probe through at full speed, so that its
-	// width may be overrated, and mostBackgroundPerPayload bounds the harm.
-	mostBackgroundPerPayload = 8
-	// idleFading is how much of a link's width is believed a round later. A starved peer makes most probes say too little.
-	idleFading = 0.99
-	// While the link stays narrow, their limit moves to where receipts take tooLateAfter: see step.
+	// While the link stays narrow, their limit moves to where receipts queue for tooLateAfter: see step.
 	// While receipts are late at all, they get at most mostSteadyPerPayload.
 	tooLateAfter         = lateAfter * 3 / 2
 	mostGrowth           = 1.04
@@ -54,10 +49,9 @@ type budget struct {
 	// calmRounds have passed since the link was last congested or nearly full. It belongs to adjust.
 	calmRounds int64
 	// narrow says whether the probes queue, nearlyFull whether they show any trace of that, and slowestReceipts is how long
-	// receipts take where they take longest. The round sets them for adjust, to which idleBytesPerS belongs.
+	// receipts queue where they take longest. The round sets them for adjust.
 	narrow, nearlyFull bool
 	slowestReceipts    time.Duration
-	idleBytesPerS      float64
 
 	mu sync.Mutex
 	// readers has only those that are waiting.
@@ -161,7 +155,7 @@ func (b *budget) beganTooLow(limit float64) bool {
 	return !b.foundWidth && limit < b.payloadBytesPerS-b.firstPayloadBytesPerS
 }
 
-func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Duration) {
+func (b *budget) adjust(congested bool, elapsed time.Duration) {
 	const meanRounds, mostCalmRounds = 16, 30
 	b.payloadBytesPerS += (float64(b.carried.Swap(0))/elapsed.Seconds() - b.payloadBytesPerS) / meanRounds
 	limit := b.limit.Load()
@@ -173,12 +167,7 @@ func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Dura
 	if unused {
 		b.debt.Add(-mostCredit - debt)
 	}
-	if idleBytesPerS > 0 {
-		idleBytesPerS = max(idleBytesPerS, b.idleBytesPerS*idleFading)
-	}
-	b.idleBytesPerS = idleBytesPerS
-	ofIdle := min(idleBytesPerS*3/4, mostBackgroundPerPayload*b.payloadBytesPerS)
-	least := max(b.payloadBytesPerS/payloadsPerBackground, ofIdle, leastBackgroundBytesPerS)
+	least := max(b.payloadBytesPerS/payloadsPerBackground, leastBackgroundBytesPerS)
 	switch {
 	case congested && limit == 0:
 		b.calmRounds = 0

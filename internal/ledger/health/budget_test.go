@@ -19,7 +19,7 @@ func waitBeside(t *testing.T, reads int, isFetch bool) (waited time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		table := new(Table)
 		table.budget.line = make(chan struct{}, 1)
-		table.budget.adjust(true, 0, RoundEvery)
+		table.budget.adjust(true, RoundEvery)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer running.Wait()
@@ -27,7 +27,7 @@ func waitBeside(t *testing.T, reads int, isFetch bool) (waited time.Duration) {
 		running.Go(func() {
 			for pace.Sleep(ctx, RoundEvery) {
 				table.Carried(payloadBytesPerS / int(time.Second/RoundEvery))
-				table.budget.adjust(true, 0, RoundEvery)
+				table.budget.adjust(true, RoundEvery)
 			}
 		})
 		for range reads {
@@ -68,7 +68,7 @@ func TestThePeersFetchesDoNotStopReadsOnACongestedLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := new(Table)
 		table.budget.line = make(chan struct{}, 1)
-		table.budget.adjust(true, 0, RoundEvery)
+		table.budget.adjust(true, RoundEvery)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer running.Wait()
@@ -76,7 +76,7 @@ func TestThePeersFetchesDoNotStopReadsOnACongestedLink(t *testing.T) {
 		running.Go(func() {
 			for pace.Sleep(ctx, RoundEvery) {
 				table.Carried(payloadBytesPerS / int(time.Second/RoundEvery))
-				table.budget.adjust(true, 0, RoundEvery)
+				table.budget.adjust(true, RoundEvery)
 			}
 		})
 		for range fetches {
@@ -99,12 +99,12 @@ func TestThePeersFetchesDoNotStopReadsOnACongestedLink(t *testing.T) {
 // limitAfter is the factor by which the limit on reads changes in so many rounds, while reads use all of it.
 func limitAfter(rounds int, s Sample, congested bool, receipts time.Duration) float64 {
 	const startBytesPerS = 1 << 20
-	b := budget{narrow: s.probesQueue(), nearlyFull: s.nearlyFull(), slowestReceipts: receipts, payloadBytesPerS: startBytesPerS / 2}
+	b := budget{narrow: s.probesQueue(row{}), nearlyFull: s.nearlyFull(row{}), slowestReceipts: receipts, payloadBytesPerS: startBytesPerS / 2}
 	b.limit.Store(startBytesPerS)
 	for range rounds {
 		b.carried.Store(int64(b.payloadBytesPerS * RoundEvery.Seconds()))
 		b.debt.Store(b.limit.Load())
-		b.adjust(congested, 0, RoundEvery)
+		b.adjust(congested, RoundEvery)
 	}
 	return float64(b.limit.Load()) / startBytesPerS
 }
@@ -131,7 +131,7 @@ func limitFrom(payloadBytesPerS float64) int64 {
 	for round := range 30 {
 		b.carried.Store(int64(1e6 * RoundEvery.Seconds()))
 		b.debt.Store(b.limit.Load())
-		b.adjust(round == 0, 0, RoundEvery)
+		b.adjust(round == 0, RoundEvery)
 	}
 	return b.limit.Load()
 }

@@ -16,6 +16,9 @@ const (
 	leastSlowDisk  = 200 * time.Millisecond
 	// starvedAfter is a longer mean wait for a processor than that of a node which is only busy.
 	starvedAfter = 10 * time.Millisecond
+	// longestPerMeanWait is about how much longer a node's pauses are than its mean wait for a processor.
+	// One that is stopped for half of the time waits a quarter of a pause on average.
+	longestPerMeanWait = 4
 
 	// Evidence is time. It rises in each round in which a measurement is over its limit, and falls in the others.
 	// A slow link or processor holds up every receipt of a leader, so little of it is needed. A slow disk holds up none.
@@ -57,7 +60,9 @@ type Averages struct {
 type Sample struct {
 	// Elapsed is the time since the last round. What exceeds RoundEvery was spent waiting for a processor.
 	Elapsed time.Duration
-	Disk    time.Duration
+	// RunQueue is how long a goroutine waits behind others that are ready. A timer's goes ahead of those, and a probe's does not.
+	RunQueue time.Duration
+	Disk     time.Duration
 	// Store is the Wait of the node's own writes of payloads.
 	Store time.Duration
 	// Receipts is the Wait of its batches of uploads.
@@ -130,7 +135,7 @@ func (j *Judge) Round(s Sample) Cause {
 	j.averages.Disk += (min(s.Disk, 3*leastSlowDisk) - j.averages.Disk) / diskRounds
 	save := s.ofMajority(s.Store, func(l Link) time.Duration { return l.backlog })
 	j.averages.Save += (min(save, time.Second) - j.averages.Save) / diskRounds
-	j.averages.Processor += (min(s.processorDelay(), 2*RoundEvery) - j.averages.Processor) / diskRounds
+	j.averages.Processor += (min(s.processorDelay()+s.RunQueue, 2*RoundEvery) - j.averages.Processor) / diskRounds
 
 	usualDelay := s.ofMajority(j.averages.Delay, func(l Link) time.Duration { return l.averages().Delay })
 	usualDisk := s.ofMajority(j.averages.Disk, func(l Link) time.Duration { return l.averages().Disk })
@@ -277,24 +282,6 @@ func (s *starvation) lasts(shows bool, elapsed time.Duration) bool {
 	return s.evidence > 0
 }
 
-// idleBytesPerS is what this node's link can carry, if it is a starved node that keeps the payloads few.
-// Otherwise it is 0, since payloads would fill the link.
-func (s Sample) idleBytesPerS(own row) float64 {
-	if !s.needsStarved(own) {
-		return 0
-	}
-	if own.Processor > starvedAfter { // its probes time its own pauses, and say nothing of the link
-		return timing.LeastBytesPerS
-	}
-	bestTrip := unknown
-	for _, l := range s.Links {
-		if l.Answers {
-			bestTrip = min(bestTrip, l.large)
-		}
-	}
-	return 2 * largeBytes / max(bestTrip, time.Millisecond).Seconds()
-}
-
 // queuesOnTheWay says whether pushes take longer than their receiver's disk explains.
 func queuesOnTheWay(backlog, store time.Duration) bool {
 	return backlog > max(lateAfter/2, slowFactor*store)
@@ -319,31 +306,22 @@ func (s Sample) holdsUpReceipts() bool {
 	return narrow > 0 && 2*good <= seats
 }
 
-// awaitsRepair says whether it is the repair that receipts wait for. That is so if too few nodes are in sync for any receipt.
-//
-// It is also so if they need a starved peer only until another has caught up. They are then late however little this
-// node sends, so the limit on its link would fall to its least, and keep out the very node that would relieve them.
+// awaitsRepair says whether too few nodes are in sync for any receipt, so that it is the repair that receipts wait for.
 func (s Sample) awaitsRepair(own row) bool {
-	processorIfInSync := func(r row) time.Duration {
+	unlessInSync := func(r row) time.Duration {
 		if r.OutOfSync {
 			return unknown
 		}
-		return r.Processor
+		return 0
 	}
-	needed := s.ofMajority(processorIfInSync(own), func(l Link) time.Duration { return processorIfInSync(l.theirs) })
-	if needed == unknown {
-		return true
-	}
-	hasTimeAndRoom := own.Processor <= starvedAfter && !s.probesQueue()
-	return needed > starvedAfter && !s.needsStarved(own) && hasTimeAndRoom
+	return s.ofMajority(unlessInSync(own), func(l Link) time.Duration { return unlessInSync(l.theirs) }) == unknown
 }
 
 // congestion says whether receipts are late because of a link to or from this node, and if so, whether the narrow part
 // may be at this end. Giving way would help neither against a slow disk, nor at the wrong end of a link.
 func (s Sample) congestion(own row) (congested, atThisEnd bool) {
 	// The log has no backlog that could be seen here, but it queues wherever the probes do.
-	delay := max(s.linkDelay(), s.largeDelay())
-	probesQueue := s.probesQueue()
+	probesQueue := s.probesQueue(own)
 	congested = own.ReceiptsLate && (probesQueue || s.holdsUpReceipts())
 	for _, l := range s.Links {
 		// No receipt needs a peer that is slow, and it is sending its sites away.
@@ -351,34 +329,48 @@ func (s Sample) congestion(own row) (congested, atThisEnd bool) {
 			congested = true
 		}
 	}
-	return congested, congested && delay > leastSlowDelay/2
+	return congested, congested && s.linkQueue(own, Link.anyProbe) > leastSlowDelay/2
 }
 
-// probesQueue says whether the way to a majority has a queue that this node's own wait for a processor does not explain.
-func (s Sample) probesQueue() bool {
-	delay := max(s.linkDelay(), s.largeDelay())
-	return delay != unknown && delay > leastSlowDelay+s.processorDelay()
+// linkQueue is how long probes queue on the way to a majority, or 0 if none answers. A probe also waits for a processor
+// at each end, and a limit on the link would do nothing for that. So only the delay that no pause can explain counts.
+func (s Sample) linkQueue(own row, delay func(Link) time.Duration) time.Duration {
+	ownPause := max(s.processorDelay(), longestPerMeanWait*own.Processor)
+	queue := s.ofMajority(0, func(l Link) time.Duration {
+		return max(delay(l)-ownPause-longestPerMeanWait*l.Theirs.Processor, 0)
+	})
+	if queue == unknown {
+		return 0
+	}
+	return queue
 }
+
+func (l Link) smallProbe() time.Duration { return l.small }
+func (l Link) anyProbe() time.Duration   { return max(l.small, l.large) }
+
+// probesQueue says whether the way to a majority is full.
+func (s Sample) probesQueue(own row) bool { return s.linkQueue(own, Link.anyProbe) > leastSlowDelay }
 
 // nearlyFull says whether the way to a majority shows any trace of a queue. By the time that there is enough of one for
 // probesQueue, reads that have grown fast are far beyond the link's width.
-func (s Sample) nearlyFull() bool {
-	delay := s.linkDelay()
-	return s.probesQueue() || delay != unknown && delay > leastSlowDelay/5+s.processorDelay()
+func (s Sample) nearlyFull(own row) bool {
+	return s.probesQueue(own) || s.linkQueue(own, Link.smallProbe) > leastSlowDelay/5
 }
 
-// longestDelay is the Averages.Delay of this node, or of a peer that is serving clients if that is longer.
-func (s Sample) longestDelay(own row) time.Duration {
-	longest := own.Delay
-	for _, l := range s.Links {
-		if l.Answers && !l.theirs.Slow && !l.theirs.OutOfSync {
-			longest = max(longest, l.Theirs.Delay)
-		}
+// roundTrip is how long it takes to hear back from a majority when nothing queues, or 0 if none answers.
+func (s Sample) roundTrip() time.Duration {
+	if trip := s.ofMajority(0, func(l Link) time.Duration { return l.roundTrip }); trip != unknown {
+		return trip
 	}
-	return longest
+	return 0
 }
 
-// slowestReceipts is how long receipts take where they take longest, at this node or a peer that is not slow.
+// queueing is the part of a receipt's time that distance does not explain.
+func (s Sample) queueing(receipts time.Duration) time.Duration {
+	return max(receipts-timing.TripsPerReceipt*s.roundTrip(), 0)
+}
+
+// slowestReceipts is how long receipts queue where they take longest, at this node or a peer that is not slow.
 func (s Sample) slowestReceipts(own row) time.Duration {
 	slowest := own.Receipts
 	for _, l := range s.Links {
@@ -386,5 +378,5 @@ func (s Sample) slowestReceipts(own row) time.Duration {
 			slowest = max(slowest, l.theirs.Receipts)
 		}
 	}
-	return slowest
+	return s.queueing(slowest)
 }

@@ -3,6 +3,8 @@ package health
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/timing"
 )
 
 const ms = time.Millisecond
@@ -151,18 +153,27 @@ func TestWhenALinkIsCongested(t *testing.T) {
 	}
 }
 
-func TestReadsGetTheIdleLinkOnlyWhileAStarvedPeerIsNeeded(t *testing.T) {
-	starved := Averages{Processor: 50 * ms}
-	s := changed(beside(4*ms, 4*ms), func(s *Sample) { s.Links[0].Theirs = starved })
-	if s.idleBytesPerS(row{}) != 0 {
-		t.Error("the other peer makes a majority")
+func TestOnlyTheDelayThatNoPauseExplainsIsAQueueOnTheLink(t *testing.T) {
+	paused := Averages{Processor: 10 * ms}
+	besidePaused := func(delay time.Duration) Sample {
+		return forEachLink(beside(delay, delay), func(l *Link) { l.Theirs = paused })
 	}
-	s.Links[1].Answers = false
-	if s.idleBytesPerS(row{}) == 0 {
-		t.Error("the other peer is dead")
+	if besidePaused(40 * ms).nearlyFull(row{}) {
+		t.Error("the peers' pauses were taken for a queue")
 	}
-	if s.idleBytesPerS(row{Averages: starved}) == 0 {
-		t.Error("a starved node takes its own pauses for a narrow link, and holds its reads to a trickle")
+	if beside(40*ms, 40*ms).nearlyFull(row{Averages: paused}) {
+		t.Error("this node's pauses were taken for a queue, in a round that had none")
+	}
+	if !besidePaused(200 * ms).probesQueue(row{Averages: paused}) {
+		t.Error("short pauses hide a long queue")
+	}
+}
+
+func TestDistanceAloneMakesNoReceiptLate(t *testing.T) {
+	s := forEachLink(beside(ms, ms), func(l *Link) { l.roundTrip = timing.Heartbeat })
+	saturated := row{Receipts: timing.TripsPerReceipt*timing.Heartbeat + timing.QueueAim}
+	if queued := s.slowestReceipts(saturated); queued > lateAfter {
+		t.Errorf("receipts that admission holds to its aim count as queueing for %v", queued)
 	}
 }
 
@@ -173,31 +184,6 @@ func TestReceiptsAwaitRepairOnlyWithoutAMajorityInSync(t *testing.T) {
 	}
 	if !s.awaitsRepair(row{OutOfSync: true}) {
 		t.Error("only the other peer is in sync")
-	}
-}
-
-func TestReceiptsAwaitTheRepairThatWouldFreeThemFromAStarvedPeer(t *testing.T) {
-	starve := func(l *Link) { l.Theirs.Processor, l.theirs.Processor = 50*ms, 50*ms }
-	returning := func(delay time.Duration) Sample {
-		return changed(beside(delay, 100*ms), func(s *Sample) {
-			s.Links[0].theirs.OutOfSync = true
-			starve(&s.Links[1])
-		})
-	}
-	if !returning(ms).awaitsRepair(row{}) {
-		t.Error("every receipt needs the starved peer until the other has caught up")
-	}
-	if returning(100 * ms).awaitsRepair(row{}) {
-		t.Error("the repair would fill this node's narrow link")
-	}
-	if returning(ms).awaitsRepair(row{Averages: Averages{Processor: 50 * ms}}) {
-		t.Error("the repair would take this node's processor")
-	}
-	if changed(returning(ms), func(s *Sample) { starve(&s.Links[0]) }).awaitsRepair(row{}) {
-		t.Error("the node that is catching up is starved too")
-	}
-	if changed(returning(ms), func(s *Sample) { s.Links[0].theirs.OutOfSync = false }).awaitsRepair(row{}) {
-		t.Error("no node is catching up")
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,7 +35,7 @@ import (
 const (
 	// RoundEvery is how often the table is judged, and how often a small probe goes to each peer.
 	RoundEvery = timing.Tick
-	// lateAfter is longer than receipts take in a cluster that keeps up.
+	// lateAfter is longer than receipts queue in a cluster whose admission keeps up.
 	lateAfter = timing.Late
 	// A link that is carrying wideBytesPerS of payloads is not called congested. Busy processors and disks delay probes and
 	// pushes just as a link does, and at that rate the usual in-flight limit keeps any of their queues short.
@@ -70,6 +71,8 @@ type Table struct {
 	Receipts Work
 
 	budget budget
+	// runQueue is the next round's Sample.RunQueue. It belongs to Run.
+	runQueue time.Duration
 	// verdict is never nil.
 	verdict atomic.Pointer[verdict]
 
@@ -90,7 +93,6 @@ type verdict struct {
 	starved      bool
 	slowLinks    []string
 	roundTrip    time.Duration
-	delay        time.Duration
 }
 
 // New answers the peers' probes from now on.
@@ -130,10 +132,6 @@ func (t *Table) Congested() bool { return t.verdict.Load().congested }
 // RoundTrip is how long it takes to hear back from a majority when nothing queues. It is 0 while no majority answers.
 func (t *Table) RoundTrip() time.Duration { return t.verdict.Load().roundTrip }
 
-// Delay is how long a small message and its answer queue, at the busiest of the nodes that are serving clients.
-// Receipts need only a majority, so nothing else would tell the others that they are drowning one of them.
-func (t *Table) Delay() time.Duration { return t.verdict.Load().delay }
-
 // Troubles is for the operator, and has only what has lasted. It says why this node is slow, if it is, and names the
 // peers that answer small probes but with which large ones get through late or not at all.
 func (t *Table) Troubles() (slow Cause, slowLinks []string) {
@@ -165,8 +163,10 @@ func (t *Table) Run(ctx context.Context) {
 			return gone
 		})
 		now := time.Now()
-		t.round(&judge, others, now, now.Sub(last))
-		last = now
+		runtime.Gosched()
+		t.runQueue = time.Since(now)
+		t.round(&judge, others, now.Add(t.runQueue), now.Sub(last))
+		last = now.Add(t.runQueue)
 	}
 }
 
@@ -195,7 +195,7 @@ func (t *Table) isAside(name string) bool {
 
 // round draws the verdicts. elapsed is the time since the last round.
 func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elapsed time.Duration) {
-	sample := Sample{Elapsed: elapsed, Disk: t.cfg.DiskWait(), Store: t.Store.Wait(), Receipts: t.Receipts.Wait()}
+	sample := Sample{Elapsed: elapsed, RunQueue: t.runQueue, Disk: t.cfg.DiskWait(), Store: t.Store.Wait(), Receipts: t.Receipts.Wait()}
 	sample.Leads = t.cfg.Leader != nil && t.cfg.Leader() == t.cfg.Self
 	for _, to := range others {
 		link := t.Peer(to.Name).link(now)
@@ -209,20 +209,18 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	recentStore := max(sample.Store, min(before.own.Store, StalledAfter)*7/8)
 	v.own = row{
 		Averages: judge.Averages(), Store: recentStore, Receipts: sample.Receipts,
-		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: sample.Receipts > lateAfter,
+		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: sample.queueing(sample.Receipts) > lateAfter,
 	}
 	v.receiptsLate = sample.slowestReceipts(v.own) > lateAfter
-	if trip := sample.ofMajority(0, func(l Link) time.Duration { return l.roundTrip }); trip != unknown {
-		v.roundTrip = trip
-	}
-	v.delay = sample.longestDelay(v.own)
+	v.roundTrip = sample.roundTrip()
 	v.awaitsRepair = sample.awaitsRepair(v.own)
 	congested, atThisEnd := sample.congestion(v.own)
-	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.
+	isNarrow := t.budget.payloadBytesPerS < wideBytesPerS
+	// A starved node needs large batches, so uploads keep their room beside one.
 	// Otherwise the room stays small for as long as reads are held back, or uploads would take all that those may grow into.
 	needsStarved := judge.neededStarvation.lasts(sample.needsStarved(v.own), elapsed)
 	v.starved = judge.ownStarvation.lasts(v.own.Processor > starvedAfter, elapsed)
-	v.congested = (congested || t.Limited() && sample.probesQueue()) && !needsStarved && t.budget.payloadBytesPerS < wideBytesPerS
+	v.congested = (congested || t.Limited() && sample.probesQueue(v.own)) && !needsStarved && isNarrow
 	for i, to := range others {
 		if t.Peer(to.Name).noteLink(now, judge.linkIsSlow(sample.Links[i])) {
 			v.slowLinks = append(v.slowLinks, to.Name)
@@ -242,10 +240,11 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	if v.own.Slow != before.own.Slow {
 		t.cfg.Advise(v.own.Slow)
 	}
-	t.budget.narrow, t.budget.nearlyFull = sample.probesQueue(), sample.nearlyFull()
+	t.budget.narrow = isNarrow && sample.probesQueue(v.own)
+	t.budget.nearlyFull = isNarrow && sample.nearlyFull(v.own)
 	t.budget.slowestReceipts = sample.slowestReceipts(v.own)
-	// The probes stop queueing as soon as the limit works, so only its beginning depends on them.
-	t.budget.adjust(atThisEnd || congested && t.Limited(), sample.idleBytesPerS(v.own), elapsed)
+	// Late pushes alone neither begin a limit nor keep one, since they are late on busy processors too.
+	t.budget.adjust(isNarrow && atThisEnd || congested && t.Limited() && t.budget.nearlyFull, elapsed)
 	if sample.linkDelay() > SilentAfter {
 		t.budget.lift() // no receipt is to be had from a node that is cut off, and its readers must not hang
 	}

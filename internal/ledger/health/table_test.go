@@ -35,15 +35,6 @@ func TestALinkThatCarriesMuchIsNotCongested(t *testing.T) {
 	}
 }
 
-func TestOnlyAPeerThatServesClientsHoldsTheOthersBack(t *testing.T) {
-	busy := Averages{Delay: 50 * ms}
-	for theirs, want := range map[row]time.Duration{{Averages: busy}: busy.Delay, {Averages: busy, Slow: true}: 0, {Averages: busy, OutOfSync: true}: 0} {
-		if got := tableBeside(theirs, 0).Delay(); got != want {
-			t.Errorf("beside %+v the delay is %v, want %v", theirs, got, want)
-		}
-	}
-}
-
 func TestALongWriteThatHasJustEndedIsNotTakenForANarrowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const long = 300 * ms

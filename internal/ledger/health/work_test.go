@@ -53,7 +53,7 @@ func TestReadsGiveWayOnlyWhileTheLinkIsCongested(t *testing.T) {
 			rounds.Go(func() {
 				for ctx.Err() == nil {
 					table.Carried(payloadBytesPerS / int(time.Second/RoundEvery))
-					table.budget.adjust(congested, 0, RoundEvery)
+					table.budget.adjust(congested, RoundEvery)
 					time.Sleep(RoundEvery)
 				}
 			})
@@ -89,7 +89,7 @@ func TestAReadThatGivesWayIsLetGoOnceTheNodeIsCutOff(t *testing.T) {
 			probes.openSince = time.Now()
 		}
 		table.Receipts.Begin()
-		table.budget.adjust(true, 0, RoundEvery)
+		table.budget.adjust(true, RoundEvery)
 		table.budget.debt.Store(100 << 20)
 		go func() {
 			var judge Judge

@@ -44,10 +44,18 @@ const (
 	Backoff = Refuse
 )
 
+// How long a receipt takes.
+const (
+	// TripsPerReceipt is how many round trips between nodes it needs. The times below come on top of those.
+	TripsPerReceipt = 4
+	// QueueAim is how long admission lets uploads queue inside a cluster that is saturated.
+	QueueAim = 2 * Heartbeat
+	// Late is a queue that admission has failed to prevent, so that something other than uploads must give way.
+	Late = QueueAim * 3 / 2
+)
+
 // When to give up.
 const (
-	// Late is longer than receipts take in a cluster that keeps up.
-	Late = Resume / 10
 	// Stalled is how long a disk may take over a write before the others plan without it.
 	Stalled = Resume / 3
 	// DeadConnection is how long a connection may bring nothing before it is dialled again. TCP alone would take minutes.

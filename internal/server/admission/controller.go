@@ -10,10 +10,10 @@ import (
 const (
 	// queueAim is how long an upload may queue inside the cluster, at all of its stages together. That keeps the disks and
 	// links busy. More would be a queue that is not fair, in which a site cannot tell a busy node from a dead one.
-	queueAim = 200 * time.Millisecond
+	queueAim = timing.QueueAim
 	// With no queue, a receipt takes so many round trips between nodes, and the time of so many syncs: its own five, and
 	// those that are under way when it comes to the store and, twice, to the log.
-	tripsPerReceipt, syncsPerReceipt = 4, 8
+	tripsPerReceipt, syncsPerReceipt = timing.TripsPerReceipt, 8
 	// longestTarget holds for a cluster that is slow even when idle.
 	longestTarget = timing.Resume / 2
 
