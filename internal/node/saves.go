@@ -20,6 +20,7 @@ type Save struct {
 // queues. Neither may block.
 func (n *Node) SteerAdmission(saved func(Save), crowding func() float64) {
 	n.queue.saved.Store(&saved)
+	n.Health.WatchAdmission(crowding)
 	n.Copies.ReportWith(func() replicate.Report {
 		return replicate.Report{Backlog: n.Payloads.Backlog(), Sync: n.Ledger.SyncTime(), PerMiB: n.Payloads.TimePerMiB(), Crowding: crowding()}
 	})

@@ -20,7 +20,7 @@ type oneUpload struct {
 	last  chan uploader.Attempt
 }
 
-func (b *oneUpload) AppendFrame(dst []byte) []byte {
+func (b *oneUpload) AppendFrame(dst []byte, _ wire.Encoding) []byte {
 	return wire.AppendFrame(dst, b.frame, 1, wire.Plain)
 }
 func (b *oneUpload) Digest() wire.Digest { return b.frame.Content.Digest() }

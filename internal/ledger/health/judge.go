@@ -67,8 +67,8 @@ type Sample struct {
 	Store time.Duration
 	// Receipts is the Wait of its batches of uploads.
 	Receipts time.Duration
-	// Leads says that this node leads the ledger.
-	Leads bool
+	// LeadsWithoutProbes says that this node leads, and hears a majority without itself in the ledger, while no majority answers its probes.
+	LeadsWithoutProbes bool
 	// Links has an entry for every other member.
 	Links []Link
 }
@@ -84,8 +84,6 @@ type Link struct {
 	leads  bool
 	theirs row
 	stores bool
-	// onlyAsks is true of a peer whose probes keep coming, while this node's have had no answer for longer than a dial may take.
-	onlyAsks bool
 	// roundTrip is that of a small probe which meets no queue.
 	roundTrip time.Duration
 	// small and large are how much longer such probes take than the distance explains.
@@ -112,6 +110,8 @@ type Judge struct {
 	// These are moving means over the rounds with nothing against this node: of the peers' backlog to it, and of its receipts' time.
 	usualBacklog, usualReceipts time.Duration
 	why                         Cause
+	// withoutProbes is for how long Sample.LeadsWithoutProbes has held.
+	withoutProbes time.Duration
 	// neededStarvation is that of any node which every receipt needs.
 	ownStarvation, neededStarvation starvation
 }
@@ -124,12 +124,18 @@ func (j *Judge) Round(s Sample) Cause {
 	delay, cause := s.delay()
 	if delay == unknown {
 		// A node that is cut off learns nothing about its speed, and comes back with no verdict against it.
+		withoutProbes := j.withoutProbes
 		*j = Judge{}
-		if s.Leads && s.cannotShakeHands() {
+		if s.LeadsWithoutProbes {
+			j.withoutProbes = withoutProbes + min(s.Elapsed, mostPerRound)
+		}
+		// A handshake has large messages. So this is all that shows of their loss, if it began before the probes had connected.
+		if j.withoutProbes > redialledWithin {
 			return LargeLost
 		}
 		return ""
 	}
+	j.withoutProbes = 0
 	const delayRounds, diskRounds, backlogRounds = 4, 8, 64
 	j.averages.Delay += (min(delay, time.Second) - j.averages.Delay) / delayRounds
 	j.averages.Disk += (min(s.Disk, 3*leastSlowDisk) - j.averages.Disk) / diskRounds
@@ -173,22 +179,6 @@ func (j *Judge) Round(s Sample) Cause {
 		j.why = SlowDisk
 	}
 	return j.why
-}
-
-// cannotShakeHands says whether a majority, without this node, get small messages to it and back, while its own probes cannot connect.
-// A handshake has large messages. So this is all that shows of their loss, if it began before the probes had connected.
-func (s Sample) cannotShakeHands() bool {
-	seats, asking := 1, 0
-	for _, l := range s.Links {
-		if l.aside {
-			continue
-		}
-		seats++
-		if l.onlyAsks {
-			asking++
-		}
-	}
-	return 2*asking > seats
 }
 
 func weigh(evidence time.Duration, overLimit bool, elapsed time.Duration) time.Duration {
@@ -317,15 +307,15 @@ func (s Sample) awaitsRepair(own row) bool {
 	return s.ofMajority(unlessInSync(own), func(l Link) time.Duration { return unlessInSync(l.theirs) }) == unknown
 }
 
-// congestion says whether receipts are late because of a link to or from this node, and if so, whether the narrow part
+// congestion says whether uploads wait because of a link to or from this node, and if so, whether the narrow part
 // may be at this end. Giving way would help neither against a slow disk, nor at the wrong end of a link.
 func (s Sample) congestion(own row) (congested, atThisEnd bool) {
 	// The log has no backlog that could be seen here, but it queues wherever the probes do.
 	probesQueue := s.probesQueue(own)
-	congested = own.ReceiptsLate && (probesQueue || s.holdsUpReceipts())
+	congested = own.UploadsWait && (probesQueue || s.holdsUpReceipts())
 	for _, l := range s.Links {
 		// No receipt needs a peer that is slow, and it is sending its sites away.
-		if l.Answers && !l.theirs.Slow && l.theirs.ReceiptsLate && (probesQueue || queuesOnTheWay(l.theirs.Backlog, own.Store)) {
+		if l.Answers && !l.theirs.Slow && l.theirs.UploadsWait && (probesQueue || queuesOnTheWay(l.theirs.Backlog, own.Store)) {
 			congested = true
 		}
 	}
@@ -368,6 +358,11 @@ func (s Sample) roundTrip() time.Duration {
 // queueing is the part of a receipt's time that distance does not explain.
 func (s Sample) queueing(receipts time.Duration) time.Duration {
 	return max(receipts-timing.TripsPerReceipt*s.roundTrip(), 0)
+}
+
+// uploadsWait says whether they do at this node, or at a peer that is not slow.
+func (s Sample) uploadsWait(own row) bool {
+	return own.UploadsWait || slices.ContainsFunc(s.Links, func(l Link) bool { return l.Answers && !l.theirs.Slow && l.theirs.UploadsWait })
 }
 
 // slowestReceipts is how long receipts queue where they take longest, at this node or a peer that is not slow.

@@ -46,8 +46,6 @@ type Peer struct {
 	// askedAt is when its last small probe of this node came, and askedAfter how long after the one before.
 	askedAt    time.Time
 	askedAfter time.Duration
-	// askingSince is when its questions began to come with no silence between them.
-	askingSince time.Time
 	// slowSince is zero unless the link was slow in the last round.
 	slowSince time.Time
 }
@@ -99,9 +97,6 @@ func (p *Peer) noteQuestion(now time.Time) {
 	defer p.mu.Unlock()
 	p.askedAfter = now.Sub(p.askedAt)
 	p.askedAt = now
-	if p.askedAfter > SilentAfter {
-		p.askingSince = now
-	}
 }
 
 // link is the peer's part of a Sample.
@@ -120,13 +115,11 @@ func (p *Peer) link(now time.Time) Link {
 	largeTrip := max(min(p.large.last, p.large.beforeLast), p.large.openFor(now)-resendTime-distance)
 	// Under load, payloads that have stopped altogether show the same thing sooner, unless the peer's disk explains it.
 	largeTrip = max(largeTrip, unanswered-lateAfter-p.theirs.Store-distance)
-	keepsAsking := now.Sub(p.askedAt) < SilentAfter && p.askedAt.Sub(p.askingSince) > redialledWithin
 	theirs := p.theirs
 	theirs.Backlog = max(theirs.Backlog-distance, 0)
 	return Link{
 		Answers: p.small.answers, Theirs: p.theirs.Averages, theirs: theirs, stores: p.Stores(), roundTrip: p.small.least(),
 		small: max(trip-distance, 0), large: max(largeTrip-distance, 0), backlog: max(pushWait-trip, 0),
-		onlyAsks: keepsAsking && !p.small.answers && p.small.openFor(now) > probeTimeout,
 	}
 }
 

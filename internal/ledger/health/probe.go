@@ -41,8 +41,8 @@ type row struct {
 	// Receipts is the Wait of its batches of uploads.
 	Receipts time.Duration
 	// Backlog is the Wait of its pushes to the node that asks.
-	Backlog                       time.Duration
-	OutOfSync, Slow, ReceiptsLate bool
+	Backlog                      time.Duration
+	OutOfSync, Slow, UploadsWait bool
 	// Release 14aac4f5 has three more verdicts here, for which zero means that all is well.
 	_ [3]byte
 }

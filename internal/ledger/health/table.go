@@ -9,8 +9,8 @@
 //   - This node is Slow, compared with what a majority achieves. It then offers the lead to another node, advises its
 //     clients to leave, and is not counted on by status.
 //   - A peer has a Rank, by which it is asked first, last or not at all for payloads and labels.
-//   - Receipts are late. Background work then waits.
-//   - They are late because a link is Congested. Reads and repair then give way on that link.
+//   - Uploads wait, because admission holds them back or their receipts are late. Background work then gives way.
+//   - They wait because a link is Congested. Reads and repair then give way on that link.
 //
 // A verdict is only ever advice. No node refuses anything because of one, so a wrong verdict can cost time, but neither
 // an answer nor the cluster's availability. Elections keep their own timer for the same reason.
@@ -40,6 +40,8 @@ const (
 	// A link that is carrying wideBytesPerS of payloads is not called congested. Busy processors and disks delay probes and
 	// pushes just as a link does, and at that rate the usual in-flight limit keeps any of their queues short.
 	wideBytesPerS = 32 << 20
+	// Uploads wait once admission holds back leastCrowding bytes for each that it admits. Bursts alone cause less.
+	leastCrowding = 0.1
 	// reportAfter is how long a trouble must last before the operator is told. A busy machine has many shorter ones.
 	reportAfter = 1250 * time.Millisecond
 )
@@ -52,6 +54,8 @@ type Config struct {
 	Members func() *roster.Membership
 	// Leader names the node that leads the ledger, as far as this one knows. It may be nil.
 	Leader func() string
+	// OthersCouldElect says whether the ledger hears a majority of voters without its leader. It is needed only if Leader is set.
+	OthersCouldElect func() bool
 	// InSync says whether this node's copies of payloads may be counted.
 	InSync func() bool
 	// DiskWait is for how long the oldest unfinished write, sync or stuck read has been outstanding. It must not wait for the disk.
@@ -71,6 +75,8 @@ type Table struct {
 	Receipts Work
 
 	budget budget
+	// crowding is nil until WatchAdmission.
+	crowding atomic.Pointer[func() float64]
 	// runQueue is the next round's Sample.RunQueue. It belongs to Run.
 	runQueue time.Duration
 	// verdict is never nil.
@@ -86,13 +92,13 @@ type verdict struct {
 	// awaitsRepair is true while no receipt can be given until a node has caught up.
 	awaitsRepair bool
 	// why is empty unless the node is slow, as it has been from slowSince.
-	why          Cause
-	slowSince    time.Time
-	congested    bool
-	receiptsLate bool
-	starved      bool
-	slowLinks    []string
-	roundTrip    time.Duration
+	why         Cause
+	slowSince   time.Time
+	congested   bool
+	uploadsWait bool
+	starved     bool
+	slowLinks   []string
+	roundTrip   time.Duration
 }
 
 // New answers the peers' probes from now on.
@@ -120,13 +126,22 @@ func (t *Table) Peer(name string) *Peer {
 // Slow says whether other nodes would serve a client, or lead, much better than this one.
 func (t *Table) Slow() bool { return t.verdict.Load().why != "" }
 
-// ReceiptsLate says whether receipts are late at this node, or at a peer that is not slow. Work that can wait should then do so.
-func (t *Table) ReceiptsLate() bool { return t.verdict.Load().receiptsLate }
+// WatchAdmission gives the table the bytes of uploads that wait at this node for each that is admitted. crowding must not block.
+func (t *Table) WatchAdmission(crowding func() float64) { t.crowding.Store(&crowding) }
+
+func (t *Table) isCrowded() bool {
+	crowding := t.crowding.Load()
+	return crowding != nil && (*crowding)() > leastCrowding
+}
+
+// UploadsWait says whether uploads leave nothing over, at this node or at a peer that is not slow. Work that can wait should then do so.
+// Admission keeps receipts in time by holding uploads back, so lateness alone would let such work take their place.
+func (t *Table) UploadsWait() bool { return t.verdict.Load().uploadsWait }
 
 // Starved says whether this node keeps waiting for a processor, or has lately.
 func (t *Table) Starved() bool { return t.verdict.Load().starved }
 
-// Congested says whether receipts are late because of a link to or from this node.
+// Congested says whether uploads wait because of a link to or from this node.
 func (t *Table) Congested() bool { return t.verdict.Load().congested }
 
 // RoundTrip is how long it takes to hear back from a majority when nothing queues. It is 0 while no majority answers.
@@ -196,22 +211,24 @@ func (t *Table) isAside(name string) bool {
 // round draws the verdicts. elapsed is the time since the last round.
 func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elapsed time.Duration) {
 	sample := Sample{Elapsed: elapsed, RunQueue: t.runQueue, Disk: t.cfg.DiskWait(), Store: t.Store.Wait(), Receipts: t.Receipts.Wait()}
-	sample.Leads = t.cfg.Leader != nil && t.cfg.Leader() == t.cfg.Self
+	leads := t.cfg.Leader != nil && t.cfg.Leader() == t.cfg.Self
 	for _, to := range others {
 		link := t.Peer(to.Name).link(now)
 		link.aside = t.isAside(to.Name)
 		link.leads = t.cfg.Leader != nil && to.Name == t.cfg.Leader()
 		sample.Links = append(sample.Links, link)
 	}
+	sample.LeadsWithoutProbes = leads && sample.linkDelay() == unknown && t.cfg.OthersCouldElect()
 	before := t.verdict.Load()
 	v := &verdict{why: judge.Round(sample), slowSince: before.slowSince}
 	// A long write shows in the peers' pushes only later, when it must still explain them.
 	recentStore := max(sample.Store, min(before.own.Store, StalledAfter)*7/8)
 	v.own = row{
 		Averages: judge.Averages(), Store: recentStore, Receipts: sample.Receipts,
-		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: sample.queueing(sample.Receipts) > lateAfter,
+		OutOfSync: !t.cfg.InSync(), Slow: v.why != "",
+		UploadsWait: t.isCrowded() || sample.queueing(sample.Receipts) > lateAfter,
 	}
-	v.receiptsLate = sample.slowestReceipts(v.own) > lateAfter
+	v.uploadsWait = sample.uploadsWait(v.own)
 	v.roundTrip = sample.roundTrip()
 	v.awaitsRepair = sample.awaitsRepair(v.own)
 	congested, atThisEnd := sample.congestion(v.own)

@@ -78,7 +78,7 @@ func (r *Replica) fitnessReport() FitnessReport {
 		StateDamaged:  r.machine.damaged,
 		Hung:          r.hung(),
 		FollowsFrom:   r.fence.FollowsFrom(),
-		SparesLeader:  r.sparesLeader(),
+		SparesLeader:  r.SparesLeader(),
 	}
 }
 
@@ -312,8 +312,8 @@ func (r *Replica) othersWouldLead() bool {
 	})
 }
 
-// sparesLeader says whether the voters that this node hears could elect one of themselves without their leader.
-func (r *Replica) sparesLeader() bool {
+// SparesLeader says whether the voters that this node hears could elect one of themselves without their leader.
+func (r *Replica) SparesLeader() bool {
 	voters := r.membership.Voters()
 	able := 0
 	for _, name := range voters {
