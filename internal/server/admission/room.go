@@ -17,7 +17,7 @@ const (
 	recordBytes = 128
 	// leastBytes is the room that even the smallest upload takes. Below about this size it is the counting that bounds a node's rate.
 	leastBytes = 2 << 10
-	// quietWindow is a site's least window while nobody waits for room.
+	// quietWindow is the least window in a cluster that is not crowded.
 	quietWindow = 32
 )
 
@@ -33,9 +33,9 @@ type room struct {
 	line         *sched.Queue[waiter]
 	called       int64
 	waitingBytes int64
-	// waitedAt is when anyone last had to wait.
-	waitedAt time.Time
-	ages     ages
+	ages         ages
+	// leastWindow is half of a site's even share at an average node.
+	leastWindow atomic.Int32
 }
 
 // A user is one site's part of the room. All but its window is guarded by room.mu.
@@ -45,10 +45,9 @@ type user struct {
 	bytes int64
 	// turnBytes is how much more it may take while others who were called with it have yet to run.
 	turnBytes int64
-	// Its last wait in the line took waited, and ended at waitedAt.
-	waited   time.Duration
-	waitedAt time.Time
-	window   atomic.Int32
+	// waited is its longest recent wait in the line. It halves with each upload.
+	waited time.Duration
+	window atomic.Int32
 }
 
 type waiter struct {
@@ -102,14 +101,14 @@ func (r *room) take(site *user, bytes int64) Place {
 		r.users++
 	}
 	site.bytes += bytes
+	site.waited /= 2
 	if !r.takeFree(site, bytes) && !r.overdraw(site, bytes) {
 		r.wait(site, bytes)
-		site.waited = time.Since(now)
-		now = now.Add(site.waited)
-		site.waitedAt = now
-		r.waitedAt = now
+		waited := time.Since(now)
+		site.waited = max(site.waited, waited)
+		now = now.Add(waited)
 	}
-	site.window.Store(r.windowOf(site, bytes, now))
+	site.window.Store(r.windowOf(site, bytes))
 	r.ages.add(now, +1)
 	return Place{At: now, bytes: bytes, aheadBytes: r.usedBytes}
 }
@@ -134,18 +133,16 @@ func (r *room) wait(site *user, bytes int64) {
 
 // windowOf is how many uploads of this size a site should have unanswered. It is more than the site holds, so that the line
 // and not the window decides its share. But what it cannot have soon is better kept at the site. The caller holds r.mu.
-func (r *room) windowOf(site *user, bytes int64, now time.Time) int32 {
+func (r *room) windowOf(site *user, bytes int64) int32 {
 	holds, evenShare := site.bytes/bytes, r.limitBytes()/r.users/bytes
 	var window int64
 	switch {
-	case r.line.Len() == 0 && now.Sub(r.waitedAt) > longestTarget:
-		window = max(2*holds, evenShare, quietWindow)
-	case now.Sub(site.waitedAt) > longestTarget:
-		window = max(2*holds, evenShare)
-	case site.waited < queueAim/2:
+	case site.waited == 0:
+		window = 2 * holds
+	case site.waited < queueAim/4:
 		window = max(holds, evenShare)*3/2 + 1
 	default: // where it has one upload admitted at a time, a second would wait for a whole turn more
-		window = max(holds, evenShare) * 3 / 2
+		window = max(holds*5/4, evenShare*3/2)
 	}
 	return int32(min(window, wire.MaxWindow))
 }
@@ -216,6 +213,8 @@ func (r *room) saved(s Save) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.controller.saved(s, now, r.ages.mean(now), r.waitingBytes)
+	// It follows the whole cluster, since a site may have to take what it has in flight to any node.
+	r.leastWindow.Store(int32(min(0.5/s.Crowding, quietWindow)))
 	r.call()
 }
 
@@ -238,6 +237,12 @@ func (r *room) crowding() float64 {
 		return 0
 	}
 	return r.controller.crowding
+}
+
+func (r *room) beatsTheOthers() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.controller.beatsTheOthers(r.ages.mean(time.Now()))
 }
 
 // load is the present limit, and how many wait for room.
