@@ -57,9 +57,9 @@ type Scheduler struct {
 	// Its cores look idle, and yet whatever runs on them is taken from the receipts.
 	Starved func() bool
 
-	processors  processors
-	cores       int
-	uploadsWait func() bool
+	processors   processors
+	cores        int
+	receiptsLate func() bool
 
 	mu      sync.Mutex
 	classes [classes]class
@@ -91,14 +91,14 @@ type class struct {
 	lastCost map[Caller]time.Duration
 }
 
-// New makes the scheduler of a node. While uploadsWait, each background class does one thing at a time,
+// New makes the scheduler of a node. While receiptsLate, each background class does one thing at a time,
 // since what receipts are short of may be the disk or the link.
-func New(uploadsWait func() bool) *Scheduler {
-	return newScheduler(realProcessors{}, runtime.GOMAXPROCS(0), uploadsWait)
+func New(receiptsLate func() bool) *Scheduler {
+	return newScheduler(realProcessors{}, runtime.GOMAXPROCS(0), receiptsLate)
 }
 
-func newScheduler(p processors, cores int, uploadsWait func() bool) *Scheduler {
-	s := &Scheduler{processors: p, cores: cores, uploadsWait: uploadsWait, longestRead: window}
+func newScheduler(p processors, cores int, receiptsLate func() bool) *Scheduler {
+	s := &Scheduler{processors: p, cores: cores, receiptsLate: receiptsLate, longestRead: window}
 	for i := range classes {
 		s.classes[i] = class{
 			background: i >= Repair, queue: NewQueue[*Permit](int64(tick), int64(tick)),
@@ -344,7 +344,7 @@ func (s *Scheduler) keepsToShare(c *class) bool {
 
 // ceiling is how many permits a class may have even if they cost no processor time.
 func (s *Scheduler) ceiling(c *class) int {
-	if c.background && s.uploadsWait() {
+	if c.background && s.receiptsLate() {
 		return 1
 	}
 	return permitsPerCore * s.cores

@@ -13,7 +13,7 @@ const (
 	// On a congested link, reads and repair get at least one byte for every payloadsPerBackground that payloads move, in or out.
 	payloadsPerBackground = 4
 	// While the link stays narrow, their limit moves to where receipts queue for tooLateAfter: see step.
-	// While uploads wait at all, they get at most mostSteadyPerPayload.
+	// While receipts are late at all, they get at most mostSteadyPerPayload.
 	tooLateAfter         = lateAfter * 3 / 2
 	mostGrowth           = 1.04
 	mostSteadyPerPayload = 2

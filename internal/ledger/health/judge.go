@@ -307,15 +307,15 @@ func (s Sample) awaitsRepair(own row) bool {
 	return s.ofMajority(unlessInSync(own), func(l Link) time.Duration { return unlessInSync(l.theirs) }) == unknown
 }
 
-// congestion says whether uploads wait because of a link to or from this node, and if so, whether the narrow part
+// congestion says whether receipts are late because of a link to or from this node, and if so, whether the narrow part
 // may be at this end. Giving way would help neither against a slow disk, nor at the wrong end of a link.
 func (s Sample) congestion(own row) (congested, atThisEnd bool) {
 	// The log has no backlog that could be seen here, but it queues wherever the probes do.
 	probesQueue := s.probesQueue(own)
-	congested = own.UploadsWait && (probesQueue || s.holdsUpReceipts())
+	congested = own.ReceiptsLate && (probesQueue || s.holdsUpReceipts())
 	for _, l := range s.Links {
 		// No receipt needs a peer that is slow, and it is sending its sites away.
-		if l.Answers && !l.theirs.Slow && l.theirs.UploadsWait && (probesQueue || queuesOnTheWay(l.theirs.Backlog, own.Store)) {
+		if l.Answers && !l.theirs.Slow && l.theirs.ReceiptsLate && (probesQueue || queuesOnTheWay(l.theirs.Backlog, own.Store)) {
 			congested = true
 		}
 	}
@@ -360,9 +360,10 @@ func (s Sample) queueing(receipts time.Duration) time.Duration {
 	return max(receipts-timing.TripsPerReceipt*s.roundTrip(), 0)
 }
 
-// uploadsWait says whether they do at this node, or at a peer that is not slow.
+// uploadsWait says whether they do, for admission or behind it, at this node or at a peer that is not slow.
 func (s Sample) uploadsWait(own row) bool {
-	return own.UploadsWait || slices.ContainsFunc(s.Links, func(l Link) bool { return l.Answers && !l.theirs.Slow && l.theirs.UploadsWait })
+	peerWaits := func(l Link) bool { return l.Answers && !l.theirs.Slow && (l.theirs.Crowded || l.theirs.ReceiptsLate) }
+	return own.Crowded || own.ReceiptsLate || slices.ContainsFunc(s.Links, peerWaits)
 }
 
 // slowestReceipts is how long receipts queue where they take longest, at this node or a peer that is not slow.

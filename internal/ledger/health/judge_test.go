@@ -134,7 +134,7 @@ func TestAVerdictStandsUntilTheNodeKeepsUpWithPayloads(t *testing.T) {
 }
 
 func TestWhenALinkIsCongested(t *testing.T) {
-	late := row{UploadsWait: true}
+	late := row{ReceiptsLate: true}
 	for name, test := range map[string]struct {
 		own                  row
 		sample               Sample
@@ -205,7 +205,7 @@ func TestPayloadsThatQueueHoldUpReceiptsOnlyOnALinkThatIsNeeded(t *testing.T) {
 // The other peer and this node are a majority. Were the slow node dead, this one would keep its room, and reads and repair their speed.
 func TestASlowNodeThatNoReceiptNeedsDoesNotMakeItsPeersCongested(t *testing.T) {
 	s := changed(beside(ms, ms), func(s *Sample) {
-		s.Links[0].theirs = row{Slow: true, UploadsWait: true, Backlog: 2000 * ms}
+		s.Links[0].theirs = row{Slow: true, ReceiptsLate: true, Backlog: 2000 * ms}
 	})
 	if congested, _ := s.congestion(row{}); congested {
 		t.Error("a node whose own receipts are in time is congested")

@@ -41,10 +41,12 @@ type row struct {
 	// Receipts is the Wait of its batches of uploads.
 	Receipts time.Duration
 	// Backlog is the Wait of its pushes to the node that asks.
-	Backlog                      time.Duration
-	OutOfSync, Slow, UploadsWait bool
-	// Release 14aac4f5 has three more verdicts here, for which zero means that all is well.
-	_ [3]byte
+	Backlog                       time.Duration
+	OutOfSync, Slow, ReceiptsLate bool
+	// Crowded says that its admission holds uploads back. Release 0.3 never says so.
+	Crowded bool
+	// Release 14aac4f5 has two more verdicts here, for which zero means that all is well.
+	_ [2]byte
 }
 
 // series is the probes of one size to one peer, of which at most one is open. It is guarded by Peer.mu.

@@ -13,7 +13,7 @@ func TestStarvedNodesThatAFaultLeavesIdleDoNotTakeItForANarrowLink(t *testing.T)
 		table := tableBeside(row{}, 2e6)
 		var judge Judge
 		congestedBeside := func(processor, length time.Duration) (congested bool) {
-			table.Peer("node2").theirs = row{Averages: Averages{Processor: processor}, UploadsWait: true, Backlog: 300 * ms}
+			table.Peer("node2").theirs = row{Averages: Averages{Processor: processor}, ReceiptsLate: true, Backlog: 300 * ms}
 			for range length / RoundEvery {
 				table.round(&judge, []roster.Address{{Name: "node2"}}, time.Now(), RoundEvery)
 				congested = congested || table.Congested()

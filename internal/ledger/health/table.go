@@ -9,8 +9,8 @@
 //   - This node is Slow, compared with what a majority achieves. It then offers the lead to another node, advises its
 //     clients to leave, and is not counted on by status.
 //   - A peer has a Rank, by which it is asked first, last or not at all for payloads and labels.
-//   - Uploads wait, because admission holds them back or their receipts are late. Background work then gives way.
-//   - They wait because a link is Congested. Reads and repair then give way on that link.
+//   - Receipts are late, because admission holds uploads back or they queue behind it. Background work then gives way.
+//   - They are late because a link is Congested. Reads and repair then give way on that link.
 //
 // A verdict is only ever advice. No node refuses anything because of one, so a wrong verdict can cost time, but neither
 // an answer nor the cluster's availability. Elections keep their own timer for the same reason.
@@ -40,7 +40,7 @@ const (
 	// A link that is carrying wideBytesPerS of payloads is not called congested. Busy processors and disks delay probes and
 	// pushes just as a link does, and at that rate the usual in-flight limit keeps any of their queues short.
 	wideBytesPerS = 32 << 20
-	// Uploads wait once admission holds back leastCrowding bytes for each that it admits. Bursts alone cause less.
+	// A node is crowded once admission holds back leastCrowding bytes for each that it admits. Bursts alone cause less.
 	leastCrowding = 0.1
 	// reportAfter is how long a trouble must last before the operator is told. A busy machine has many shorter ones.
 	reportAfter = 1250 * time.Millisecond
@@ -92,13 +92,13 @@ type verdict struct {
 	// awaitsRepair is true while no receipt can be given until a node has caught up.
 	awaitsRepair bool
 	// why is empty unless the node is slow, as it has been from slowSince.
-	why         Cause
-	slowSince   time.Time
-	congested   bool
-	uploadsWait bool
-	starved     bool
-	slowLinks   []string
-	roundTrip   time.Duration
+	why          Cause
+	slowSince    time.Time
+	congested    bool
+	receiptsLate bool
+	starved      bool
+	slowLinks    []string
+	roundTrip    time.Duration
 }
 
 // New answers the peers' probes from now on.
@@ -134,14 +134,14 @@ func (t *Table) isCrowded() bool {
 	return crowding != nil && (*crowding)() > leastCrowding
 }
 
-// UploadsWait says whether uploads leave nothing over, at this node or at a peer that is not slow. Work that can wait should then do so.
-// Admission keeps receipts in time by holding uploads back, so lateness alone would let such work take their place.
-func (t *Table) UploadsWait() bool { return t.verdict.Load().uploadsWait }
+// ReceiptsLate says whether uploads wait, for admission or behind it, at this node or at a peer that is not slow. Work that can wait should then do so.
+// Admission keeps its batches quick by holding uploads back, so their time alone would let such work take their place.
+func (t *Table) ReceiptsLate() bool { return t.verdict.Load().receiptsLate }
 
 // Starved says whether this node keeps waiting for a processor, or has lately.
 func (t *Table) Starved() bool { return t.verdict.Load().starved }
 
-// Congested says whether uploads wait because of a link to or from this node.
+// Congested says whether receipts are late because of a link to or from this node.
 func (t *Table) Congested() bool { return t.verdict.Load().congested }
 
 // RoundTrip is how long it takes to hear back from a majority when nothing queues. It is 0 while no majority answers.
@@ -226,9 +226,9 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	v.own = row{
 		Averages: judge.Averages(), Store: recentStore, Receipts: sample.Receipts,
 		OutOfSync: !t.cfg.InSync(), Slow: v.why != "",
-		UploadsWait: t.isCrowded() || sample.queueing(sample.Receipts) > lateAfter,
+		ReceiptsLate: sample.queueing(sample.Receipts) > lateAfter, Crowded: t.isCrowded(),
 	}
-	v.uploadsWait = sample.uploadsWait(v.own)
+	v.receiptsLate = sample.uploadsWait(v.own)
 	v.roundTrip = sample.roundTrip()
 	v.awaitsRepair = sample.awaitsRepair(v.own)
 	congested, atThisEnd := sample.congestion(v.own)

@@ -26,7 +26,7 @@ func tableBeside(theirs row, payloadBytesPerS int) *Table {
 }
 
 func TestALinkThatCarriesMuchIsNotCongested(t *testing.T) {
-	late := row{UploadsWait: true, Backlog: 300 * ms}
+	late := row{ReceiptsLate: true, Backlog: 300 * ms}
 	if !tableBeside(late, 2e6).Congested() {
 		t.Error("pushes queue on a link that carries 2 MB/s, and it is not congested")
 	}
@@ -45,7 +45,7 @@ func TestALongWriteThatHasJustEndedIsNotTakenForANarrowLink(t *testing.T) {
 		round()
 		write.Done()
 		table.Store.Begin().Done()
-		table.Peer("node2").theirs = row{UploadsWait: true, Backlog: long}
+		table.Peer("node2").theirs = row{ReceiptsLate: true, Backlog: long}
 		for range long / RoundEvery {
 			round()
 			if table.Congested() {
@@ -55,19 +55,19 @@ func TestALongWriteThatHasJustEndedIsNotTakenForANarrowLink(t *testing.T) {
 	})
 }
 
-// Admission keeps receipts in time whatever else the nodes do, so their time cannot tell a repair to give way.
-func TestUploadsThatAdmissionHoldsBackWaitThoughNoReceiptIsLate(t *testing.T) {
+// Admission keeps its batches quick whatever else the nodes do, so their time cannot tell a repair to give way.
+func TestReceiptsAreLateWhileAdmissionHoldsUploadsBack(t *testing.T) {
 	table := tableBeside(row{}, 0)
 	for crowding, want := range map[float64]bool{0: false, 1: true} {
 		table.WatchAdmission(func() float64 { return crowding })
 		table.round(new(Judge), []roster.Address{{Name: "node2"}}, time.Now(), RoundEvery)
-		if table.UploadsWait() != want || table.Congested() {
-			t.Errorf("at a crowding of %v, uploads wait: %t, and the link is congested: %t", crowding, table.UploadsWait(), table.Congested())
+		if table.ReceiptsLate() != want || table.Congested() {
+			t.Errorf("at a crowding of %v, receipts are late: %t, and the link is congested: %t", crowding, table.ReceiptsLate(), table.Congested())
 		}
 	}
-	for theirs, want := range map[row]bool{{UploadsWait: true}: true, {UploadsWait: true, Slow: true}: false} {
-		if got := tableBeside(theirs, 0).UploadsWait(); got != want {
-			t.Errorf("beside %+v, uploads wait: %t", theirs, got)
+	for theirs, want := range map[row]bool{{Crowded: true}: true, {Crowded: true, Slow: true}: false} {
+		if got := tableBeside(theirs, 0).ReceiptsLate(); got != want {
+			t.Errorf("beside %+v, receipts are late: %t", theirs, got)
 		}
 	}
 }

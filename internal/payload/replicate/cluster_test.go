@@ -79,7 +79,7 @@ func startNodes(t testing.TB, count int, dir string) []*node {
 		})
 		must(t, err)
 		table := health.New(health.Config{Self: name, Network: network})
-		n.Copies = New(name, store, network, n, table, func() uint64 { return 1 }, sched.New(table.UploadsWait).Job(sched.Repair, "repair"), log)
+		n.Copies = New(name, store, network, n, table, func() uint64 { return 1 }, sched.New(table.ReceiptsLate).Job(sched.Repair, "repair"), log)
 		t.Cleanup(func() {
 			must(t, n.Close())
 			must(t, network.Close())

@@ -73,7 +73,7 @@ func (a *API) report(r metrics.Report) {
 	r.Flag("leader", "1 while this node leads the ledger.", own.Leads)
 	r.Gauge("peers_unheard", "Members from which this node has heard nothing for 2 s.", float64(len(own.Unheard)))
 	r.Flag("slow", "1 while this node is much slower than a majority, and advises its clients to leave.", a.node.Health.Slow())
-	r.Flag("congested", "1 while uploads wait because of a link to or from this node.", a.node.Health.Congested())
+	r.Flag("congested", "1 while receipts are late because of a link to or from this node.", a.node.Health.Congested())
 	r.Gauge("ledger_term", "Rises with every election.", float64(own.Term))
 	r.Gauge("ledger_applied", "The last entry that this node has applied.", float64(own.Applied))
 
