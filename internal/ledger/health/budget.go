@@ -20,7 +20,7 @@ const (
 	// It falls by half in 0.2 s once a receipt has taken farTooLateAfter, since sites are then about to send their uploads again.
 	farTooLateAfter = lateAfter * 5 / 2
 	mostShrinkage   = 0.84
-	// A limit that began too low doubles in the same time.
+	// A limit that isTooLow doubles in the same time.
 	startingGrowth = 1 / mostShrinkage
 	// leastBackgroundBytesPerS keeps them going even when no payload moves at all.
 	leastBackgroundBytesPerS = 64 << 10
@@ -39,13 +39,10 @@ type budget struct {
 	debt atomic.Int64
 	// line is held by the first of those who wait.
 	line chan struct{}
-	// carried counts the bytes of payloads since the last round. payloadBytesPerS is its moving mean, and belongs to adjust.
-	carried          atomic.Int64
-	payloadBytesPerS float64
-	// firstPayloadBytesPerS is that mean when the limit began. foundWidth says that receipts have since been too late
-	// with the limit well above its least. Both belong to adjust.
-	firstPayloadBytesPerS float64
-	foundWidth            bool
+	// carried counts the bytes of payloads since the last round. payloadBytesPerS is its moving mean, and
+	// recentBytesPerS a shorter one. Both means belong to adjust.
+	carried                           atomic.Int64
+	payloadBytesPerS, recentBytesPerS float64
 	// calmRounds have passed since the link was last congested or nearly full. It belongs to adjust.
 	calmRounds int64
 	// narrow says whether the probes queue, nearlyFull whether they show any trace of that, and slowestReceipts is how long
@@ -149,15 +146,18 @@ func step(receipts time.Duration) float64 {
 	return 1 - (1-mostShrinkage)*late
 }
 
-// beganTooLow says whether payloads have gained more than the whole limit since it began. They had then hardly begun to
-// move, as after a restart, and their rate said nothing of the link's width.
-func (b *budget) beganTooLow(limit float64) bool {
-	return !b.foundWidth && limit < b.payloadBytesPerS-b.firstPayloadBytesPerS
+// isTooLow says whether reads have less than the payloads, although receipts are in time, as after a restart or a deep cut.
+// While the payloads' rate falls, their mean may be that of a wider link, and says nothing.
+func (b *budget) isTooLow(limit float64) bool {
+	const steady = 0.9
+	return limit < b.payloadBytesPerS && b.recentBytesPerS > steady*b.payloadBytesPerS && b.slowestReceipts < lateAfter
 }
 
 func (b *budget) adjust(congested bool, elapsed time.Duration) {
-	const meanRounds, mostCalmRounds = 16, 30
-	b.payloadBytesPerS += (float64(b.carried.Swap(0))/elapsed.Seconds() - b.payloadBytesPerS) / meanRounds
+	const meanRounds, recentRounds, mostCalmRounds = 16, 4, 30
+	bytesPerS := float64(b.carried.Swap(0)) / elapsed.Seconds()
+	b.payloadBytesPerS += (bytesPerS - b.payloadBytesPerS) / meanRounds
+	b.recentBytesPerS += (bytesPerS - b.recentBytesPerS) / recentRounds
 	limit := b.limit.Load()
 	perRound := limit / int64(time.Second/RoundEvery)
 	// Credit is kept for a few rounds only. If even that has gone unused, the limit is holding nothing back.
@@ -171,20 +171,18 @@ func (b *budget) adjust(congested bool, elapsed time.Duration) {
 	switch {
 	case congested && limit == 0:
 		b.calmRounds = 0
-		b.firstPayloadBytesPerS = b.payloadBytesPerS
-		b.foundWidth = false
 		b.debt.Store(0)
 		limit = int64(least)
 	case congested, limit != 0 && b.nearlyFull && !unused:
 		b.calmRounds = 0
 		next := float64(limit)
-		switch inUse := b.debt.Load() > -perRound; {
+		mayGrow := b.debt.Load() > -perRound && (b.narrow || !congested)
+		switch {
 		case b.slowestReceipts > tooLateAfter:
-			b.foundWidth = b.foundWidth || next > 2*least
 			next *= step(b.slowestReceipts)
-		case inUse && !congested && b.beganTooLow(next):
+		case mayGrow && b.isTooLow(next):
 			next *= startingGrowth
-		case inUse && (b.narrow || !congested):
+		case mayGrow:
 			next *= step(b.slowestReceipts)
 		}
 		if congested {

@@ -152,3 +152,21 @@ func TestTheLimitOnReadsHardlyMovesNearItsAim(t *testing.T) {
 		}
 	}
 }
+
+// One late receipt cuts the limit to a quarter of the payloads. Growing gently from there took four seconds.
+func TestTheLimitOnReadsSoonRecoversFromADeepCut(t *testing.T) {
+	const payloadBytesPerS = 1e6
+	b := budget{narrow: true, nearlyFull: true, payloadBytesPerS: payloadBytesPerS, recentBytesPerS: payloadBytesPerS}
+	b.limit.Store(payloadBytesPerS)
+	for _, receipts := range []time.Duration{time.Second, 200 * ms} {
+		b.slowestReceipts = receipts
+		for range 10 {
+			b.carried.Store(int64(payloadBytesPerS * RoundEvery.Seconds()))
+			b.debt.Store(b.limit.Load())
+			b.adjust(true, RoundEvery)
+		}
+	}
+	if limit := b.limit.Load(); limit < payloadBytesPerS {
+		t.Errorf("half a second after receipts were in time again, reads have %d bytes a second", limit)
+	}
+}
