@@ -44,14 +44,14 @@ func TestVirtualStallBehindPayloadsThatWereQueuedForANarrowLink(t *testing.T) {
 	playCertainStall(t, "STALL-10", s, gapUpTo(7*time.Second))
 }
 
-// The labels are a seventh of what these links can send in the time that is allowed.
-func TestVirtualStallOfLabelsWhileEveryLinkIsNarrower(t *testing.T) {
+// The labels are a fifth of what these links can send in the time that is allowed.
+func TestVirtualStallOfLabelsWhileEveryLinkIsNarrowerStill(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	if knownbug.Expect(t, "STALL-3", asKnown) {
 		return
 	}
-	s := labelsBehindNarrowLinks(14_000)
-	s.labelsGrace = 20 * time.Second
+	s := labelsBehindNarrowLinks(11_000)
+	s.labelsGrace = 30 * time.Second
 	virtual.Test(t, func(t *testing.T) { playChallenge(t, s, labelsWithinGrace) })
 }

@@ -114,6 +114,18 @@ func TestOpenStallOfLabelsBehindNarrowLinks(t *testing.T) {
 	playOpenStall(t, "STALL-3", NewSchedule(220106007), labelsWithinGrace)
 }
 
+// The labels are a seventh of what these links can send in the time that is allowed, and take about that time.
+func TestVirtualOpenStallOfLabelsWhileEveryLinkIsNarrower(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	if knownbug.ExpectSometimes(t, "STALL-3", asKnown) {
+		return
+	}
+	s := labelsBehindNarrowLinks(14_000)
+	s.labelsGrace = 20 * time.Second
+	virtual.Test(t, func(t *testing.T) { playChallenge(t, s, labelsWithinGrace) })
+}
+
 func TestOpenStallOfAPowerCutAmongStarvedNodes(t *testing.T) {
 	playOpenStall(t, "STALL-11", NewSchedule(7400110), gapUpTo(6*time.Second))
 }
