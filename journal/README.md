@@ -54,6 +54,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Checking release 0.2](check-of-release-0.2.md): Reading found eleven faults that random faults had missed.
 - [Processor time](processor-time.md): A special decoder and AVX2 save time, but the hospitals' wait begins at the disk.
 - [Packed payloads](packed-payloads.md): Nodes store and send payloads in a Rice code.
+- [Fewer bytes and fewer passes](hot-bytes.md): Sites send the stored form, classes predict each other, a blend unpacks once, and the heap has huge pages.
 - [Packed predictions](packed-predictions.md): A score's predictions stay in the log, packed.
 - [Reclaiming space](reclaiming-space.md): Compaction waits, because uploads that arrive together expire together.
 - [Blend](blend.md): Sums are exact integers, so an upload can be taken out of them again.
@@ -95,6 +96,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Reading records](reading-records.md): How the agent finds the order and the length of a record's leads.
 - [Ordinary surroundings](ordinary-surroundings.md): Common proxies, authorities and forms of DICOM work as they are.
 - [Agent costs](agent-costs.md): Each thread takes an image from start to end, and a slow link carries only the labels that differ.
+- [A full pass, reading and verify](submit-speed.md): Many shards share a commit, and verify takes one cut.
 - [What users call](what-users-call.md): The client gathers larger requests, and keeps its sync for each upload.
 - [What a saved thing was made for](made-for.md): One record says whether it fits the exchange.
 - [Knowing a site's function](knowing-a-function.md): By what it predicts, and not by its files.
