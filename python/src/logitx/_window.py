@@ -11,7 +11,6 @@ from collections.abc import Mapping
 from typing import Any
 
 from . import _clock
-from ._pace import LONG_PATH_S
 
 DEFAULT = 16
 """It holds until a node has answered, and at a node that says no window."""
@@ -55,9 +54,7 @@ class Window:
     def limit(self, round_trip_s: float) -> int:
         with self._lock:
             recent = self._recent_answers(round_trip_s)
-            on_the_path = recent / _SLOW_LINK_ROUND_TRIPS
-            if round_trip_s >= LONG_PATH_S:
-                on_the_path = max(on_the_path, min(recent, _SLOW_LINK_BYTES / self._frame_bytes))
+            on_the_path = max(recent / _SLOW_LINK_ROUND_TRIPS, min(recent, _SLOW_LINK_BYTES / self._frame_bytes))
             return self._told + int(on_the_path)
 
     def _recent_answers(self, round_trip_s: float) -> float:
