@@ -49,6 +49,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [One controller](one-controller.md): Resources report their queues, and only admission slows uploads.
 - [Blocked shards](blocked-shards.md): Each set of owners has its own line of batches.
 - [Redialling](redialling.md): A busy node sends pulses, and a site at work keeps a standby connection.
+- [Sites in a storm](sites-in-a-storm.md): Sites keep to the node's window, carry on at once after a failure, and leave silent nodes within a budget.
 - [Upload path](upload-path.md): Batches follow the load by one rule, and hashing and packing use vector instructions.
 - [Idle cores and disks](idle-cores-and-disks.md): Five rules that held work back while there was room for it were mended.
 - [Checking release 0.2](check-of-release-0.2.md): Reading found eleven faults that random faults had missed.
