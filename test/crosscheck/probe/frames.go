@@ -39,7 +39,8 @@ func malformedFrames(t *trial) {
 		{"a damaged length", flipped(22), []any{"bad_checksum"}},
 		{"a damaged format byte, which must not be final", flipped(0), []any{"bad_checksum"}},
 		{"format 2", f.Encode(2, 0, f.Values), []any{"unknown_format"}},
-		{"encoding 2", f.Encode(1, 2, f.Values), []any{"unknown_format", "malformed" + goesOn}},
+		{"plain values as rows", f.Encode(1, 2, f.Values), []any{"malformed" + goesOn}},
+		{"encoding 3", f.Encode(1, 3, f.Values), []any{"unknown_format", "malformed" + goesOn}},
 		{"a huge body", f.Encode(1, 0, make([]byte, 50000)), []any{"too_large"}},
 	} {
 		t.want(c.what, t.post(t.a, c.bytes, good.Plain()), c.want...)
