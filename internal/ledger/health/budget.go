@@ -12,12 +12,7 @@ import (
 const (
 	// On a congested link, reads and repair get at least one byte for every payloadsPerBackground that payloads move, in or out.
 	payloadsPerBackground = 4
-	// They get most of a link that payloads leave idle. A shaper lets a probe through at full speed, so that its
-	// width may be overrated, and mostBackgroundPerPayload bounds the harm.
-	mostBackgroundPerPayload = 8
-	// idleFading is how much of a link's width is believed a round later. A starved peer makes most probes say too little.
-	idleFading = 0.99
-	// While the link stays narrow, their limit moves to where receipts take tooLateAfter: see step.
+	// While the link stays narrow, their limit moves to where receipts queue for tooLateAfter: see step.
 	// While receipts are late at all, they get at most mostSteadyPerPayload.
 	tooLateAfter         = lateAfter * 3 / 2
 	mostGrowth           = 1.04
@@ -25,7 +20,7 @@ const (
 	// It falls by half in 0.2 s once a receipt has taken farTooLateAfter, since sites are then about to send their uploads again.
 	farTooLateAfter = lateAfter * 5 / 2
 	mostShrinkage   = 0.84
-	// A limit that began too low doubles in the same time.
+	// A limit that isTooLow doubles in the same time.
 	startingGrowth = 1 / mostShrinkage
 	// leastBackgroundBytesPerS keeps them going even when no payload moves at all.
 	leastBackgroundBytesPerS = 64 << 10
@@ -44,20 +39,16 @@ type budget struct {
 	debt atomic.Int64
 	// line is held by the first of those who wait.
 	line chan struct{}
-	// carried counts the bytes of payloads since the last round. payloadBytesPerS is its moving mean, and belongs to adjust.
-	carried          atomic.Int64
-	payloadBytesPerS float64
-	// firstPayloadBytesPerS is that mean when the limit began. foundWidth says that receipts have since been too late
-	// with the limit well above its least. Both belong to adjust.
-	firstPayloadBytesPerS float64
-	foundWidth            bool
+	// carried counts the bytes of payloads since the last round. payloadBytesPerS is its moving mean, and
+	// recentBytesPerS a shorter one. Both means belong to adjust.
+	carried                           atomic.Int64
+	payloadBytesPerS, recentBytesPerS float64
 	// calmRounds have passed since the link was last congested or nearly full. It belongs to adjust.
 	calmRounds int64
 	// narrow says whether the probes queue, nearlyFull whether they show any trace of that, and slowestReceipts is how long
-	// receipts take where they take longest. The round sets them for adjust, to which idleBytesPerS belongs.
+	// receipts queue where they take longest. The round sets them for adjust.
 	narrow, nearlyFull bool
 	slowestReceipts    time.Duration
-	idleBytesPerS      float64
 
 	mu sync.Mutex
 	// readers has only those that are waiting.
@@ -155,15 +146,18 @@ func step(receipts time.Duration) float64 {
 	return 1 - (1-mostShrinkage)*late
 }
 
-// beganTooLow says whether payloads have gained more than the whole limit since it began. They had then hardly begun to
-// move, as after a restart, and their rate said nothing of the link's width.
-func (b *budget) beganTooLow(limit float64) bool {
-	return !b.foundWidth && limit < b.payloadBytesPerS-b.firstPayloadBytesPerS
+// isTooLow says whether reads have less than the payloads, although receipts are in time, as after a restart or a deep cut.
+// While the payloads' rate falls, their mean may be that of a wider link, and says nothing.
+func (b *budget) isTooLow(limit float64) bool {
+	const steady = 0.9
+	return limit < b.payloadBytesPerS && b.recentBytesPerS > steady*b.payloadBytesPerS && b.slowestReceipts < lateAfter
 }
 
-func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Duration) {
-	const meanRounds, mostCalmRounds = 16, 30
-	b.payloadBytesPerS += (float64(b.carried.Swap(0))/elapsed.Seconds() - b.payloadBytesPerS) / meanRounds
+func (b *budget) adjust(congested bool, elapsed time.Duration) {
+	const meanRounds, recentRounds, mostCalmRounds = 16, 4, 30
+	bytesPerS := float64(b.carried.Swap(0)) / elapsed.Seconds()
+	b.payloadBytesPerS += (bytesPerS - b.payloadBytesPerS) / meanRounds
+	b.recentBytesPerS += (bytesPerS - b.recentBytesPerS) / recentRounds
 	limit := b.limit.Load()
 	perRound := limit / int64(time.Second/RoundEvery)
 	// Credit is kept for a few rounds only. If even that has gone unused, the limit is holding nothing back.
@@ -173,29 +167,22 @@ func (b *budget) adjust(congested bool, idleBytesPerS float64, elapsed time.Dura
 	if unused {
 		b.debt.Add(-mostCredit - debt)
 	}
-	if idleBytesPerS > 0 {
-		idleBytesPerS = max(idleBytesPerS, b.idleBytesPerS*idleFading)
-	}
-	b.idleBytesPerS = idleBytesPerS
-	ofIdle := min(idleBytesPerS*3/4, mostBackgroundPerPayload*b.payloadBytesPerS)
-	least := max(b.payloadBytesPerS/payloadsPerBackground, ofIdle, leastBackgroundBytesPerS)
+	least := max(b.payloadBytesPerS/payloadsPerBackground, leastBackgroundBytesPerS)
 	switch {
 	case congested && limit == 0:
 		b.calmRounds = 0
-		b.firstPayloadBytesPerS = b.payloadBytesPerS
-		b.foundWidth = false
 		b.debt.Store(0)
 		limit = int64(least)
 	case congested, limit != 0 && b.nearlyFull && !unused:
 		b.calmRounds = 0
 		next := float64(limit)
-		switch inUse := b.debt.Load() > -perRound; {
+		mayGrow := b.debt.Load() > -perRound && (b.narrow || !congested)
+		switch {
 		case b.slowestReceipts > tooLateAfter:
-			b.foundWidth = b.foundWidth || next > 2*least
 			next *= step(b.slowestReceipts)
-		case inUse && !congested && b.beganTooLow(next):
+		case mayGrow && b.isTooLow(next):
 			next *= startingGrowth
-		case inUse && (b.narrow || !congested):
+		case mayGrow:
 			next *= step(b.slowestReceipts)
 		}
 		if congested {
