@@ -20,6 +20,7 @@ The candidate still had the larger allowance of garbage, which was taken out aft
 | small, 17,600 offered: microseconds an upload | 343, 337, 330 | 309, 289, 295 |
 | its p99, ms | 4,809, 5,318, 3,030 | 945, 837, 840 |
 
+With the same day's work on the store, the queues and the clients, one run of `small.toml` on shared cores took 244 microseconds at 19,800 a second, with a p99 of 1.0 s.
 So short a run overstates the time, since 634 handshakes and as many scores are spread over few uploads.
 
 ## Each change by itself
@@ -43,9 +44,21 @@ A payload with no such CRC, as after a restart, is hashed, which the first read 
 
 - **A node asks for them only at level 3,** with a header on its response. From then on no node can go back to 0.3, which cannot read terms. Below that level a node takes rows and packs them anew.
 - **A refusal of rows as `malformed` is never final** for the Python client. So it does not matter what stands at the node's address by then.
-- **The spool keeps packed values.** Earlier releases may share it, and an earlier node may be the one to take them. Rows are made at sending, in 160 microseconds an upload in a request of 51, and 700 in a request of one. The digest is tested first, so that no damage gets a new checksum.
+- **The spool keeps packed values.** Earlier releases may share it, and an earlier node may be the one to take them. Rows are made at sending, in about 115 microseconds an upload in a request of 200, 160 in one of 51, and 700 in a request of one. The spool's checksum is tested first, so that no damage gets a new one.
+- **Making rows takes at most a twentieth of a core,** which is enough for a link of about 10 Mbit/s. The table below says why.
 - **A slow link never gets more bytes,** since the client compares the two forms of each upload. The lab's sites on slow links keep to packed values, because the lab's rows are always longer.
 - **Canonical means that the header and the values fix every other bit.** To fix the header too would have cost a packing for each upload, and would have frozen the encoder. The test costs 0.5 microseconds.
+
+A pass of 2,040 real shards through `submit_many`, on loopback and on crowded cores, is limited by the site's own interpreter. Each line's runs were in turn with runs that sent no rows.
+
+| | seconds to the last receipt | with no rows | bytes on a node's disk, against about 4,970 |
+| --- | --- | --- | --- |
+| rows for every upload | 3.0, 3.6, 3.3 | 1.9, 1.8, 2.1 | 4,370 |
+| with fewer calls that let go of the interpreter | 3.0, 4.3, 3.8 | 2.3, 1.9, 2.7 | 4,360 |
+| and one lane at a time | 3.9, 3.4, 3.4 | 2.0, 2.5, 2.3 | 4,380 |
+| **within a twentieth of a core** | 2.7, 2.5, 2.3, 2.5 | 2.6, 2.0, 2.3, 2.0 | 4,820 |
+
+*Wrong guess:* that the cost was in handing the interpreter over. The requests had only a dozen uploads each, so rows took 300 microseconds an upload, to save a node 20. A site that is this fast now sends most of its pass packed, and so saves the disks little.
 
 ## A tighter form
 
@@ -97,7 +110,7 @@ What a fault costs when memory is too fragmented to have a huge page has not bee
 
 ## The roofline of what is left
 
-This is a profile of the headline at 15,200 a second on shared cores, before these changes, with 445 microseconds in all. The floors are those of the kernels on this processor, and of the bytes that must cross the kernel.
+This is a profile of the headline at 15,200 a second on shared cores, before these changes, with 445 microseconds in all. The floors are estimates, from the times of the kernels on this processor, and from the bytes that must cross the kernel.
 
 | part | microseconds | floor | what it would take |
 | --- | --- | --- | --- |

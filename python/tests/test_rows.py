@@ -4,7 +4,9 @@ import struct
 import zlib
 from collections.abc import Iterator
 from dataclasses import replace
+from itertools import count
 from pathlib import Path
+from types import SimpleNamespace
 
 import httpx
 import numpy as np
@@ -14,7 +16,7 @@ from steps import drain, outcomes
 import logitx
 from lab.cluster import Cluster
 from lab.proxy import Forward, Proxy
-from logitx import _frames, _rows
+from logitx import _encodings, _frames, _rows
 from logitx._backlog import Upload
 from logitx._encodings import Encodings
 from logitx._values import Values
@@ -90,11 +92,22 @@ def test_rows_go_only_where_they_are_asked_for_and_cost_a_slow_link_nothing() ->
     assert forms() == [_frames.ROWS, _frames.ROWS, _frames.PACKED]
 
 
+def test_a_site_whose_processor_is_its_limit_sends_the_rest_packed(monkeypatch: pytest.MonkeyPatch) -> None:
+    now_s, spent_s = [0.0], count(step=0.04)
+    monkeypatch.setattr(_encodings, "_clock", SimpleNamespace(now=lambda: now_s[0]))
+    monkeypatch.setattr(_encodings, "time", SimpleNamespace(thread_time=lambda: next(spent_s)))
+    encodings, upload = Encodings(), spooled(related(1, 0.8))
+    encodings.hear("new", {"Logitx-Rows": "1"})
+    assert [encodings.frames("new", [upload])[0][1] for _ in range(5)] == [_frames.ROWS] * 3 + [_frames.PACKED] * 2
+    now_s[0] += 1
+    assert encodings.frames("new", [upload])[0][1] == _frames.ROWS
+
+
 def test_a_damaged_upload_gets_no_new_checksum() -> None:
     encodings, sound = Encodings(), spooled(related(1, 0.8))
     encodings.hear("new", {"Logitx-Rows": "1"})
     flipped = bytes([sound.body[0] ^ 1]) + sound.body[1:]
-    damaged = [replace(sound, body=flipped), replace(sound, body=_frames.with_checksum(b"", flipped[:-4]))]
+    damaged = [replace(sound, body=flipped), replace(sound, body=_frames.with_checksum(b"", sound.body[:-40]))]
     *sent, last = encodings.frames("new", [*damaged, sound])
     assert [frame[28:] for frame in sent] == [upload.body for upload in damaged]
     assert last[1] == _frames.ROWS

@@ -32,10 +32,8 @@ def pack(values: Values, stride: int) -> bytes:
     return deflater.compress(centres.tobytes() + (values - centres[:, None]).tobytes()) + deflater.flush()
 
 
-def unpack(packed: bytes, classes: int, items: int = -1) -> Values:
-    """Only what this program has packed itself may be given without its number of items."""
-    most_bytes = classes * (items + 1) + 1 if items >= 0 else 0
-    raw = np.frombuffer(zlib.decompressobj(wbits=-15).decompress(packed, most_bytes), np.int8)
+def unpack(packed: bytes, classes: int, items: int) -> Values:
+    raw = np.frombuffer(zlib.decompressobj(wbits=-15).decompress(packed, classes * (items + 1) + 1), np.int8)
     return np.asarray(raw[classes:].reshape(classes, items) + raw[:classes, None])
 
 
