@@ -28,3 +28,8 @@ The time is in the record and not in the model's file, since a round that learns
 | The site fetches the lists of a model's versions at the end of the turn | Chosen. The cluster keeps them for days, so an outage costs nothing unless it outlasts the horizon. |
 
 A receipt's id already ends in its site's name, and every participant may read the lists. So the operator needs no further command to turn receipts into names.
+
+## A trial
+
+One agent ran for two minutes behind 256 kbit/s and 600 ms, with four outages, beside a watched folder. Both were killed three times, while a person approved or rolled back every few seconds and a teacher was withdrawn.
+Each of 60 files had one row, with flags, and each row's model was among the 12 in the record. Every model's receipts were those that the cluster listed for its versions. A restore of the cluster then changed nothing in the record.

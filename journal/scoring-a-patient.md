@@ -34,3 +34,18 @@ What remains is a normalised image with far less contrast than any that was trie
 ## The watched folder
 
 A separate list of scored files could disagree with the table after a kill. So the table is the only record: each row has the file's stamp, and a torn last row is cut off and scored again.
+
+## Measurements
+
+Twelve synthetic clinics ran real agents at a sensitivity of 0.9, each with about 120 validation cases of two classes. On 1,500 new patients each, the 24 flags found 0.919 to 0.973 of the cases, with a median of 0.951.
+In one further run at 0.7, a flag found 0.69 of 400 new cases. One threshold in twenty may fall short, and 400 cases measure it only to 0.02.
+
+These are the seconds from starting `predict` to its exit, in five runs on three cores of a busy machine. The images had 2,040 x 2,040 pixels, and their model 50 MB. The record's model was small.
+
+| file | at first | without importing `onnx` |
+| --- | --- | --- |
+| PNG | 1.45 to 1.70 | 0.92 to 1.04 |
+| DICOM | 1.55 to 1.94 | 1.03 to 1.20 |
+| WFDB | 1.88 to 2.23 | 0.91 to 1.18 |
+
+That import served only to look for external weights, which a file with a digest that the agent has noted cannot have. With it, 300 small images took 7.5 s, and 80 records 3.2 s.

@@ -50,7 +50,7 @@ class Scorer:
     def _triage_model(self, learner: LearnerSettings, threads: int | None) -> models.Network:
         if not learner.export.exists():
             raise ProblemError(f"There is no triage model {learner.export} yet. `logitx-site status` says why.")
-        network, stated = export.opened(learner.export, threads)
+        network, stated = export.opened(learner.export, threads, is_known=True)
         entry = EarlierModels(self._settings, learner).entry_of(network.files_digest)
         if entry is None or not entry.is_tried:
             raise ProblemError(
