@@ -48,7 +48,7 @@ func siteListCommand() *cobra.Command {
 		if *asJSON {
 			return console.PrintJSON(cmd.OutOrStdout(), wire.Sites{Sites: sites})
 		}
-		return console.PrintTable(cmd.OutOrStdout(), "SITE,KIND,REGION,STATE,REVISION,GENERATION,RECEIPTS,LAST RECEIPT,CAP,USED,QUOTA", sites, func(s wire.Site) []any {
+		return console.PrintTable(cmd.OutOrStdout(), "SITE,KIND,REGION,STATE,REVISION,GENERATION,RECEIPTS,LAST RECEIPT,CAP,USED,QUOTA,RELEASE,PROBLEM", sites, func(s wire.Site) []any {
 			last := "never"
 			if s.IdleS != nil {
 				last = fmt.Sprint(time.Duration(*s.IdleS)*time.Second, " ago")
@@ -73,6 +73,7 @@ func siteListCommand() *cobra.Command {
 			return []any{
 				s.Name, s.Kind, cmp.Or(s.Region, "-"), state, s.HighestRevision, s.ModelGeneration, s.Receipts, last,
 				s.PositivesCap, console.FormatBytes(int64(s.UsedBytes)), console.FormatBytes(int64(s.QuotaBytes)),
+				cmp.Or(s.Release, "-"), cmp.Or(s.Problem, "-"),
 			}
 		})
 	})

@@ -253,6 +253,9 @@ type Site struct {
 	Mutes []Mute `json:"mutes,omitempty"`
 	// KnowsAddresses says whether the addresses that it was last given are the present nodes'. It is nil if no node remembers giving it any.
 	KnowsAddresses *bool `json:"knows_addresses,omitempty"`
+	// Release and Problem are from the last Report of its agent, and are empty if no node remembers one.
+	Release string `json:"release"`
+	Problem string `json:"problem"`
 	// NotJoined says that it was enrolled by invitation, and has never had a token.
 	NotJoined bool `json:"not_joined,omitempty"`
 	// InvitedUntil is when its unused invitation expires, or has expired.

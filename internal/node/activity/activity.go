@@ -88,7 +88,9 @@ type contact struct {
 	RefusedAt moment                 `json:",omitempty"`
 	ReceiptAt moment                 `json:",omitempty"`
 	// These are when it last called with a program of release 0.1 or 0.2, and with any other. They are noted only below level 3.
-	OutdatedAt, UpToDateAt moment `json:",omitempty"`
+	OutdatedAt, UpToDateAt moment      `json:",omitempty"`
+	Report                 wire.Report `json:",omitzero"`
+	ReportedAt             moment      `json:",omitempty"`
 }
 
 type event struct {

@@ -78,6 +78,9 @@ func (s *sum) addContact(c contact, behind time.Duration) {
 	if c.ToldAt != 0 && c.ToldAt+behind > total.ToldAt {
 		total.Told, total.ToldAt = c.Told, c.ToldAt+behind
 	}
+	if c.ReportedAt != 0 && c.ReportedAt+behind > total.ReportedAt {
+		total.Report, total.ReportedAt = c.Report, c.ReportedAt+behind
+	}
 	if c.ReceiptAt != 0 {
 		total.ReceiptAt = max(total.ReceiptAt, c.ReceiptAt+behind)
 	}

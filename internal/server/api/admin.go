@@ -75,6 +75,7 @@ func (a *API) overview(w http.ResponseWriter, r *http.Request, c node.Caller) er
 		return err
 	}
 	from.Contacts = a.node.Recent.Sum(0, a.node.ActivityKey(c.Of), 0).Sites
+	a.node.Recent.AddReports(a.node.ActivityKey(c.Of), from.Sites)
 	made := overview.Make(&from, query)
 	made.Role = c.Role
 	return reply(w, made, nil)
@@ -165,6 +166,7 @@ func (a *API) sites(w http.ResponseWriter, _ *http.Request, c node.Caller) error
 	sites := []wire.Site{}
 	err := a.node.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) { sites = appendSites(sites, e, s) })
 	a.node.AddKnowledgeOfAddresses(c.Of, sites)
+	a.node.Recent.AddReports(a.node.ActivityKey(c.Of), sites)
 	return reply(w, wire.Sites{Sites: sites}, err)
 }
 

@@ -85,6 +85,7 @@ func (a *API) routes() []route {
 		{"POST " + x + "/assignments", site, a.assignments},
 		{"POST " + x + "/models", site, a.models},
 		{"GET " + x + "/site", site, a.siteStatus},
+		{"PUT " + x + "/report", site, a.agentReport},
 		{"GET " + x + "/revisions/{revision}/receipts", site, a.revisionReceipts},
 		{"PUT " + x + "/revisions/{revision}/validation", site, a.scoreModel},
 		{"PUT " + x + "/triage", []wire.Role{wire.RoleSite, wire.RoleReader}, a.scoreTriage},

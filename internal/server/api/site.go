@@ -13,6 +13,19 @@ func (a *API) siteStatus(w http.ResponseWriter, _ *http.Request, c node.Caller) 
 	return reply(w, siteStatus, err)
 }
 
+func (a *API) agentReport(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	const maxBytes = 1024
+	var report wire.Report
+	if err := readJSON(w, r, maxBytes, &report); err != nil {
+		return err
+	}
+	report, err := report.Checked()
+	if err == nil {
+		a.node.Recent.Reported(a.node.ActivityKey(c.Of), c.Name, report)
+	}
+	return noContent(w, err)
+}
+
 func (a *API) lost(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
 	receipts, err := a.node.Lost(c)
 	return reply(w, wire.Lost{Receipts: receipts}, err)

@@ -71,6 +71,7 @@ func TestEachSiteHasTheStateOfItsWorstProblem(t *testing.T) {
 		{"working", func(f *Sources, s *wire.Site) { s.IdleS = new(600.0); f.Sites[1].IdleS = s.IdleS }},
 		{"working", func(f *Sources, s *wire.Site) { s.IdleS, f.StalenessBound = new(48*60.0), 56 }},
 		{"fixed_model", func(_ *Sources, s *wire.Site) { s.IdleS, s.FixedModel = new(600.0), true }},
+		{"agent_needs_help", func(_ *Sources, s *wire.Site) { s.Problem = "cases" }},
 		{"being_refused", func(f *Sources, s *wire.Site) { f.Contacts[s.Name] = refused(29) }},
 		{"working", func(f *Sources, s *wire.Site) { f.Contacts[s.Name] = refused(31) }},
 		{"score_will_lapse", func(f *Sources, _ *wire.Site) { f.Quality.ValidationItems = 10 }},

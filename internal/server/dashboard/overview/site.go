@@ -51,6 +51,7 @@ var problems = []struct {
 	{"cannot_be_judged", troubled, func(s *site) bool { return s.warned(wire.WarnCannotBeJudged) }},
 	{"no_skill", troubled, func(s *site) bool { return s.warned(wire.WarnNoSkill) }},
 	{"hospital_is_silent", troubled, func(s *site) bool { return s.hospital() && s.silent && s.started() }},
+	{"agent_needs_help", troubled, func(s *site) bool { return s.Problem != "" }},
 	{"being_refused", troubled, func(s *site) bool { return s.RefusedFor != "" && (!s.stale || s.RefusedFor != wire.Stale) }},
 	{"model_too_old", troubled, func(s *site) bool { return s.stale && !s.silent }},
 	{"not_uploading", troubled, func(s *site) bool { return s.idle && s.current() && !s.FixedModel }},

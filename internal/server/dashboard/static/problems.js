@@ -17,6 +17,18 @@ const REFUSALS = {
   unknown_format: "its software uses a format that the coordinator does not know",
 };
 
+const AGENT_PROBLEMS = {
+  disk: "its disk is full or failing",
+  items: "it cannot fetch or read the reference items",
+  model: "its model or backbone cannot be used",
+  cases: "it cannot learn from its cases",
+  training: "its training command fails",
+  uploads: "it cannot upload",
+  stale_model: "its model has gone stale",
+  approval: "its model needs a new approval",
+  other: "something is wrong",
+};
+
 const warnings = (wanted) => (site) => site.warnings.filter((_, i) => wanted(site.warning_kinds[i]));
 const mutes = (site, by) => site.mutes.filter((mute) => mute.by === by);
 const classesOf = (list) => some(list.map((mute) => mute.class), 14);
@@ -34,6 +46,8 @@ const STATES = {
     describe: warnings((kind) => kind === "no_skill") },
   hospital_is_silent: { tone: "warn", shared: "Each hospital is a voice in the vote. Ask them to check their links.",
     describe: (s) => [`Nothing has been heard from it ${lately(s)}. Each hospital is a voice in the vote, so ask it to check its link and its software.`] },
+  agent_needs_help: { tone: "warn", shared: "Their agents report a problem. Choose a site to see which.",
+    describe: (s) => [`Its agent, of release ${s.release}, reports that ${AGENT_PROBLEMS[s.problem]}. Ask the site to run \`logitx-site status\`.`] },
   being_refused: { tone: "warn", shared: "Their requests are refused. Choose a site to see why.",
     describe: (s) => [`It is being refused because ${REFUSALS[s.refused_for]}.`] },
   model_too_old: { tone: "warn", shared: "They are in touch, but their models are too old to count. They need to train on the current consensus.",

@@ -88,7 +88,9 @@ def prepare(context: Context, learner: LearnerSettings) -> None:
         present = models.keep_present(is_tried=History(settings).last().get("digest") == digest)
         if not (present and present.is_tried):
             if not (kept := models.history()[:1]):
-                context.complain(f"{models.file} is not a model that has been approved. Run: logitx-site approve")
+                context.complain(
+                    f"{models.file} is not a model that has been approved. Run: logitx-site approve", "approval"
+                )
                 return
             models.go_back_to(kept[0], context.exchange, history.MENDED, hold=False)
             context.warn(f"{models.file} had been damaged or replaced, so the approved model was put back.")
@@ -107,7 +109,8 @@ def warn_of_withdrawals(context: Context) -> None:
         context.complain(
             f"A site that may have taught {', '.join(names)} to the model in use has been withdrawn or muted, or "
             "the cluster has been restored. That model stays until somebody approves the new one. See `logitx-site "
-            "card`, and run: logitx-site approve"
+            "card`, and run: logitx-site approve",
+            "approval",
         )
 
 

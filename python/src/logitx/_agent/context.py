@@ -60,6 +60,8 @@ class Context:
         """The exchange, as the coordinator last described it."""
         self.shards_wanted = settings.shards or self.exchange.shards
         """How many the settings and the coordinator allow. Items that have gone missing do not lower it."""
+        self.stage = "other"
+        """The part of a turn that is under way, by the code that the operator is told if it has a problem."""
         self.unfetched: set[int] = set()
         """The shards whose labels, or the counts of whose teachers, could not be had when they were last wanted."""
         self.referee: Callable[[], Referee | None] = lambda: None
@@ -114,10 +116,16 @@ class Context:
             self.record.warnings.append(sentence)
             self.on_progress()
 
-    def complain(self, sentence: str) -> None:
-        if sentence not in self.record.problems:
-            self.record.problems.append(sentence)
+    def complain(self, sentence: str, code: str = "") -> None:
+        if self.note_problem(sentence, code):
             self.on_progress()
+
+    def note_problem(self, sentence: str, code: str = "") -> bool:
+        """Returns whether it is new. Its code is by default the `stage` in which it arose."""
+        if is_new := sentence not in self.record.problems:
+            self.record.problems.append(sentence)
+            self.record.problem_code = self.record.problem_code or code or self.stage
+        return is_new
 
     def contact(self) -> None:
         """Learns the exchange's generation and settings. Offline, the last ones known stand."""

@@ -50,6 +50,12 @@ def once(set_up: Callable[[Any], None]) -> Callable[[Any], None]:
     return locked
 
 
+def is_disk_full(error: Exception) -> bool:
+    cause = error.__cause__ if isinstance(error, SpoolError) else error
+    out_of_space = isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+    return out_of_space or "disk is full" in str(cause)
+
+
 def explain(error: Exception, credentials: Path) -> str:
     if isinstance(error, CredentialsError) and str(credentials) in str(error):
         return f"{error}. Check its name in the settings, or ask the operator for the file again."
@@ -58,9 +64,7 @@ def explain(error: Exception, credentials: Path) -> str:
             f"The coordinator does not accept the credentials in {credentials} ({error}). Ask the operator for a new "
             "file, and put it in the place of that one. Uploads that are waiting are kept, and will then be sent."
         )
-    cause = error.__cause__ if isinstance(error, SpoolError) else error
-    out_of_space = isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
-    if out_of_space or "disk is full" in str(cause):
+    if is_disk_full(error):
         return f"The disk is full ({error}). Free some space. Uploads that are waiting are kept, and will be sent."
     if isinstance(error, SpoolError):
         return f"{error}. Check that the disk is not full or failing, and that this user may write there."
