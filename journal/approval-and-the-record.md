@@ -29,6 +29,24 @@ The time is in the record and not in the model's file, since a round that learns
 
 A receipt's id already ends in its site's name, and every participant may read the lists. So the operator needs no further command to turn receipts into names.
 
+### Their size
+
+The first form fetched each version's whole list, at 70 bytes a receipt. That was several times the labels themselves on crowded shards. `GET X/receipts` sends only each receipt's site and age, for 32 versions at once, and the site stores that form.
+These are for one model. They are from made-up lists in the two formats, with versions drawn evenly from a shard's last 600 or 8,000, and leave out HTTP's headers.
+
+| shards x sites | whole lists | link | disk | link, 12 models a day | disk, a year |
+| --- | --- | --- | --- | --- | --- |
+| 100 x 30, as with 4,000 shards and 634 sites | 218 kB | 13 kB | 12 kB | 0.15 MB, or 5 s at 256 kbit/s | 50 MB |
+| 51 x 634 | 2,432 kB | 79 kB | 76 kB | 1 MB, or 30 s | 330 MB |
+| 100 x 634 | 4,769 kB | 155 kB | 145 kB | 1.9 MB, or 58 s | 640 MB |
+
+A receipt's version has about 13 bits, so the 2.4 bytes of the crowded rows could not fall by much more than a third.
+
+## Seeing the fleet
+
+An agent's release and the code of its problem go into the nodes' memory of recent activity, which they already pass to each other. In the ledger they would need a rule, and a write for each change of a broken box. The price is an hour without them after all nodes have stopped together.
+The code is the stage of the turn in which the problem arose, so no message has to be classified, and none can leak a path.
+
 ## A trial
 
 One agent ran for two minutes behind 256 kbit/s and 600 ms, with four outages, beside a watched folder. Both were killed three times, while a person approved or rolled back every few seconds and a teacher was withdrawn.

@@ -121,7 +121,7 @@ def test_the_record_outlasts_the_horizon_the_kept_models_and_an_outage(
             raise logitx.UnreachableError("the link is cut")
 
         with monkeypatch.context() as patch:
-            patch.setattr(receipts, "_list", cut)
+            patch.setattr(receipts, "_ask", cut)
             turn_with_a_cut(tmp_path)
         first = card_of(tmp_path)["model"]
         assert (first["awaited_shards"], first["receipts"]) == (1, [])
@@ -143,7 +143,7 @@ def test_the_record_outlasts_the_horizon_the_kept_models_and_an_outage(
         late = receipts.Receipts(tmp_path / "late")
         late.want({"digest": {"0": version.number}})
         late.fetch(reader, lambda: None)
-        assert late.lists("digest") == {"0": {"version": version.number, "lost": "too_old"}}
+        assert late.summary("digest") == {"sites": {}, "awaited_shards": 0, "lost_shards": 1}
     for folder in ("triage-models", "own.json.agent", "own.json.spool"):
         shutil.rmtree(tmp_path / folder)
     shown = json.loads(network.command("card", "--json", "--model", first["digest"][:8]))
@@ -206,3 +206,21 @@ def test_a_sites_own_models_are_in_the_record_and_need_no_approval(cluster: Clus
     assert "does not have approve = true" in agents.command(tmp_path, "approve", ok=False)
     clinic.set("learn.approve = true")
     assert "is for the built-in learner" in clinic.once(ok=False)
+
+
+def test_the_kept_receipts_are_those_of_the_versions_lists(cluster: Cluster, tmp_path: Path) -> None:
+    """They take several requests, and each shard has other sites."""
+    exchange, shards = cluster.exchange(shards=70, items=2), range(69)
+    for n in range(1, 5):
+        with logitx.Site(cluster.enrol(exchange, tmp_path / f"site{n}.json")) as site:
+            model = site.new_model(site.generation())
+            for shard in shards[:: 5 - n]:
+                site.submit(model, shard, logits=[[-1, 0, 2], [3, 1, 2]])
+            site.flush()
+    with logitx.Reader(tmp_path / "site1.json") as reader:
+        versions, kept = [reader.version(shard) for shard in shards], receipts.Receipts(tmp_path / "kept")
+        kept.want({"digest": {**{str(of.shard): of.number for of in versions}, "69": 1, "70": 1}})
+        kept.fetch(reader, lambda: None)
+    wanted = {str(of.shard): (of.number, [receipt.id for receipt in of.receipts]) for of in versions}
+    assert kept.lists("digest", exchange) == {**wanted, "69": (1, []), "70": (1, [])}
+    assert (kept.summary("digest") or {})["lost_shards"] == 2

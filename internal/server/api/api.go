@@ -72,6 +72,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/shards", readers, a.shards},
 		{"GET " + x + "/labels", readers, a.labels},
 		{"GET " + x + "/support", readers, a.support},
+		{"GET " + x + "/receipts", readers, a.receiptLists},
 		{"GET " + x + "/shards/{shard}", readers, a.version},
 		{"GET " + x + "/shards/{shard}/versions/{number}", readers, a.version},
 		{"GET " + x + "/export", exporters, a.export},

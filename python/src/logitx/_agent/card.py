@@ -42,33 +42,32 @@ def gather(settings: ExchangeSettings, wanted: str | None) -> dict[str, Any]:
         "site": credentials.name,
         "exchange": credentials.exchange.name,
         "in_use": digest,
-        "model": _traced(found[-1], record.receipts, in_full=True) if found else None,
+        "model": _traced(found[-1], record.receipts, credentials.exchange.name) if found else None,
         "candidate": _candidate(settings, record, uses[-1] if uses and uses[-1]["digest"] == digest else {}),
-        "history": [
-            _traced(entry, record.receipts, in_full=False) if "digest" in entry else entry for entry in entries
-        ],
+        "history": [_traced(entry, record.receipts) if "digest" in entry else entry for entry in entries],
     }
 
 
-def _traced(facts: Mapping[str, Any], receipts: Receipts, *, in_full: bool) -> dict[str, Any]:
-    """Adds who taught the model. Its classes may be from the labels of different rounds."""
+def _traced(facts: Mapping[str, Any], receipts: Receipts, exchange: str = "") -> dict[str, Any]:
+    """Adds who taught the model. Its classes may be from the labels of different rounds.
+
+    With the name of the `exchange`, it also lists the receipts.
+    """
     digests = list(dict.fromkeys(facts["labels"].values()))
     found = {digest: receipts.summary(digest) for digest in digests}
-    lists = {digest: receipts.lists(digest) for digest in digests} if in_full else {}
-    summaries = {digest: summary for digest, summary in found.items() if summary and (not in_full or lists[digest])}
+    lists = {digest: receipts.lists(digest, exchange) for digest in digests} if exchange else {}
+    summaries = {digest: summary for digest, summary in found.items() if summary and (not exchange or lists[digest])}
     teachers: dict[str, Any] = {
         "sites": dict(sum((Counter(summary["sites"]) for summary in summaries.values()), Counter[str]())),
         **{key: sum(summary[key] for summary in summaries.values()) for key in ("awaited_shards", "lost_shards")},
         "lost_labels": [digest for digest in digests if digest not in summaries],
     }
-    if in_full:
-        ids = (id_ for shards in lists.values() for own in (shards or {}).values() for id_ in own.get("receipts", ()))
+    if exchange:
+        ids = (id_ for shards in lists.values() for own in (shards or {}).values() for id_ in own[1])
         teachers["receipts"] = list(dict.fromkeys(ids))
         teachers["sites"] = dict(sorted(Counter(id_.split(":", 3)[3] for id_ in teachers["receipts"]).items()))
         teachers["versions"] = {
-            digest: {shard: own["version"] for shard, own in shards.items()}
-            for digest, shards in lists.items()
-            if shards
+            digest: {shard: own[0] for shard, own in shards.items()} for digest, shards in lists.items() if shards
         }
     return {**facts, **teachers}
 
@@ -81,7 +80,7 @@ def _candidate(settings: ExchangeSettings, record: History, in_use: Mapping[str,
     compared = Record.load(settings.state).lesson.get("comparison", {})
     is_current = compared.get("weights") == [entry.weights, in_use.get("weights")]
     return {
-        **_traced(facts, record.candidates_receipts, in_full=True),
+        **_traced(facts, record.candidates_receipts, Credentials.load(settings.credentials).exchange.name),
         "thresholds": [given.described()] if given and given.sensitivity_percent else [],
         "comparison": compared if is_current else None,
         "in_use_thresholds": in_use.get("thresholds", [])[-1:],
