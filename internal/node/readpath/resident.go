@@ -23,7 +23,7 @@ const (
 	// refilledPerRound goes through 4,000 shards in a quarter of a minute.
 	refilledPerRound = 256
 	// These are shares of the residents' memory. With less than tightRoom free, replaced payloads should leave their sums sooner.
-	leastRoomToRefill, tightRoom = 1.0 / 14, 1.0 / 6
+	leastRoomToRefill, tightRoom = 1.0 / 128, 1.0 / 10
 )
 
 // A reason says why a shard is resident.
