@@ -72,7 +72,10 @@ func (n *Node) ColdBlends() int { return n.probe().ColdBlends() }
 func (n *Node) TakeStoreForCold() { n.probe().TakeStoreForCold() }
 
 // LoseSumsInAStorm leaves the node as it is when it returns in a storm.
-func (n *Node) LoseSumsInAStorm() { n.probe().LoseSumsInAStorm() }
+func (n *Node) LoseSumsInAStorm() {
+	n.probe().LoseSums()
+	n.Payloads.NoteStorm()
+}
 
 // TakeLinkForLimited must not be called while the node reads.
 func (n *Node) TakeLinkForLimited() { n.probe().SetHost(limitedHost{readHost{n}}) }

@@ -76,18 +76,13 @@ func (p Probe) ColdBlends() int { return len(p.Path.cold.blends) }
 // TakeStoreForCold does what a store that has outgrown the page cache would.
 func (p Probe) TakeStoreForCold() { p.Path.cold.review(true) }
 
-// LoseSumsInAStorm leaves the path as it is when its node returns in a storm. It must not be called while the node reads.
-func (p Probe) LoseSumsInAStorm() {
+// LoseSums leaves the path as a restart does.
+func (p Probe) LoseSums() {
 	c := p.Path.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sums.evictDownTo(0)
-	p.Path.store = storeInAStorm{p.Path.store}
 }
-
-type storeInAStorm struct{ Store }
-
-func (storeInAStorm) IsInStorm() bool { return true }
 
 // SetHost must not be called while the node reads.
 func (p Probe) SetHost(h Host) { p.Path.host = h }
