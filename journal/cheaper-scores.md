@@ -1,7 +1,7 @@
 # Cheaper scores
 
 At each generation all 634 sites of `small.toml` ask for a score, and their uploads wait for it. A study had found 0.9 to 1.4 core-seconds in each such burst, and waits of 250 to 500 ms.
-**Answering a score now takes half of the processor time. The p99 of `small.toml` was not shown to fall by that, and the predictions are still in the log.**
+**Answering scores now takes half to two thirds of the processor time. The p99 of `small.toml` was not shown to fall by that, and the predictions are still in the log.**
 
 ## Each change
 
@@ -46,6 +46,20 @@ They came before the bounds, the warming of a record's calibrations, the score's
 | p99, s | 12.9, 1.27, 1.63 | 1.64, 2.09, 1.83 |
 
 *Wrong guess:* that the fits' share of the processor was what the sites waited for. The p99 did not follow their cost.
+
+These are of `lanternway.toml` at half its rate for 20 s, with all the changes and with none. The machine's host took more time from the runs without them, so some of each difference may be noise.
+
+| figure | before | after |
+| --- | --- | --- |
+| answering scores, core-seconds | 12.8, 11.1, 12.9 | 8.1, 8.8, 7.9 |
+| recording them | 3.0, 2.5, 3.0 | 1.9, 1.9, 2.0 |
+| applying uploads | 5.0, 4.9, 5.6 | 3.9, 4.6, 4.4 |
+| work under the read lock | 9.6, 8.7, 10.4 | 7.0, 7.9, 8.0 |
+| the inspector | 3.2, 3.0, 3.5 | 3.0, 2.8, 2.5 |
+| all of the nodes' time | 180, 153, 172 | 148, 159, 154 |
+| p99, ms | 482, 284, 344 | 194, 261, 231 |
+
+Most of what is left in answering is the request itself: TLS, the Huffman code, the digest and the status as JSON.
 
 ## What a site still waits for
 
