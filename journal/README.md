@@ -66,6 +66,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Reading changes](reading-changes.md): A node and its readers both handle only the receipts that came and went.
 - [Crowds](crowds.md): Checksums and other work that still grew with a list now go by its blocks and changes.
 - [Store larger than memory](store-larger-than-memory.md): The nodes divide the sums, and a storm is slowed to what the disks can seek.
+- [Resident payloads and sorted runs](residents-and-runs.md): A blender keeps its payloads in memory, and the disk is sorted by shard.
 - [Full size](full-size.md): Slots and the payload table are packed, so that 2.5 million uploads fit in 2 GB.
 - [Work under the lock](work-under-the-lock.md): What each command and read costs under the state's lock, at 634 sites and 4,000 shards.
 

@@ -15,3 +15,5 @@ Neither reached 3 s or helped the readers, and both were left out. Only a second
 **Test.** `TestOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader`, an expected failure.
 
 **In [virtual time](../virtual-time.md).** The test is now `TestVirtualOverloadOfAStoreLargerThanMemoryAndAKillHoldUpNoReader`. Its p99 is infinite, so it limits the rate of reads and the longest gap instead.
+
+**Since then.** With [resident payloads](../residents-and-runs.md), a node that has room also keeps the shards that it would take over, and the failure costs no reads. In 8 GiB there is no such room, so the test still fails.
