@@ -60,11 +60,13 @@ Every run had the checker on, and none had a violation or missed an upload. All 
 | `small-full`: counted a second, of 22,000 | 6,972, 7,132 and 6,914 | 16,999, 16,815 and 17,293 | half of a quiet 32-core machine |
 | its p99, s | 32 to 33 | 5.7, 5.1 and 4.4 | the same |
 | `small-full`, once more | | 14,772 at 8.1 s | shared |
+| `small-full`, on a later build | | 18,266 at 3.7 s | 20 cores of the quiet machine |
 | `small-real`, with `--settle 60s` | not run | 8,042 a second, at 60 s; the largest node took 7.19 GB | the other half of that machine |
 | `storm-on-disk-failover` for 25 s with the memory of 16 GiB, and the leader back after 5 s | 1,327 a second, with no return | 4,366 a second, at 1.33 s; a gap of 1.07 s | shared |
 | `wipe-on-disk`: until sound, where copying takes 9.5 s | 55 s | 11 s | shared |
 | `restart-on-disk`: all labels, with 5 s of rebooting | 17.7 s, in this sitting | 7.5 s | shared |
 | the same at half size in 4 GiB, with two disks not yet sorted | 66 s | 40 s, with 11 s of rebooting; the largest node took 3.71 GB | shared |
+| the same at full size in 8 GiB, with `--settle 150s` | 125 s, by estimate | 42 s, with 10 s of rebooting; the largest node took 6.35 GB | the quiet machine |
 | `cold`, sorted | 38 s | 33 s | shared |
 | **`cold`, with no time to sort** | 38 s | **119 s** | shared |
 
