@@ -23,6 +23,15 @@ The candidate still had the larger allowance of garbage, which was taken out aft
 With the same day's work on the store, the queues and the clients, one run of `small.toml` on shared cores took 244 microseconds at 19,800 a second, with a p99 of 1.0 s.
 So short a run overstates the time, since 634 handshakes and as many scores are spread over few uploads.
 
+On the quiet machine, the headline also ran for 18 s at its full 25,300 a second, with all of that work (8890dd42) in turn with release 0.3. It took 21% less, where the goal was 50%.
+
+| | release 0.3 | 8890dd42 |
+| --- | --- | --- |
+| microseconds an upload | 443, 351, 344 | 283, 276, 272 |
+| p99, ms | 75, 53, 51 | 147, 146, 147 |
+
+The changes of this entry did not lengthen the wait, as the first table shows.
+
 Without AVX-512 there is one pair of runs, on shared cores: `small.toml` for 10 s at 13,200 a second. An upload took 439 microseconds for 471, and the p99 was 0.84 s for 1.98. That build had rows, one unpacking and huge pages, but not yet the two kernels for such processors.
 
 ## Each change by itself
