@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/lanternway/logitx/internal/base/memory"
 )
 
 // Garbage may grow until the heap has heapBytes, within these percentages of what is live. At full size, with what
@@ -21,6 +23,14 @@ const (
 // A collection costs what it has to scan, and that is mostly connections and their goroutines. Each may have this much
 // garbage whatever the heap, up to a doubling, or thousands of sites would keep the collector running without a break.
 const goroutineBytes = 64 << 10
+
+// PrepareHeap is for a process that is about to become a node, and does nothing else yet. A node of the full size fills
+// heapBytes anyway, so huge pages cost it no memory. An operator who limits the heap gets small pages.
+func PrepareHeap() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		memory.PreferHugePages(min(heapBytes, memory.Total()/4))
+	}
+}
 
 // limitGarbage runs until ctx ends, unless the operator has set GOGC or GOMEMLIMIT. Nearly all of the heap has no pointers,
 // so collecting often is cheap, and doubling it is not. A fixed limit would instead bring a larger state to a crawl.
