@@ -1,6 +1,6 @@
 # KNOWN-A10. Under overload, the loss of a node can make a site wait over 3 s
 
-State: open.
+State: partly fixed. It stays open for thousands of sites, and for clients that do not ask for their window.
 
 **How it showed.** Gaps of 3.2 to 6 s were seen with 634 sites. With 20,000 sites near the capacity of fifteen machines, [abandoned work](abandoned-work.md) saw up to 56 s.
 
@@ -23,3 +23,6 @@ In the run with 4.2 s, receipts came in every second, and no site went over 2.3 
 **Test.** `TestOverloadAndAKillHoldUpNoSite` shows the first case every time, as an expected failure. `TestOpenStallOfAFailureUnderOverload` stages it on faster disks, where it has never been seen to fail. The second needs many machines, and has no test.
 
 **In [virtual time](../virtual-time.md).** The first test is now `TestVirtualOverloadAndAKillHoldUpNoSite`, and has a ceiling of 11.5 s.
+
+**The first case is fixed.** Under [one controller](../one-controller.md) a site whose share is under one upload has a window of one, so it has little to send again. The gap fell from 8.2 s to between 2.0 and 2.4 s, and the test is an ordinary one.
+Clients that do not ask for their window waited 4.2 s in the same scene.

@@ -1,6 +1,6 @@
 # L-31. In overload, a site that sends little waits too
 
-State: open.
+State: fixed.
 
 **Found by** [the runs of a flood](../light-sites-in-a-flood.md).
 
@@ -22,3 +22,6 @@ It helps light sites only on the slowest disks, and lengthens the others' waits 
 **Test.** `TestOverloadHoldsUpNoLightSite`, an expected failure. A busy site that starts during a flood has no test, and was not run again.
 
 **In [virtual time](../virtual-time.md).** The test is now `TestVirtualOverloadHoldsUpNoLightSite`, and has a ceiling of 11 s.
+
+**Fix.** [One controller](../one-controller.md) lets the limit fall to 128 KiB on a slow disk, and the nodes even out their shares.
+The light sites' p99 fell from 4.43 to 0.63 s, and to 0.62 s beside a flood of clients that ignore windows. The test is now an ordinary one. A busy site that starts during a flood still has no test on whole nodes.
