@@ -15,6 +15,8 @@ const (
 	// With no queue, a receipt takes so many round trips between nodes, and the time of so many syncs: its own five, and
 	// those that are under way when it comes to the store and, twice, to the log.
 	tripsPerReceipt, syncsPerReceipt = timing.TripsPerReceipt, 8
+	// nodesPerDisk fill the same disks in the smallest cluster that has peers, so the floor of each is a share of them.
+	nodesPerDisk = 3
 	// longestTarget holds for a cluster that is slow even when idle.
 	longestTarget = timing.Resume / 2
 
@@ -121,7 +123,7 @@ func floorOf(s Save, waitingBytes int64) float64 {
 	case s.HoldBack > 0:
 		return min(4*float64(waitingBytes), lightBytes)
 	}
-	return min(float64(lightForDisk+syncsPerReceipt*s.Sync)/float64(max(s.PerMiB, 1))*(1<<20), lightBytes)
+	return min(float64(lightForDisk+syncsPerReceipt*s.Sync/nodesPerDisk)/float64(max(s.PerMiB, 1))*(1<<20), lightBytes)
 }
 
 // aim is this node's part of the target that is for queues.
