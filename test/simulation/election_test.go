@@ -56,3 +56,17 @@ func TestAReadThatWaitsForAnElectionIsNotAskedTwice(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The leader's silence, the election and the first commit together take a little over timing.NoContact.
+func TestNobodyRefusesJustBeforeANewLeadersFirstCommit(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		leader.kill()
+		w.run(500 * ms)
+		for _, n := range others {
+			n.syncTime = 360 * ms
+		}
+		if w.runUntil(4*time.Second, func() bool { return !others[0].ready() || !others[1].ready() }) {
+			w.fail("refused", "although a leader had been elected")
+		}
+	})
+}

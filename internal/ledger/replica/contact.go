@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
@@ -92,9 +94,12 @@ func (r *Replica) noteCaughtUp() {
 	}
 }
 
+// inContact waits a little longer for a leader that has been elected since the last contact. A majority has then written,
+// and the first commit is near. Refusing would have every upload that waits for it sent and saved again.
 func (r *Replica) inContact() bool {
 	silence := r.now - r.contact.at
-	return silence < noContactTicks && silence+r.contact.missed < overdueTicks
+	elected := r.election.leader != raft.None && r.election.electedAt > r.contact.at
+	return (silence < noContactTicks || elected) && silence+r.contact.missed < overdueTicks
 }
 
 func (r *Replica) behind() bool {
