@@ -39,3 +39,5 @@ The node whose link has healed must now be healthy within 3 s: `TestVirtualNodeC
 **With [one controller](../one-controller.md).** The second sync now overlaps the next write. With syncs of 150 ms the gap was 3.6 s with the earlier uploader, and is 5.0 to 5.9 s with one that keeps to its window.
 The trace shows the cause. The load is a little more than the disks take, and a receipt takes 1.4 to 1.9 s. An upload that was 1 s old at the wipe waits out 2.3 s in which nothing is answered, and then goes again behind its site's others.
 No window can bring that under 3 s, since two receipts alone take so long.
+
+Further runs of that build reached 9.0 s. [A smaller floor, and no refusal just before the first commit](../failover.md#saturated-disks), brought them to between 5.2 and 6.6 s.

@@ -67,3 +67,6 @@ So on a disk that slow, `TestLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepa
 
 **In [virtual time](../virtual-time.md).** The labels take 13 to 14 s at 20 Mbit/s, in `TestVirtualLabelsCanBeReadWhileEveryLinkIsNarrowAndOneNodeRepairs`, which no longer needs a quiet disk.
 At 14 Mbit/s they take about 27 s, so `TestVirtualStallOfLabelsWhileEveryLinkIsNarrower` fails in every run.
+
+**With [a quicker recovery of the limit](../failover.md#reads-on-links-that-really-are-narrow).** At 14 Mbit/s the labels take 18.9 to 23.7 s, so that scene may pass: `TestVirtualOpenStallOfLabelsWhileEveryLinkIsNarrower`.
+At 11 Mbit/s they take 29 to 31 s, and `TestVirtualStallOfLabelsWhileEveryLinkIsNarrowerStill` fails in every run.
