@@ -50,12 +50,14 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [One controller](one-controller.md): Resources report their queues, and only admission slows uploads.
 - [Blocked shards](blocked-shards.md): Each set of owners has its own line of batches.
 - [Redialling](redialling.md): A busy node sends pulses, and a site at work keeps a standby connection.
+- [Sites in a storm](sites-in-a-storm.md): Sites keep to the node's window, carry on at once after a failure, and leave silent nodes within a budget.
 - [Upload path](upload-path.md): Batches follow the load by one rule, and hashing and packing use vector instructions.
 - [Idle cores and disks](idle-cores-and-disks.md): Five rules that held work back while there was room for it were mended.
 - [Checking release 0.2](check-of-release-0.2.md): Reading found eleven faults that random faults had missed.
 - [Processor time](processor-time.md): A special decoder and AVX2 save time, but the hospitals' wait begins at the disk.
 - [Packed payloads](packed-payloads.md): Nodes store and send payloads in a Rice code.
 - [Fewer bytes and fewer passes](hot-bytes.md): Sites send the stored form, classes predict each other, a blend unpacks once, and the heap has huge pages.
+- [Cheaper scores](cheaper-scores.md): A fit takes under a third of the time, and what a site still waits for.
 - [Packed predictions](packed-predictions.md): A score's predictions stay in the log, packed.
 - [Reclaiming space](reclaiming-space.md): Compaction waits, because uploads that arrive together expire together.
 - [Blend](blend.md): Sums are exact integers, so an upload can be taken out of them again.
