@@ -51,3 +51,6 @@ The code is the stage of the turn in which the problem arose, so no message has 
 
 One agent ran for two minutes behind 256 kbit/s and 600 ms, with four outages, beside a watched folder. Both were killed three times, while a person approved or rolled back every few seconds and a teacher was withdrawn.
 Each of 60 files had one row, with flags, and each row's model was among the 12 in the record. Every model's receipts were those that the cluster listed for its versions. A restore of the cluster then changed nothing in the record.
+
+`test_sites_with_no_code_end_up_with_better_models` missed its deadline once with this code. It ran at a low priority, on three cores that were also compiling and running other tests, and its slow agent logged nothing in many of its lives.
+Alone on those cores it took 177 s, and 191 s on 92dcf004, in one run each.
