@@ -51,4 +51,4 @@ In the scene of the report the clinic now loses 0.003 of AUROC, over 12 runs. Re
 - A shuffled column of files that the agent has never seen looks like a class that the backbone cannot learn.
 - Forty cases seldom show a slip in half of the rows.
 
-**Tests.** `test_labels_that_have_slipped_by_a_row_do_not_ruin_the_model`, and `test_agent_misplaced.py`. Six older tests use inverted tables to try the guard behind this check, and now confirm them first.
+**Tests.** `test_labels_that_have_slipped_by_a_row_do_not_ruin_the_model`, and `test_agent_misplaced.py`. Seven older tests use inverted tables to try the guard behind this check, and now confirm them first.

@@ -201,6 +201,7 @@ def test_a_withdrawal_forces_no_softmax_over_one_that_never_used_the_consensus(
     for case, (path, kind) in zip(read, list(clinic.own.items()), strict=True):
         clinic.own[path] = kind if case.held_out else (1, 0, 2)[kind]
     clinic.label()
+    agents.confirm_cases(tmp_path)
     assert "an earlier one stays" in clinic.once()
     clinic.teach("passing", np.eye(3)[clinic.kinds])
     cluster.run("site", "withdraw", "passing", "--exchange", clinic.exchange)
