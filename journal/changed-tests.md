@@ -1022,3 +1022,46 @@ It found no time limit of 80eb5a67 raised, no replaced seed and no changed workl
 | The tests that moved to `test/lab/uploader`, `internal/node/status` and the wording of `exchange` | Their author reports no changed limit or assertion. Nobody else has read them yet. |
 | `TestAlertsUseMetricsThatExist` | It first has a model scored, since an AUROC that cannot be had is now left out. Nobody else has read that yet. |
 | `test_sites_with_no_code_end_up_with_better_models` | An independent check read it. It reads a copy of a killed agent's spool, since a read-only open fails beside a hot journal. Its limits and assertions are the same. |
+
+## An independent check of the changes from 92dcf004 to ac7f2fef
+
+Someone who made none of them read the differences in the existing tests, the checkers, the planted bugs and the workloads, and compared them with their authors' reports.
+The names of 33 tests are gone, and the reports account for all of them. The new tests, and the lab's uploader itself, were not read, apart from some successors that are named here.
+
+**Verdict.** No fault test has another seed, and none that passed has a higher limit or is now expected to fail. The first table has all that is weaker or easier.
+
+### Weaker or easier
+
+| test | change | finding |
+| --- | --- | --- |
+| `TestASiteFarBelowItsShareNeverWaitsInAFlood` | Its model stores 80 MB a second, not 40. | Weaker. At 40 the light site now waits 25 ms, where it did not wait at all. |
+| `TestAQueueIsNotTakenForDistance` | Its gate may grow to 32 MiB, where that of the test before it could grow to 64. | Not reported. The bound of 300 ms is now close to what the gate's own limit enforces. |
+| The bench's auditor | It may open up to six times as many connections. | Not reported. Its own queue counted towards the time until an upload is readable. So a p99 above about 5,000 uploads a second can fall with no change in the nodes. |
+| `TestVirtualStallOfLabelsWhileEveryLinkIsNarrower` | It may now pass, and a narrower scene with 10 s more grace must fail. | The old scene keeps its ceiling, so it catches as much. Only the new scene shows the bug every time. |
+| Two tests of `health` on starved peers | They went with their rules. | Nothing now tests reads where a link is full and a starved peer is needed as well. |
+| `TestAFullDiskDoesNotMakeUploadsQueueForTheirRefusals` | It went with `AdmitsFewer`. | Its successor shows only that a full node does not count towards the hold, and does not look at refusals. |
+| Seven tests of the agent that give it an inverted or swapped table | Each confirms its table first. | Their assertions stay. A clinic that corrects such a table with no consensus to bear it out now needs that command too. |
+
+### Not comparable
+
+| tests | finding |
+| --- | --- |
+| Eleven of the Go uploader on its pace, gathering and grace, and one of the Python client | They went with the guesses that they tested. Their successors require exact counts for a window that the node gives. |
+| `TestUploadsGoToTheHolders` | A site now uses one node, and the successor tests that. |
+| `TestAnExchangeFromLevel0RefusesWhatNamesSomethingElse` | It was expected to fail. It now upgrades first, and asserts the case that remains as a limit (L-9). |
+| The other tests of admission's controller | Their bounds are the same. The model now also reports each save and its own speed, as a node does. |
+| `TestUploadsAreBrakedNearTheReserveOnlyIfSpaceCanBeFreed` | The same bounds hold for a reported backlog, and no longer for a wait. |
+| The tests of `pace.Load`, `Table.Delay`, `waitingBlend` and `Work.Use` | That code is gone. |
+
+### As strict, or stricter
+
+| tests | finding |
+| --- | --- |
+| Those of REST-60, L-31, KNOWN-A10's first case, STALL-33, LIB-26 and AGENT-100 | They were expected to fail, and must now pass with the same limits. That of STALL-33 has one more input, and that of LIB-26 expects a refusal. |
+| Those that compare versions across a restore, and the cross-check's keepsake | They leave out the version's number. Four of them require the exact new one. |
+| Both checkers' rules on a restore or an override | Stricter. No shard's newest version may fall. |
+| The tests of the sweep | They have the same bodies and bounds, with the blending ahead in its place. |
+| `TestVirtualRepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers` | As strict. Its payloads now lie 52 kB apart, and only gaps of up to 32 KiB are read through, so each still costs a seek. |
+| `TestABitThatFlipsJustAfterItWasUnpackedIsFound` and `TestRepairTakesNoPermitWhileANodeCatchesUpUnlessItOnlyDelaysReceipts` | They keep their cases, and have more. |
+| `TestAPayloadCanBeReadEarlyButIsNotStoredUntilItsSync` | It still has payloads that are written and ones that are not. |
+| The three planted bugs that quote new text | Each plants the same fault. |
