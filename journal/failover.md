@@ -84,10 +84,20 @@ With the new admission, the labels of [STALL-3](bugs/STALL-3-reads-on-a-narrow-l
 | the new admission, and the changes above | 43 | 3.8 to 9.0, five of them over 8 |
 | nobody refuses between an election and its first commit, up to 2.5 s | 12 | 4.0 to 6.0, and once **11.7** |
 | each node's floor is a third of eight syncs' worth of the disk | 15 | 4.6 to 7.7 |
-| both, as committed | 12 | 5.2 to 6.6 |
+| both | 12 | 5.2 to 6.6 |
+| both, as committed, after further changes of the store | 15 | 4.7 to 7.1 |
+
+`TestVirtualOverloadAndAKillHoldUpNoSite` gave 1.7 to 2.8 s in eleven runs with the smaller floor. Without it, eight runs gave 1.9 to 2.4 s, and one was **over 3 s**.
+
+## All of it together
+
+One whole run of `small-failover.toml` at 15,000 uploads a second also had the new admission, uploader, rows and resident payloads.
+It counted every upload, with a p99 of 0.88 s and no violation. The longest gap was **1.43 s**, against a goal of 1.2 s.
+The new leader was elected 0.39 s after the signal. We did not trace the rest of that site's wait. After the return, receipts took 0.20 to 0.27 s, where they had taken 0.20 s.
 
 ## What is left
 
+- **The gap after a kill** is over its goal. The dying process takes about 0.25 s of it.
 - **The limit on reads is still a second controller.** It steers receipts' queueing to 0.45 s on a full link, where admission aims at 0.2 s. It no longer acts anywhere else.
 - **A stuck disk still has four times.** They start four different things: another read at 0.5 s, a plan without the disk at 1 s, a warning at 2 s, and `status` counting the node out at 5 s. We found no pair that could be one without a change in what users see.
 - **STALL-7, STALL-9, STALL-11, OUT-4 and OUT-5** have traced causes, and still no scene that fails every time.
