@@ -9,7 +9,7 @@
 //   - This node is Slow, compared with what a majority achieves. It then offers the lead to another node, advises its
 //     clients to leave, and is not counted on by status.
 //   - A peer has a Rank, by which it is asked first, last or not at all for payloads and labels.
-//   - Receipts are late. Background work then waits.
+//   - Receipts are late, because admission holds uploads back or they queue behind it. Background work then gives way.
 //   - They are late because a link is Congested. Reads and repair then give way on that link.
 //
 // A verdict is only ever advice. No node refuses anything because of one, so a wrong verdict can cost time, but neither
@@ -20,6 +20,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,11 +35,13 @@ import (
 const (
 	// RoundEvery is how often the table is judged, and how often a small probe goes to each peer.
 	RoundEvery = timing.Tick
-	// lateAfter is longer than receipts take in a cluster that keeps up.
+	// lateAfter is longer than receipts queue in a cluster whose admission keeps up.
 	lateAfter = timing.Late
 	// A link that is carrying wideBytesPerS of payloads is not called congested. Busy processors and disks delay probes and
 	// pushes just as a link does, and at that rate the usual in-flight limit keeps any of their queues short.
 	wideBytesPerS = 32 << 20
+	// A node is crowded once admission holds back leastCrowding bytes for each that it admits. Bursts alone cause less.
+	leastCrowding = 0.1
 	// reportAfter is how long a trouble must last before the operator is told. A busy machine has many shorter ones.
 	reportAfter = 1250 * time.Millisecond
 )
@@ -51,6 +54,8 @@ type Config struct {
 	Members func() *roster.Membership
 	// Leader names the node that leads the ledger, as far as this one knows. It may be nil.
 	Leader func() string
+	// OthersCouldElect says whether the ledger hears a majority of voters without its leader. It is needed only if Leader is set.
+	OthersCouldElect func() bool
 	// InSync says whether this node's copies of payloads may be counted.
 	InSync func() bool
 	// DiskWait is for how long the oldest unfinished write, sync or stuck read has been outstanding. It must not wait for the disk.
@@ -70,6 +75,10 @@ type Table struct {
 	Receipts Work
 
 	budget budget
+	// crowding is nil until WatchAdmission.
+	crowding atomic.Pointer[func() float64]
+	// runQueue is the next round's Sample.RunQueue. It belongs to Run.
+	runQueue time.Duration
 	// verdict is never nil.
 	verdict atomic.Pointer[verdict]
 
@@ -90,7 +99,6 @@ type verdict struct {
 	starved      bool
 	slowLinks    []string
 	roundTrip    time.Duration
-	delay        time.Duration
 }
 
 // New answers the peers' probes from now on.
@@ -118,7 +126,16 @@ func (t *Table) Peer(name string) *Peer {
 // Slow says whether other nodes would serve a client, or lead, much better than this one.
 func (t *Table) Slow() bool { return t.verdict.Load().why != "" }
 
-// ReceiptsLate says whether receipts are late at this node, or at a peer that is not slow. Work that can wait should then do so.
+// WatchAdmission gives the table the bytes of uploads that wait at this node for each that is admitted. crowding must not block.
+func (t *Table) WatchAdmission(crowding func() float64) { t.crowding.Store(&crowding) }
+
+func (t *Table) isCrowded() bool {
+	crowding := t.crowding.Load()
+	return crowding != nil && (*crowding)() > leastCrowding
+}
+
+// ReceiptsLate says whether uploads wait, for admission or behind it, at this node or at a peer that is not slow. Work that can wait should then do so.
+// Admission keeps its batches quick by holding uploads back, so their time alone would let such work take their place.
 func (t *Table) ReceiptsLate() bool { return t.verdict.Load().receiptsLate }
 
 // Starved says whether this node keeps waiting for a processor, or has lately.
@@ -129,10 +146,6 @@ func (t *Table) Congested() bool { return t.verdict.Load().congested }
 
 // RoundTrip is how long it takes to hear back from a majority when nothing queues. It is 0 while no majority answers.
 func (t *Table) RoundTrip() time.Duration { return t.verdict.Load().roundTrip }
-
-// Delay is how long a small message and its answer queue, at the busiest of the nodes that are serving clients.
-// Receipts need only a majority, so nothing else would tell the others that they are drowning one of them.
-func (t *Table) Delay() time.Duration { return t.verdict.Load().delay }
 
 // Troubles is for the operator, and has only what has lasted. It says why this node is slow, if it is, and names the
 // peers that answer small probes but with which large ones get through late or not at all.
@@ -165,8 +178,10 @@ func (t *Table) Run(ctx context.Context) {
 			return gone
 		})
 		now := time.Now()
-		t.round(&judge, others, now, now.Sub(last))
-		last = now
+		runtime.Gosched()
+		t.runQueue = time.Since(now)
+		t.round(&judge, others, now.Add(t.runQueue), now.Sub(last))
+		last = now.Add(t.runQueue)
 	}
 }
 
@@ -195,34 +210,34 @@ func (t *Table) isAside(name string) bool {
 
 // round draws the verdicts. elapsed is the time since the last round.
 func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elapsed time.Duration) {
-	sample := Sample{Elapsed: elapsed, Disk: t.cfg.DiskWait(), Store: t.Store.Wait(), Receipts: t.Receipts.Wait()}
-	sample.Leads = t.cfg.Leader != nil && t.cfg.Leader() == t.cfg.Self
+	sample := Sample{Elapsed: elapsed, RunQueue: t.runQueue, Disk: t.cfg.DiskWait(), Store: t.Store.Wait(), Receipts: t.Receipts.Wait()}
+	leads := t.cfg.Leader != nil && t.cfg.Leader() == t.cfg.Self
 	for _, to := range others {
 		link := t.Peer(to.Name).link(now)
 		link.aside = t.isAside(to.Name)
 		link.leads = t.cfg.Leader != nil && to.Name == t.cfg.Leader()
 		sample.Links = append(sample.Links, link)
 	}
+	sample.LeadsWithoutProbes = leads && sample.linkDelay() == unknown && t.cfg.OthersCouldElect()
 	before := t.verdict.Load()
 	v := &verdict{why: judge.Round(sample), slowSince: before.slowSince}
 	// A long write shows in the peers' pushes only later, when it must still explain them.
 	recentStore := max(sample.Store, min(before.own.Store, StalledAfter)*7/8)
 	v.own = row{
 		Averages: judge.Averages(), Store: recentStore, Receipts: sample.Receipts,
-		OutOfSync: !t.cfg.InSync(), Slow: v.why != "", ReceiptsLate: sample.Receipts > lateAfter,
+		OutOfSync: !t.cfg.InSync(), Slow: v.why != "",
+		ReceiptsLate: sample.queueing(sample.Receipts) > lateAfter, Crowded: t.isCrowded(),
 	}
-	v.receiptsLate = sample.slowestReceipts(v.own) > lateAfter
-	if trip := sample.ofMajority(0, func(l Link) time.Duration { return l.roundTrip }); trip != unknown {
-		v.roundTrip = trip
-	}
-	v.delay = sample.longestDelay(v.own)
+	v.receiptsLate = sample.uploadsWait(v.own)
+	v.roundTrip = sample.roundTrip()
 	v.awaitsRepair = sample.awaitsRepair(v.own)
 	congested, atThisEnd := sample.congestion(v.own)
-	// A starved node needs large batches, so only reads give way for it, and uploads keep their room.
+	isNarrow := t.budget.payloadBytesPerS < wideBytesPerS
+	// A starved node needs large batches, so uploads keep their room beside one.
 	// Otherwise the room stays small for as long as reads are held back, or uploads would take all that those may grow into.
 	needsStarved := judge.neededStarvation.lasts(sample.needsStarved(v.own), elapsed)
 	v.starved = judge.ownStarvation.lasts(v.own.Processor > starvedAfter, elapsed)
-	v.congested = (congested || t.Limited() && sample.probesQueue()) && !needsStarved && t.budget.payloadBytesPerS < wideBytesPerS
+	v.congested = (congested || t.Limited() && sample.probesQueue(v.own)) && !needsStarved && isNarrow
 	for i, to := range others {
 		if t.Peer(to.Name).noteLink(now, judge.linkIsSlow(sample.Links[i])) {
 			v.slowLinks = append(v.slowLinks, to.Name)
@@ -242,10 +257,11 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	if v.own.Slow != before.own.Slow {
 		t.cfg.Advise(v.own.Slow)
 	}
-	t.budget.narrow, t.budget.nearlyFull = sample.probesQueue(), sample.nearlyFull()
+	t.budget.narrow = isNarrow && sample.probesQueue(v.own)
+	t.budget.nearlyFull = isNarrow && sample.nearlyFull(v.own)
 	t.budget.slowestReceipts = sample.slowestReceipts(v.own)
-	// The probes stop queueing as soon as the limit works, so only its beginning depends on them.
-	t.budget.adjust(atThisEnd || congested && t.Limited(), sample.idleBytesPerS(v.own), elapsed)
+	// Late pushes alone neither begin a limit nor keep one, since they are late on busy processors too.
+	t.budget.adjust(isNarrow && atThisEnd || congested && t.Limited() && t.budget.nearlyFull, elapsed)
 	if sample.linkDelay() > SilentAfter {
 		t.budget.lift() // no receipt is to be had from a node that is cut off, and its readers must not hang
 	}

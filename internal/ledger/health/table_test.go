@@ -35,15 +35,6 @@ func TestALinkThatCarriesMuchIsNotCongested(t *testing.T) {
 	}
 }
 
-func TestOnlyAPeerThatServesClientsHoldsTheOthersBack(t *testing.T) {
-	busy := Averages{Delay: 50 * ms}
-	for theirs, want := range map[row]time.Duration{{Averages: busy}: busy.Delay, {Averages: busy, Slow: true}: 0, {Averages: busy, OutOfSync: true}: 0} {
-		if got := tableBeside(theirs, 0).Delay(); got != want {
-			t.Errorf("beside %+v the delay is %v, want %v", theirs, got, want)
-		}
-	}
-}
-
 func TestALongWriteThatHasJustEndedIsNotTakenForANarrowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const long = 300 * ms
@@ -62,4 +53,21 @@ func TestALongWriteThatHasJustEndedIsNotTakenForANarrowLink(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Admission keeps its batches quick whatever else the nodes do, so their time cannot tell a repair to give way.
+func TestReceiptsAreLateWhileAdmissionHoldsUploadsBack(t *testing.T) {
+	table := tableBeside(row{}, 0)
+	for crowding, want := range map[float64]bool{0: false, 1: true} {
+		table.WatchAdmission(func() float64 { return crowding })
+		table.round(new(Judge), []roster.Address{{Name: "node2"}}, time.Now(), RoundEvery)
+		if table.ReceiptsLate() != want || table.Congested() {
+			t.Errorf("at a crowding of %v, receipts are late: %t, and the link is congested: %t", crowding, table.ReceiptsLate(), table.Congested())
+		}
+	}
+	for theirs, want := range map[row]bool{{Crowded: true}: true, {Crowded: true, Slow: true}: false} {
+		if got := tableBeside(theirs, 0).ReceiptsLate(); got != want {
+			t.Errorf("beside %+v, receipts are late: %t", theirs, got)
+		}
+	}
 }
