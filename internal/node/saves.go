@@ -12,7 +12,7 @@ type Save struct {
 	Bytes                             int
 	Took                              time.Duration
 	RoundTrip, Sync, PerMiB, HoldBack time.Duration
-	Congested                         bool
+	Congested, ForSpace               bool
 	Crowding                          float64
 }
 
@@ -22,7 +22,10 @@ func (n *Node) SteerAdmission(saved func(Save), crowding func() float64) {
 	n.queue.saved.Store(&saved)
 	n.Health.WatchAdmission(crowding)
 	n.Copies.ReportWith(func() replicate.Report {
-		return replicate.Report{Backlog: n.Payloads.Backlog(), Sync: n.Ledger.SyncTime(), PerMiB: n.Payloads.TimePerMiB(), Crowding: crowding()}
+		return replicate.Report{
+			Backlog: n.Payloads.Backlog(), Brakes: n.Payloads.BrakesHard(),
+			Sync: n.Ledger.SyncTime(), PerMiB: n.Payloads.TimePerMiB(), Crowding: crowding(),
+		}
 	})
 }
 
@@ -35,7 +38,7 @@ func (n *Node) noteSaved(uploads []*Upload, members *ledger.Membership, took tim
 	r := n.Copies.Reports(members)
 	s := Save{
 		Took: took, RoundTrip: n.Health.RoundTrip(), Congested: n.Health.Congested(),
-		Sync: r.Sync, PerMiB: r.PerMiB, HoldBack: r.Backlog, Crowding: r.Crowding,
+		Sync: r.Sync, PerMiB: r.PerMiB, HoldBack: r.Backlog, ForSpace: r.Brakes, Crowding: r.Crowding,
 	}
 	for _, u := range uploads {
 		s.Bytes += u.contentBytes

@@ -11,8 +11,8 @@ import "time"
 const (
 	// maxBrake is well above the time at which admission aims, so it can bring the in-flight limit down to its least.
 	maxBrake = 800 * time.Millisecond
-	// MostBacklogOfReaders is the most that readers can make the Backlog. A longer one is the brake's.
-	MostBacklogOfReaders = maxBrake * 3 / 4
+	// mostBacklogOfReaders lets each node answer about 1,000 uploads a second whatever the readers do.
+	mostBacklogOfReaders = maxBrake * 3 / 4
 	// hardBrake is the delay from which reclaim takes even small gains.
 	hardBrake = 50 * time.Millisecond
 	// leastDeadToBrake is the share of the files that must be unreferenced.

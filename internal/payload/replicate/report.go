@@ -12,16 +12,18 @@ import (
 // A Report is what a node tells its peers with its answers to their pushes, for their admission to steer by.
 // Zero means that nothing is in the way, which is what a node of release 0.3 sends.
 type Report struct {
-	// Backlog is payload.Store.Backlog.
+	// Backlog is payload.Store.Backlog, and Brakes its BrakesHard.
 	Backlog time.Duration
+	Brakes  bool
 	// Sync is how long the disk takes for a sync that carries nothing, and PerMiB how long for that many payloads at best.
 	Sync, PerMiB time.Duration
 	// Crowding is admission.Gate.Crowding.
 	Crowding float64
 }
 
-// A report travels as four numbers of 16 bits, in these units.
+// A report travels as four numbers of 16 bits, in these units. The first is under a second, and gives its top bit to Brakes.
 const (
+	brakesBit    = 1 << 15
 	timeUnit     = 100 * time.Microsecond
 	crowdingUnit = 1.0 / 256
 )
@@ -30,12 +32,17 @@ func (r Report) encode() (bits uint64) {
 	for i, n := range []int64{int64(r.Backlog / timeUnit), int64(r.Sync / timeUnit), int64(r.PerMiB / timeUnit), int64(r.Crowding / crowdingUnit)} {
 		bits |= uint64(min(n, math.MaxUint16)) << (16 * i)
 	}
+	if r.Brakes {
+		bits |= brakesBit
+	}
 	return bits
 }
 
 func decodeReport(bits uint64) Report {
+	brakes := bits&brakesBit != 0
+	bits &^= brakesBit
 	timeAt := func(i int) time.Duration { return time.Duration(uint16(bits>>(16*i))) * timeUnit }
-	return Report{Backlog: timeAt(0), Sync: timeAt(1), PerMiB: timeAt(2), Crowding: float64(bits>>48) * crowdingUnit}
+	return Report{Backlog: timeAt(0), Brakes: brakes, Sync: timeAt(1), PerMiB: timeAt(2), Crowding: float64(bits>>48) * crowdingUnit}
 }
 
 // ReportWith sets what this node reports.
@@ -81,6 +88,7 @@ func sumUp(m *ledger.Membership, reports []membersReport) (sum Report) {
 		return 0
 	}
 	sum.Backlog = ofMajority(func(r membersReport) time.Duration { return r.Backlog })
+	sum.Brakes = sum.Backlog > 0 && slices.ContainsFunc(reports, func(r membersReport) bool { return r.Brakes && r.Backlog == sum.Backlog })
 	sum.Sync = ofMajority(func(r membersReport) time.Duration { return r.Sync })
 	sum.PerMiB = ofMajority(func(r membersReport) time.Duration { return r.PerMiB })
 	for _, r := range reports {

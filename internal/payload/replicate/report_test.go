@@ -10,9 +10,9 @@ import (
 func TestAReportReachesAPeerWithTheAnswersToItsPushes(t *testing.T) {
 	nodes := startNodes(t, 2, "")
 	nodes[1].ReportWith(func() Report {
-		return Report{Backlog: 800 * time.Millisecond, Sync: time.Millisecond, PerMiB: time.Hour, Crowding: 3}
+		return Report{Backlog: 800 * time.Millisecond, Brakes: true, Sync: time.Millisecond, PerMiB: time.Hour, Crowding: 3}
 	})
-	want := Report{Backlog: 800 * time.Millisecond, Sync: time.Millisecond, PerMiB: 0xffff * timeUnit, Crowding: 1.5}
+	want := Report{Backlog: 800 * time.Millisecond, Brakes: true, Sync: time.Millisecond, PerMiB: 0xffff * timeUnit, Crowding: 1.5}
 	eventually(t, "the report has come", func() bool {
 		_, err := nodes[0].save(t.Context(), newItems(1, 100))
 		must(t, err)

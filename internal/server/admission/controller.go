@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/timing"
-	"github.com/lanternway/logitx/internal/payload"
 )
 
 const (
@@ -65,8 +64,8 @@ type Save struct {
 	// With no queue, a majority is RoundTrip away, takes Sync for a sync, and PerMiB for so many payloads.
 	// HoldBack is what the uploads will give to Stream.Free.
 	RoundTrip, Sync, PerMiB, HoldBack time.Duration
-	// Congested says that receipts are late because of a link.
-	Congested bool
+	// Congested says that receipts are late because of a link, and ForSpace that HoldBack is for disks that are nearly full.
+	Congested, ForSpace bool
 	// Crowding is the mean of Gate.Crowding over the nodes.
 	Crowding float64
 }
@@ -116,7 +115,7 @@ func floorOf(s Save, waitingBytes int64) float64 {
 	switch {
 	case s.Congested:
 		return 0
-	case s.HoldBack > payload.MostBacklogOfReaders: // a disk is about to refuse uploads, which is worse than a long turn
+	case s.ForSpace: // a disk is about to refuse uploads, which is worse than a long turn
 		return min(float64(waitingBytes), lightBytes/4)
 	case s.HoldBack > 0:
 		return min(4*float64(waitingBytes), lightBytes)

@@ -48,7 +48,7 @@ func (m *model) answer(stream *Stream, place Place) {
 	time.Sleep(queued + step)
 	stream.gate.Saved(Save{
 		Bytes: uploadBytes, Took: queued + step, RoundTrip: m.roundTrip, Sync: (step - m.roundTrip) / 2,
-		PerMiB: time.Duration(1 << 20 / m.bytesPerS * float64(time.Second)), HoldBack: m.holdBack, Crowding: crowding,
+		PerMiB: time.Duration(1 << 20 / m.bytesPerS * float64(time.Second)), HoldBack: m.holdBack, ForSpace: m.holdBack > 0, Crowding: crowding,
 	})
 	time.Sleep(m.latency - step + m.ledgerDelay)
 	stream.Free(place, m.holdBack)
