@@ -138,8 +138,8 @@ func (g *Gate) Saved(s Save) { g.room.saved(s) }
 // Crowding is about how many bytes wait for each that the limit admits. Nodes compare it, to share the cluster fairly.
 func (g *Gate) Crowding() float64 { return g.room.crowding() }
 
-// BeatsTheOthers says whether the other nodes are so crowded that a site is served sooner here.
-func (g *Gate) BeatsTheOthers() bool { return g.room.beatsTheOthers() }
+// IsWorthStayingAt says whether the other nodes are so crowded that a site would gain little by leaving.
+func (g *Gate) IsWorthStayingAt() bool { return g.room.isWorthStayingAt() }
 
 // Load is how many requests are open, how many sites are waiting for room, and how high the limit now is.
 func (g *Gate) Load() (streams, waiting int, limitBytes int64) {

@@ -136,10 +136,11 @@ func (c *controller) aim(s Save, now time.Time, waitingBytes int64) time.Duratio
 	return time.Duration(min(max(bias, leastBias), mostBias) * float64(queueAim))
 }
 
-// beatsTheOthers says whether the cluster is crowded, and this node less so, while its uploads, of this mean age, are still answered.
-func (c *controller) beatsTheOthers(meanAge time.Duration) bool {
-	const crowded = 0.5
-	return c.clusterCrowding > crowded && c.crowding < c.clusterCrowding && 2*meanAge < timing.Stalled
+// isWorthStayingAt says whether the cluster is crowded, and this node not far more so, while its uploads, of this mean age, are still answered.
+func (c *controller) isWorthStayingAt(meanAge time.Duration) bool {
+	// A node that alone is crowded has at least twice the mean. A move costs a turn and sends uploads twice, so it must gain much.
+	const crowded, farMore = 0.5, 1.9
+	return c.clusterCrowding > crowded && c.crowding < farMore*c.clusterCrowding && meanAge < timing.Stalled
 }
 
 func (c *controller) resize(bytes float64) { c.limitBytes = min(max(bytes, c.minBytes), c.maxBytes) }

@@ -228,17 +228,18 @@ func TestAWindowFollowsTheSitesShare(t *testing.T) {
 	}
 }
 
-func TestANodeBeatsTheOthersOnlyWhileTheyAreCrowdedAndItAnswers(t *testing.T) {
+func TestANodeIsWorthStayingAtOnlyWhileTheOthersAreCrowdedAndItAnswers(t *testing.T) {
 	for name, c := range map[string]struct {
-		clusterCrowding float64
-		meanAge         time.Duration
-		want            bool
+		own, clusterCrowding float64
+		meanAge              time.Duration
+		want                 bool
 	}{
-		"a quiet cluster":   {0, time.Millisecond, false},
-		"a crowded cluster": {1.5, 200 * time.Millisecond, true},
-		"a stalled node":    {1.5, time.Second, false},
+		"a quiet cluster":              {0, 0, time.Millisecond, false},
+		"a crowded cluster":            {2, 1.5, 200 * time.Millisecond, true},
+		"a node that alone is crowded": {3, 1, 200 * time.Millisecond, false},
+		"a stalled node":               {1, 1.5, time.Second, false},
 	} {
-		if got := (&controller{clusterCrowding: c.clusterCrowding}).beatsTheOthers(c.meanAge); got != c.want {
+		if got := (&controller{crowding: c.own, clusterCrowding: c.clusterCrowding}).isWorthStayingAt(c.meanAge); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

@@ -140,6 +140,8 @@ func (r *room) windowOf(site *user, bytes int64) int32 {
 	withSlack := func(uploads int64) int64 { return int64(float64(uploads) * (1 + slack)) }
 	var window int64
 	switch {
+	case r.controller.clusterCrowding > 1 && site.waited < queueAim/4: // at most nodes it would get one upload in at a time
+		window = holds*5/4 + 1
 	case site.waited == 0:
 		window = 2 * holds
 	case site.waited < queueAim/4:
@@ -242,10 +244,10 @@ func (r *room) crowding() float64 {
 	return r.controller.crowding
 }
 
-func (r *room) beatsTheOthers() bool {
+func (r *room) isWorthStayingAt() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.controller.beatsTheOthers(r.ages.mean(time.Now()))
+	return r.controller.isWorthStayingAt(r.ages.mean(time.Now()))
 }
 
 // load is the present limit, and how many wait for room.

@@ -21,4 +21,4 @@ func isNear(now, told int) bool { return 8*max(now-told, told-now) <= told }
 
 // sendsSitesAway says whether the sites that are uploading here are advised to leave. One that left for a longer line
 // would only send its uploads twice.
-func (a *API) sendsSitesAway() bool { return a.node.Health.Slow() && !a.gate.BeatsTheOthers() }
+func (a *API) sendsSitesAway() bool { return a.node.Health.Slow() && !a.gate.IsWorthStayingAt() }
