@@ -21,10 +21,11 @@ type Save struct {
 func (n *Node) SteerAdmission(saved func(Save), crowding func() float64) {
 	n.queue.saved.Store(&saved)
 	n.Health.WatchAdmission(crowding)
+	n.Ledger.TimeSyncsWith(n.Payloads.NoteEmptySync)
 	n.Copies.ReportWith(func() replicate.Report {
 		return replicate.Report{
 			Backlog: n.Payloads.Backlog(), Brakes: n.Payloads.BrakesHard(),
-			Sync: n.Ledger.SyncTime(), PerMiB: n.Payloads.TimePerMiB(), Crowding: crowding(),
+			Sync: n.Payloads.SyncTime(), PerMiB: n.Payloads.TimePerMiB(), Crowding: crowding(),
 		}
 	})
 }
