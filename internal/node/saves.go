@@ -21,7 +21,7 @@ type Save struct {
 func (n *Node) SteerAdmission(saved func(Save), crowding func() float64) {
 	n.queue.saved.Store(&saved)
 	n.Health.WatchAdmission(crowding)
-	n.Ledger.TimeSyncsWith(n.Payloads.NoteEmptySync)
+	n.Ledger.TimeSyncsWith(n.Payloads.TimeEmptySync)
 	n.Copies.ReportWith(func() replicate.Report {
 		return replicate.Report{
 			Backlog: n.Payloads.Backlog(), Brakes: n.Payloads.BrakesHard(),

@@ -21,12 +21,12 @@ func TestASyncThatWaitsBehindPayloadsIsNotTakenForASlowOne(t *testing.T) {
 			{20 * time.Millisecond, 20 * time.Millisecond, true},
 		} {
 			for range 20 {
-				began := time.Now()
+				ended := s.TimeEmptySync()
 				time.Sleep(c.took)
 				if c.besideWrites {
-					must(t, s.Put(newItems(1, 10), 1))
+					must(t, s.Put(newItems(100, 5000), 1))
 				}
-				s.NoteEmptySync(began)
+				ended()
 			}
 			if got := s.SyncTime(); got != c.want {
 				t.Errorf("%+v: got %v", c, got)
