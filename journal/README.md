@@ -32,6 +32,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Full disks](full-disks.md): A node with a full disk counts as failed, although it votes.
 - [Recovering from full disks](recovering-from-full-disks.md): Nothing that makes room may need room that uploads can take.
 - [Slow nodes](slow-nodes.md): Each node judges its own health from one table, and its verdict is only advice.
+- [A failover, a return, and late probes](failover.md): An election waits for no timer, and reads give way only to a queue that no pause explains.
 - [Who leads](who-leads.md): One comparison of the voters' fitness replaces a rule for each stall.
 - [Refusing](refusing.md): A cut-off node leaves refused bodies unread, so that they do not crowd out its refusals.
 - [Waking up](waking-up.md): Clients' handshakes take turns on half of the cores.
@@ -66,6 +67,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Reading changes](reading-changes.md): A node and its readers both handle only the receipts that came and went.
 - [Crowds](crowds.md): Checksums and other work that still grew with a list now go by its blocks and changes.
 - [Store larger than memory](store-larger-than-memory.md): The nodes divide the sums, and a storm is slowed to what the disks can seek.
+- [Resident payloads and sorted runs](residents-and-runs.md): A blender keeps its payloads in memory, and the disk is sorted by shard.
 - [Full size](full-size.md): Slots and the payload table are packed, so that 2.5 million uploads fit in 2 GB.
 - [Work under the lock](work-under-the-lock.md): What each command and read costs under the state's lock, at 634 sites and 4,000 shards.
 
