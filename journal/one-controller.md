@@ -39,7 +39,14 @@ So light sites do not depend on the flood's clients, and a kill does. **LOAD-3 i
 - **A backlog of readers must not take the limit to its least.** With a store larger than memory, the gap rose from 3.7 to 9.7 s, and readers gained nothing. With a floor of a turn for each site it is 4.8 to 5.0 s.
 - **A generous window is unsafe even at an idle node.** A node that had just returned gave 32, was judged slow for its repair, and sent its sites away. Each then had up to seven uploads to send again, at one a second.
 - **A full disk and slow readers need different floors.** We first told them apart by the length of the backlog, so the brake took hold only in the last tenth of its room.
-  `tight-disk.toml` then had 1,900 refusals and a gap of 12.9 s. A report now says whether it is for space.
+  `tight-disk.toml` then had 1,900 refusals and a gap of 12.9 s. A report now says whether it is for space, and the refusals are gone.
+  **Its gap is not mended:** one run had 30 s, and a227ab8e, from before this work, had 22 s. An earlier release had [1.2 s](reclaiming-space.md). We did not trace that.
+- **Even the ledger's sync is no direct measurement.** It begins just as a commit does, so it can wait for the whole of that one every time. The floor then rose with the queue that it had measured, to 4 MiB.
+  That showed in about one run of eight through the kill, with gaps of 6 and 7 s, and only because we repeated the test. Counting only syncs beside an idle store failed the other way, since slow syncs leave the store never idle.
+  A sync now counts as far as the payloads beside it cannot explain it at 4 MB/s. On a slower disk the floor can still rise.
+- **Advice to leave must gain much.** A returned node that was only a little more crowded than the mean sent its sites away, and one waited 3.6 s.
+
+With all of these, and a floor that is a node's share of the disk, 29 runs through the kill had gaps of 1.8 to 2.6 s, and light sites a p99 of 0.60 s. With syncs of 150 ms the gap was 5.9 to 6.6 s.
 
 ## The pipeline
 

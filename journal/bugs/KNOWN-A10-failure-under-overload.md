@@ -24,5 +24,5 @@ In the run with 4.2 s, receipts came in every second, and no site went over 2.3 
 
 **In [virtual time](../virtual-time.md).** The first test is now `TestVirtualOverloadAndAKillHoldUpNoSite`, and has a ceiling of 11.5 s.
 
-**The first case is fixed.** Under [one controller](../one-controller.md) a site whose share is under one upload has a window of one, so it has little to send again. The gap fell from 8.2 s to between 2.0 and 2.4 s, and the test is an ordinary one.
+**The first case is fixed.** Under [one controller](../one-controller.md) a site whose share is under one upload has a window of one, so it has little to send again. The gap fell from 8.2 s to between 1.8 and 2.6 s in 29 runs, and the test is an ordinary one.
 Clients that do not ask for their window waited 4.2 s in the same scene.
