@@ -48,7 +48,7 @@ func (m *model) answer(stream *Stream, place Place) {
 	time.Sleep(queued + step)
 	stream.gate.Saved(Save{
 		Bytes: uploadBytes, Took: queued + step, RoundTrip: m.roundTrip, Sync: (step - m.roundTrip) / 2,
-		PerMiB: time.Duration(1 << 20 / m.bytesPerS * float64(time.Second)), HoldBack: m.holdBack, Crowding: crowding,
+		PerMiB: time.Duration(1 << 20 / m.bytesPerS * float64(time.Second)), HoldBack: m.holdBack, ForSpace: m.holdBack > 0, Crowding: crowding,
 	})
 	time.Sleep(m.latency - step + m.ledgerDelay)
 	stream.Free(place, m.holdBack)
@@ -228,17 +228,18 @@ func TestAWindowFollowsTheSitesShare(t *testing.T) {
 	}
 }
 
-func TestANodeBeatsTheOthersOnlyWhileTheyAreCrowdedAndItAnswers(t *testing.T) {
+func TestANodeIsWorthStayingAtOnlyWhileTheOthersAreCrowdedAndItAnswers(t *testing.T) {
 	for name, c := range map[string]struct {
-		clusterCrowding float64
-		meanAge         time.Duration
-		want            bool
+		own, clusterCrowding float64
+		meanAge              time.Duration
+		want                 bool
 	}{
-		"a quiet cluster":   {0, time.Millisecond, false},
-		"a crowded cluster": {1.5, 200 * time.Millisecond, true},
-		"a stalled node":    {1.5, time.Second, false},
+		"a quiet cluster":              {0, 0, time.Millisecond, false},
+		"a crowded cluster":            {2, 1.5, 200 * time.Millisecond, true},
+		"a node that alone is crowded": {3, 1, 200 * time.Millisecond, false},
+		"a stalled node":               {1, 1.5, time.Second, false},
 	} {
-		if got := (&controller{clusterCrowding: c.clusterCrowding}).beatsTheOthers(c.meanAge); got != c.want {
+		if got := (&controller{crowding: c.own, clusterCrowding: c.clusterCrowding}).isWorthStayingAt(c.meanAge); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
