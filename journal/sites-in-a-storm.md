@@ -100,4 +100,7 @@ Commit cb9244a3 removed the other design. Benchmarks with zones now include the 
 | KNOWN-A9 | Open. Four seeds of `two-frozen.toml` gave 2.7, 3.0, 3.5 and 3.6 s in virtual time, as before. Two silences and two handshakes over a satellite take that long. |
 | L-52 | Not seen: a lighter `silent-leader.toml` with its seed gave 2.5 s in virtual time. It needs crowded cores. |
 | LIB-60 | Open. Pulses while a body arrives would tell a full link from a dead connection, but not behind a proxy that holds bodies back. That was not built. |
-| LOAD-2 | Open. The changes above aim at it, and no crowd was run. |
+| LOAD-2 | Open. One run of `TestOpenStallOfCrowdedShards` on eleven cores had a gap of 0.7 s. It has no fault, and no crowd was run through one. |
+
+The shortened wait after a stall was meant for starved nodes. Without it, one run beside a starved node had a gap of 1.2 s, and one election among starved nodes 4.1 s, which is within STALL-9's ceiling.
+A leader that stutters gave 1.9 s in virtual time, where it had given 1.0 s. Those are single runs too.
