@@ -49,7 +49,7 @@ We kept the mappings for a store that fits in memory. Residents would copy every
 
 ## Runs
 
-Every run had the checker on, and none had a violation or missed an upload. All use the lab's imitated disks.
+Every run had the checker on, and none had a violation. Only `tight-disk`, which offers more than can be counted, missed uploads. All use the lab's imitated disks.
 "Shared" means 3 to 11 cores of a busy machine. The figures for release 0.3 are from earlier sittings unless the row says otherwise, so the builds did not run in turn.
 
 | workload | before | after | machine |
@@ -57,6 +57,7 @@ Every run had the checker on, and none had a violation or missed an upload. All 
 | `storm-on-disk`: counted a second | 1,502, 1,542 and 1,557 | 4,349, 4,337 and 4,351 | half of a quiet 32-core machine |
 | its p99, s | 30 to 31 | 1.14, 1.17 and 1.20 | the same |
 | `storm-on-disk`, twice more | | 4,350 at 1.06 s, and 4,339 at 1.08 s | shared |
+| `storm-on-disk`, with no `--settle` | | 3,269 at 5.9 s | shared |
 | `small-full`: counted a second, of 22,000 | 6,972, 7,132 and 6,914 | 16,999, 16,815 and 17,293 | half of a quiet 32-core machine |
 | its p99, s | 32 to 33 | 5.7, 5.1 and 4.4 | the same |
 | `small-full`, once more | | 14,772 at 8.1 s | shared |
@@ -67,10 +68,13 @@ Every run had the checker on, and none had a violation or missed an upload. All 
 | `restart-on-disk`: all labels, with 5 s of rebooting | 17.7 s, in this sitting | 7.5 s | shared |
 | the same at half size in 4 GiB, with two disks not yet sorted | 66 s | 40 s, with 11 s of rebooting; the largest node took 3.71 GB | shared |
 | the same at full size in 8 GiB, with `--settle 150s` | 125 s, by estimate | 42 s, with 10 s of rebooting; the largest node took 6.35 GB | the quiet machine |
+| `tight-disk` at half its size and rates, for 20 s | 1,658 a second and a gap of 21 s, in this sitting | 1,860 and 12.5 s, with 2,659 refusals as `disk_full` that were sent again | shared |
 | `cold`, sorted | 38 s | 33 s | shared |
 | **`cold`, with no time to sort** | 38 s | **119 s** | shared |
 
-The runs of `small-full`, of `small-real` and the last four of `storm-on-disk` include the new admission controller.
+Unless a row says otherwise, the storms, the wipe and the restarts had a quiet time after the prefill (`--settle`). Without it, the residents are not all in place when the storm begins.
+The long gap of `tight-disk` is older than this work.
+The runs of `small-full`, of `small-real` and those of `storm-on-disk` but the one at 1.06 s include the new admission controller.
 The prototype counted 19,200 a second on `small-full`, together with a prototype of the hot path. We have not found why this build counts fewer.
 
 Three runs of 50 s had power cuts of the leader, of a follower and of all nodes, a wipe, a pause and a kill, on a store that was being sorted. One of them had six nodes in three zones.
