@@ -278,7 +278,8 @@ func TestSharesNoRuleCodeWithTheServer(t *testing.T) {
 		}
 	}
 	// The first two are the checksums by which a node tests the lists in its memory.
-	allowed := []string{"internal/base/crc32c", "internal/base/checksum", "internal/wire", "test/lab/history", "test/lab/check"}
+	// The third is an encoding of frames, which package wire needs and the checker never calls.
+	allowed := []string{"internal/base/crc32c", "internal/base/checksum", "internal/base/rice", "internal/wire", "test/lab/history", "test/lab/check"}
 	if diff := cmp.Diff(allowed, ours); diff != "" {
 		t.Error(diff)
 	}
