@@ -47,6 +47,9 @@ They came before the bounds, the warming of a record's calibrations, the score's
 
 *Wrong guess:* that the fits' share of the processor was what the sites waited for. The p99 did not follow their cost.
 
+The same workload ran again with all the changes, beside later work on the store and the windows. Without them the p99 was 0.94 and 1.12 s, with 93 and 95 core-seconds, and the first run was cut off by a limit of 70 s.
+With them it was 2.25, 0.84 and 0.89 s, with 103, 92 and 93 core-seconds. So the gain there is small, if there is one.
+
 These are of `lanternway.toml` at half its rate for 20 s, with all the changes and with none. The machine's host took more time from the runs without them, so some of each difference may be noise.
 
 | figure | before | after |

@@ -22,3 +22,4 @@ A backup from before level 0 did not trim the clinics. Its own versions keep the
 
 **Tests.** `TestAShardsVersionDoesNotFallAtARestore` and its neighbours in `internal/exchange/first_versions_test.go`. On real processes, the test of a restore in `cmd/logitx/backup_test.go` requires the number.
 The crosscheck's judge requires that the version equals the last one that was kept, and that no older one is given as the newest. The lab's onlookers no longer let a version fall at an override.
+The drill `changes` compares each shard's first version with the backup's. On a shared machine it failed twice because its own file systems stayed shut down after a power cut. In a mount namespace of its own, all 60 of its checks held.
