@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/timing"
-	"github.com/lanternway/logitx/internal/payload"
 )
 
 const (
@@ -15,6 +14,8 @@ const (
 	// With no queue, a receipt takes so many round trips between nodes, and the time of so many syncs: its own five, and
 	// those that are under way when it comes to the store and, twice, to the log.
 	tripsPerReceipt, syncsPerReceipt = timing.TripsPerReceipt, 8
+	// nodesPerDisk fill the same disks in the smallest cluster that has peers, so the floor of each is a share of them.
+	nodesPerDisk = 3
 	// longestTarget holds for a cluster that is slow even when idle.
 	longestTarget = timing.Resume / 2
 
@@ -65,8 +66,8 @@ type Save struct {
 	// With no queue, a majority is RoundTrip away, takes Sync for a sync, and PerMiB for so many payloads.
 	// HoldBack is what the uploads will give to Stream.Free.
 	RoundTrip, Sync, PerMiB, HoldBack time.Duration
-	// Congested says that receipts are late because of a link.
-	Congested bool
+	// Congested says that receipts are late because of a link, and ForSpace that HoldBack is for disks that are nearly full.
+	Congested, ForSpace bool
 	// Crowding is the mean of Gate.Crowding over the nodes.
 	Crowding float64
 }
@@ -116,12 +117,12 @@ func floorOf(s Save, waitingBytes int64) float64 {
 	switch {
 	case s.Congested:
 		return 0
-	case s.HoldBack > payload.MostBacklogOfReaders: // a disk is about to refuse uploads, which is worse than a long turn
+	case s.ForSpace: // a disk is about to refuse uploads, which is worse than a long turn
 		return min(float64(waitingBytes), lightBytes/4)
 	case s.HoldBack > 0:
 		return min(4*float64(waitingBytes), lightBytes)
 	}
-	return min(float64(lightForDisk+syncsPerReceipt*s.Sync)/float64(max(s.PerMiB, 1))*(1<<20), lightBytes)
+	return min(float64(lightForDisk+syncsPerReceipt*s.Sync/nodesPerDisk)/float64(max(s.PerMiB, 1))*(1<<20), lightBytes)
 }
 
 // aim is this node's part of the target that is for queues.
@@ -137,10 +138,11 @@ func (c *controller) aim(s Save, now time.Time, waitingBytes int64) time.Duratio
 	return time.Duration(min(max(bias, leastBias), mostBias) * float64(queueAim))
 }
 
-// beatsTheOthers says whether the cluster is crowded, and this node less so, while its uploads, of this mean age, are still answered.
-func (c *controller) beatsTheOthers(meanAge time.Duration) bool {
-	const crowded = 0.5
-	return c.clusterCrowding > crowded && c.crowding < c.clusterCrowding && 2*meanAge < timing.Stalled
+// isWorthStayingAt says whether the cluster is crowded, and this node not far more so, while its uploads, of this mean age, are still answered.
+func (c *controller) isWorthStayingAt(meanAge time.Duration) bool {
+	// A node that alone is crowded has at least twice the mean. A move costs a turn and sends uploads twice, so it must gain much.
+	const crowded, farMore = 0.5, 1.9
+	return c.clusterCrowding > crowded && c.crowding < farMore*c.clusterCrowding && meanAge < timing.Stalled
 }
 
 func (c *controller) resize(bytes float64) { c.limitBytes = min(max(bytes, c.minBytes), c.maxBytes) }
