@@ -13,6 +13,12 @@ The options below were weighed by reasoning. Only the chosen ones were built.
 
 A round then uses two of a generation's three scores: the contest, and the model in use again, so that the operator sees the right one.
 
+### After a withdrawal
+
+The first warning was given only while a candidate waited, and went by the marks of the whole file. An independent check refused the table and withdrew the teachers: `status` offered the old candidate, and was content once that was approved.
+The marks of the file would not have mended that, since a file is written again while a class that a withdrawn minority taught is held back. So each class of both models goes by the counts that were noted with its own labels.
+To refuse such a candidate outright could leave a site with no model, or keep its other classes from improving. `approve` therefore asks for its digest.
+
 ## The record
 
 A record is written before the model's file is replaced, and gets its number afterwards. After a kill, the file's digest says whether it came about. A test kills `approve` between its renames.

@@ -12,12 +12,12 @@ from typing import Any
 import pytest
 from test_agent import make_clinic
 from test_agent_holds import status_after_a_turn, turn_with_a_cut
-from test_agent_misplaced import write_cases
+from test_agent_misplaced import CLASSES, write_cases
 from test_agent_predict import predicted
-from test_agent_weaker_labels import HOSPITALS, Network
+from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, without_cases
 
 import logitx
-from lab import agents
+from lab import agents, files
 from lab.cluster import Cluster, wait_for
 from logitx._agent import card, export, receipts, settings
 
@@ -107,6 +107,89 @@ def test_a_withdrawal_asks_for_an_approval_and_an_earlier_model_is_the_first_can
     network.command("approve")
     assert "withdrawn" not in status_after_a_turn(tmp_path)
     assert list(card_of(tmp_path)["model"]["sites"]) == HOSPITALS[1:]
+
+
+def withdraw(network: Network, *names: str) -> None:
+    for name in names:
+        network.cluster.run("site", "withdraw", name, "--exchange", network.exchange)
+
+
+@pytest.mark.parametrize("case", ["a candidate waits", "none waits", "no approval is needed"])
+def test_a_model_of_withdrawn_sites_stays_wrong_while_the_table_is_refused(
+    cluster: Cluster, tmp_path: Path, case: str
+) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    if needs_approval := case != "no approval is needed":
+        ask_for_approval(tmp_path)
+    network.teach(HOSPITALS)
+    paths, truth = write_cases(network, 120)
+    turn_with_a_cut(tmp_path)
+    if needs_approval:
+        network.command("approve")
+    if case == "a candidate waits":
+        paths, truth = write_cases(network, 400, "more")
+        assert "A new model waits" in status_after_a_turn(tmp_path)
+    files.write_cases(tmp_path / "cases.csv", paths, CLASSES, truth[:, [0, 2, 1]])
+    withdraw(network, *HOSPITALS)
+
+    def is_wrong_with_no_remedy() -> bool:
+        printed = status_after_a_turn(tmp_path)
+        return "to the model in use has been withdrawn" in printed and "logitx-site approve" not in printed
+
+    assert is_wrong_with_no_remedy()
+    assert "to the model in use has been withdrawn" in network.command("card")
+    if case == "a candidate waits":
+        printed, digest = network.command("card"), card_of(tmp_path)["candidate"]["digest"]
+        assert "to it has been withdrawn" in printed
+        assert "logitx-site approve" not in printed
+        assert "to the candidate has been withdrawn" in network.command("approve", ok=False)
+        assert export.digest_of(tmp_path / "triage.onnx") != digest
+        assert "to that model has been withdrawn" in network.command("approve", "--model", digest)
+        assert is_wrong_with_no_remedy()
+
+    files.write_cases(tmp_path / "cases.csv", paths, CLASSES, truth)
+    if needs_approval:
+        assert "run: logitx-site approve" in status_after_a_turn(tmp_path)
+        network.command("approve")
+    assert "to the model in use" not in status_after_a_turn(tmp_path)
+    assert not card_of(tmp_path)["model"]["sites"]
+
+
+def test_a_candidate_that_holds_back_what_a_withdrawn_site_taught_is_no_remedy(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """Its file is written again after the withdrawal, for the class c0."""
+    network = Network(cluster, tmp_path, validated=True)
+    without_cases(network, "own.json", 'model.backbone = "backbone.onnx"\nlearn.approve = true\n')
+    network.teach(HOSPITALS)
+    turn_with_a_cut(tmp_path)
+    network.command("approve")
+    network.teach(CLINICS[:1])
+    withdraw(network, CLINICS[0])
+    assert "has been withdrawn" not in status_after_a_turn(tmp_path)
+
+    network.teach(HOSPITALS[1:], away=True, confusion=0.1)
+    withdraw(network, HOSPITALS[0])
+    printed = status_after_a_turn(tmp_path)
+    assert "c0, c1, c2 to the model in use" in printed
+    assert "logitx-site approve" not in printed
+    assert card_of(tmp_path)["candidate"]["suspects"] == ["c1", "c2"]
+
+    (tmp_path / "triage-candidate.onnx").unlink()  # as `status` advises
+    assert "run: logitx-site approve" in status_after_a_turn(tmp_path)
+    network.command("approve")
+    assert "has been withdrawn" not in status_after_a_turn(tmp_path)
+
+
+def test_a_withdrawal_that_changes_no_weight_needs_no_approval(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    without_cases(network, "own.json", 'model.backbone = "backbone.onnx"\nlearn.approve = true\n')
+    network.teach(HOSPITALS)
+    turn_with_a_cut(tmp_path)
+    network.command("approve")
+    withdraw(network, HOSPITALS[0])  # all four have said the same
+    assert "to the model in use" not in status_after_a_turn(tmp_path)
+    assert card_of(tmp_path)["candidate"] is None
 
 
 def test_the_record_outlasts_the_horizon_the_kept_models_and_an_outage(

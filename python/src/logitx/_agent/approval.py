@@ -6,7 +6,7 @@ The candidate is the learner's exported file, with all the guards and contests t
 from __future__ import annotations
 
 import argparse
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -18,11 +18,12 @@ from .context import Context
 from .earlier import EarlierModels, Entry
 from .head import Head, mean_auroc
 from .history import History
-from .holds import lost_teachers
 from .labels import file_of_labels
 from .learner import HeldOut
 from .problems import ProblemError
+from .record import Record
 from .settings import ExchangeSettings, LearnerSettings, Settings, chosen
+from .strength import suspect_classes
 
 SHORT_DIGEST = 12
 
@@ -57,6 +58,12 @@ def obey(top: Settings, arguments: argparse.Namespace, say: Callable[[str], None
                 "describes it."
             )
 
+        if (names := suspects(x.learner, Record.load(x.state))) and not arguments.model:
+            raise ProblemError(
+                f"{suspicion(names, 'the candidate')} So nothing was approved. To put it in use all the same, run: "
+                f"logitx-site approve --model {candidate.digest[:SHORT_DIGEST]}"
+            )
+
         def trial(copy: Path) -> None:
             is_whole = export.digest_of(copy) == candidate.digest
             if fault := export.fault_of(copy, reader.exchange) if is_whole else "is damaged":
@@ -68,6 +75,8 @@ def obey(top: Settings, arguments: argparse.Namespace, say: Callable[[str], None
         models.install(candidates.file.read_bytes(), trial, occasion=history.by_user("approved", arguments.by))
         models.tidy()
     say(f"{models.file} is now the model {candidate.digest[:SHORT_DIGEST]}. Have your triage software load it again.")
+    if names:
+        say(suspicion(names, "that model"))
 
 
 def _copy_labels(source: Path, folder: Path, model: Path) -> None:
@@ -99,19 +108,49 @@ def prepare(context: Context, learner: LearnerSettings) -> None:
 
 
 def warn_of_withdrawals(context: Context) -> None:
-    """The candidate is learnt afresh after one, but the model in use is not."""
-    if not context.settings.learner or not context.settings.learner.approved:
+    """Is for a model in use that the agent may not learn afresh: it needs approval, or the table is refused."""
+    settings, record, learner = context.settings, context.record, context.settings.learner
+    if not learner or not (learner.approved or (learner.cases and record.refused_cases)):
         return
-    in_use, classes = History(context.settings).last(), context.exchange.classes
-    lost = lost_teachers(classes, in_use.get("withdrawal_marks", {}), context.withdrawals)
-    names = [name for name, is_lost in zip(classes, lost, strict=True) if is_lost and name in in_use.get("labels", ())]
-    if names and waiting(context.settings):
-        context.complain(
-            f"A site that may have taught {', '.join(names)} to the model in use has been withdrawn or muted, or "
-            "the cluster has been restored. That model stays until somebody approves the new one. See `logitx-site "
-            "card`, and run: logitx-site approve",
-            "approval",
+    with EarlierModels(settings, learner).locked():
+        names, candidate = suspects_in_use(learner, record), waiting(settings)
+        is_remedy = bool(names and candidate) and not suspects(learner, record)
+    if not names:
+        return
+    if is_remedy:
+        remedy = (
+            "That model stays until somebody approves the new one. See `logitx-site card`, and run: logitx-site approve"
         )
+    elif learner.cases and record.refused_cases:
+        remedy = f"The agent cannot learn a model without that until it takes {learner.cases} again."
+    else:
+        remedy = (
+            "The agent has no model without that yet, and offers one as soon as it has. If this goes on and nothing "
+            f"else is wrong, delete {learner.export} to have one learnt afresh."
+        )
+    context.complain(f"{suspicion(names, 'the model in use')} {remedy}", "approval")
+
+
+def suspects(learner: LearnerSettings, record: Record) -> list[str]:
+    """The classes that its exported file may have from a site that is struck out, as of the last contact."""
+    return suspect_classes(export.notes_of(learner.export) or {}, record.struck_out)
+
+
+def suspects_in_use(learner: LearnerSettings, record: Record) -> list[str]:
+    """If the candidate has since learnt the very same weights from the others, that clears them."""
+    notes = export.notes_of(learner.in_use.export) or {}
+    names = suspect_classes(notes, record.struck_out)
+    if names and "weights" in notes and (latest := export.notes_of(learner.export) or {}):
+        is_same = latest.get("weights") == notes["weights"]
+        return [name for name in names if not is_same or name in suspect_classes(latest, record.struck_out)]
+    return names
+
+
+def suspicion(names: Sequence[str], model: str) -> str:
+    return (
+        f"A site that may have taught {', '.join(names)} to {model} has been withdrawn or muted, or the cluster has "
+        "been restored."
+    )
 
 
 def comparison(judge: HeldOut, classes: tuple[str, ...], **twins: Head | None) -> Mapping[str, Any]:

@@ -33,7 +33,7 @@ def gather(settings: ExchangeSettings, wanted: str | None) -> dict[str, Any]:
         History(settings),
         tracing.digest_in_use(settings),
     )
-    entries = record.entries(digest)
+    entries, state = record.entries(digest), Record.load(settings.state)
     uses = [entry for entry in entries if "digest" in entry]
     found = [use for use in uses if (use["digest"].startswith(wanted) if wanted else use["digest"] == digest)]
     if wanted and len({use["digest"] for use in found}) != 1:
@@ -42,6 +42,7 @@ def gather(settings: ExchangeSettings, wanted: str | None) -> dict[str, Any]:
         "site": credentials.name,
         "exchange": credentials.exchange.name,
         "in_use": digest,
+        "in_use_suspects": approval.suspects_in_use(settings.learner, state) if settings.learner else [],
         "model": _traced(found[-1], record.receipts, credentials.exchange.name) if found else None,
         "candidate": _candidate(settings, record, uses[-1] if uses and uses[-1]["digest"] == digest else {}),
         "history": [_traced(entry, record.receipts) if "digest" in entry else entry for entry in entries],
@@ -77,12 +78,14 @@ def _candidate(settings: ExchangeSettings, record: History, in_use: Mapping[str,
         return None
     facts = history.facts_of(entry.digest, export.notes_of(settings.learner.export) or {})
     given = thresholds.load(settings.learner.in_use.models_folder, entry.weights)
-    compared = Record.load(settings.state).lesson.get("comparison", {})
+    state = Record.load(settings.state)
+    compared = state.lesson.get("comparison", {})
     is_current = compared.get("weights") == [entry.weights, in_use.get("weights")]
     return {
         **_traced(facts, record.candidates_receipts, Credentials.load(settings.credentials).exchange.name),
         "thresholds": [given.described()] if given and given.sensitivity_percent else [],
         "comparison": compared if is_current else None,
+        "suspects": approval.suspects(settings.learner, state),
         "in_use_thresholds": in_use.get("thresholds", [])[-1:],
     }
 
@@ -97,11 +100,16 @@ def _lines(card: Mapping[str, Any]) -> Iterator[str]:
         yield f"The model in use, {card['in_use']}, has no record. It may be damaged, or the agent has not run since."
     else:
         yield "No model is in use."
+    if card["in_use_suspects"]:
+        yield approval.suspicion(card["in_use_suspects"], "the model in use")
     if candidate := card["candidate"]:
         yield ""
         yield f"Waiting for approval: {candidate['digest'][:SHORT_DIGEST]}"
         yield from (f"  {line}" for line in (*_facts(candidate), *_compared(candidate)))
-        yield f"  To put it in use, run: logitx-site approve --model {candidate['digest'][:SHORT_DIGEST]}"
+        if candidate["suspects"]:
+            yield f"  {approval.suspicion(candidate['suspects'], 'it')}"
+        else:
+            yield f"  To put it in use, run: logitx-site approve --model {candidate['digest'][:SHORT_DIGEST]}"
     if entries := card["history"]:
         yield ""
         yield "History:"

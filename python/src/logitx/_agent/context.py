@@ -143,6 +143,8 @@ class Context:
             self.record.contact_at = time.time()
             is_restored = bool(self.described["history"])
             self.record.follow(self.generation, may_return=is_restored and "generation_proof" in self.described)
+        if error is None or not self.record.struck_out:
+            self.record.struck_out = {key: self.described[key] for key in ("classes", *COUNTS) if key in self.described}
         self.record.lacks_validation_set = self.described.get("validation_items") == 0
         self._choose_step()
 

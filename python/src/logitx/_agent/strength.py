@@ -87,6 +87,26 @@ def withdrawn_from(described: Mapping[str, Any], marks: Mapping[str, int], class
     return found
 
 
+def suspect_classes(notes: Mapping[str, Any], described: Mapping[str, Any]) -> list[str]:
+    """Those that a model with these notes may have from a withdrawn site, or from one that the audit has shown up.
+
+    Each class goes by its own labels, since a file is written again while some of its classes are held back.
+    """
+    classes, taught = described.get("classes", ()), notes.get("taught", {})
+    marks = dict(zip(classes, described.get("withdrawal_marks", ()), strict=False))
+    suspects = []
+    for c, (name, now) in enumerate(zip(classes, withdrawn_from(described, marks, classes), strict=True)):
+        if before := _strength_of(taught, name):
+            evidence = Evidence(None, withdrawn=now, muted=_at(described.get("audit_mutes", ()), c))
+            is_suspect = before.after_withdrawals(now) is not before or before.may_be_a_liars(evidence)
+        else:
+            is_from_labels = name in taught or name in notes.get("borrowed_classes", ())
+            is_suspect = is_from_labels and now.mark != notes.get("withdrawals", {}).get(name, 0)
+        if is_suspect:
+            suspects.append(name)
+    return suspects
+
+
 def _at(counts: Sequence[int], c: int) -> int:
     """The class may have been appended since."""
     return counts[c] if c < len(counts) else 0
