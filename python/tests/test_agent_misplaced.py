@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 from test_agent_holds import status_after_a_turn
-from test_agent_weaker_labels import HOSPITALS, Network
+from test_agent_weaker_labels import HOSPITALS, ITEMS, Network
 
 from lab import files, tables
 from lab.cluster import Cluster
@@ -68,3 +68,17 @@ def test_sound_tables_are_taken_however_they_change() -> None:
         refused = tables.refusals(tables.Clinic("120 cases"), seed)
         assert not [key for key, is_refused in refused.items() if is_refused and key.split("|")[0] in tables.SOUND]
         assert all(refused[f"{fault}|both"] for fault in tables.FAULTS)
+
+
+def test_the_last_table_is_remembered_by_the_names_of_its_classes(cluster: Cluster, tmp_path: Path) -> None:
+    """The site moves to an exchange that has the same classes in another order."""
+    network = Network(cluster, tmp_path, validated=False)
+    write_cases(network, 120)
+    assert "all is well" in network.once()
+    other = f"{network.exchange}-anew"
+    cluster.run("exchange", "create", other, "--classes", "c1,c0,c2", "--shards", 1, "--items-per-shard", ITEMS)
+    cluster.run("manifest", "pin", tmp_path / "reference", "--exchange", other)
+    for name in ("own.json", "triage.onnx"):
+        (tmp_path / name).unlink()
+    cluster.enrol(other, tmp_path / "moved.json").rename(tmp_path / "own.json")
+    assert "all is well" in network.once()

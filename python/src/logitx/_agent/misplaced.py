@@ -39,7 +39,7 @@ def refuse(
         consensus,
         x,
         in_use=keeper.heads_in(context, backbone, export.notes_of(settings.export)).get("triage"),
-        last=Vetted.load(file, len(x.classes)),
+        last=Vetted.load(file, x.classes),
         reliable=teaching.reliable_classes(),
     )
     if fault and not is_confirmed(context.settings):
@@ -49,7 +49,7 @@ def refuse(
             "uploaded. Check the table against your records, and correct it. If it is right, run: "
             "logitx-site confirm-cases"
         )
-    table.save(file)
+    table.save(file, x.classes)
 
 
 def confirmation_of(settings: ExchangeSettings) -> Path:

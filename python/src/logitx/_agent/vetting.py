@@ -60,18 +60,20 @@ class Vetted:
         padded = np.pad(self.labels, ((0, 1), (0, 0)), constant_values=np.nan)
         return np.asarray(padded[[row_of.get(file, -1) for file in files.tolist()]])
 
-    def save(self, file: Path) -> None:
+    def save(self, file: Path, classes: Sequence[str]) -> None:
         content = io.BytesIO()
-        np.savez(content, **asdict(self))
+        np.savez(content, classes=np.array(classes), **asdict(self))
         disk.replace(file, content.getvalue())
 
     @classmethod
-    def load(cls, file: Path, classes: int) -> Vetted | None:
-        """Classes may have been appended since, or undone by a restore."""
+    def load(cls, file: Path, classes: Sequence[str]) -> Vetted | None:
+        """Classes may have been appended since. After a restore, or in a new cluster, others may have their places."""
         try:
             with np.load(file) as saved:
-                labels = np.pad(saved["labels"], ((0, 0), (0, classes)), constant_values=np.nan)
-                return cls(saved["files"], labels[:, :classes], np.pad(saved["skill"], (0, classes))[:classes])
+                own = saved["classes"].tolist()
+                columns = [own.index(name) if name in own else len(own) for name in classes]
+                labels = np.pad(saved["labels"], ((0, 0), (0, 1)), constant_values=np.nan)
+                return cls(saved["files"], labels[:, columns], np.append(saved["skill"], 0)[columns])
         except (OSError, ValueError, KeyError, EOFError, BadZipFile):
             return None
 
