@@ -192,6 +192,31 @@ def test_a_sites_own_model_gives_probabilities_and_no_flags(cluster: Cluster, tm
     assert "only the built-in learner" in row["note"]
 
 
+def test_a_vendors_model_scores_nobody_until_the_agent_has_accepted_that_very_one(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """Its second edition gives probabilities, which would be taken for logits."""
+    clinic, patient = make_clinic(cluster, tmp_path), "reference/040.png"
+    layers: Any = ("Flatten", [], {}), ("MatMul", [np.linspace(-1, 0.5, 32).reshape(16, 2)], {})
+    files.write_network(tmp_path / "vendor.onnx", (1, 4, 4), *layers)
+    (tmp_path / "site.toml").write_text(
+        'credentials = "CREDENTIALS"\nreference = "reference"\n[model]\nonnx = "vendor.onnx"\nclasses = ["c0", "c1"]\n'
+    )
+    clinic.edit("site.toml", "CREDENTIALS", clinic.credentials.name)
+    clinic.once()
+    right = columns(predicted(tmp_path, patient), "c0", "c1")
+    files.write_network(tmp_path / "vendor.onnx", (1, 4, 4), *layers, ("Sigmoid", [], {}))
+    assert "has not accepted" in agents.command(tmp_path, "predict", patient, ok=False)
+    assert "seems to give probabilities" in clinic.once(ok=False)
+    assert "has not accepted" in agents.command(tmp_path, "predict", patient, ok=False)
+    clinic.edit("site.toml", "[model]", '[model]\ngives = "probabilities"')
+    clinic.once()
+    assert columns(predicted(tmp_path, patient), "c0", "c1") == pytest.approx(right, abs=1e-5)
+    files.write_network(tmp_path / "vendor.onnx", (1, 4, 4), *layers)  # an earlier one needs no further turn
+    clinic.edit("site.toml", 'gives = "probabilities"', "")
+    assert columns(predicted(tmp_path, patient), "c0", "c1") == pytest.approx(right)
+
+
 def test_a_watched_folder_has_each_file_once_through_kills_and_a_new_model(cluster: Cluster, tmp_path: Path) -> None:
     pilot, table = Pilot(cluster, tmp_path), tmp_path / "predictions.csv"
     pilot.once()

@@ -65,9 +65,15 @@ class Scorer:
         settings, record = self._settings, self._record
         if settings.command and record.training_from is not None:
             raise ProblemError(f"{settings.model.file} may be unfinished, since its training has not succeeded yet.")
-        if not record.model_generation and not record.lesson:
-            raise ProblemError(f"The agent has not accepted {settings.model.file} yet. Run: logitx-site run --once")
-        return models.load(settings.model, settings.preprocess, threads)
+        network = models.load(settings.model, settings.preprocess, threads)
+        is_kept_here = settings.command and not settings.upload and record.lesson  # it meets no checks of an upload
+        if network.reading not in record.accepted and not is_kept_here:
+            network.close()
+            raise ProblemError(
+                f"The agent has not accepted {settings.model.file} as it is now, so it scores nobody. Run: "
+                "logitx-site run --once"
+            )
+        return network
 
     def close(self) -> None:
         self._network.close()
