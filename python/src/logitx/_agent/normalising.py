@@ -39,6 +39,16 @@ def without(preprocess: Preprocess) -> Preprocess:
     return dataclasses.replace(preprocess, standardise=False, scale=1.0, mean=(0.0,), std=(1.0,))
 
 
+def for_trial(preprocess: Preprocess) -> Preprocess:
+    """Gives items that the model has yet to normalise.
+
+    Some files, such as dim ones, are read only if they are standardised. Those get another gain and offset instead.
+    """
+    if preprocess.standardise:
+        return dataclasses.replace(preprocess, scale=0.125, mean=(-0.5,), std=(1.0,))
+    return without(preprocess)
+
+
 def way_for(backbone: Network, paths: Sequence[Path]) -> str | None:
     """It is None if there is nothing to omit, or if items such as these would not show it."""
     steps = backbone.preprocess
