@@ -121,13 +121,13 @@ def test_a_model_of_withdrawn_sites_stays_wrong_while_the_table_is_refused(
     network = Network(cluster, tmp_path, validated=True)
     if needs_approval := case != "no approval is needed":
         ask_for_approval(tmp_path)
-    network.teach(HOSPITALS)
+    network.teach(HOSPITALS, confusion=0.5)
     paths, truth = write_cases(network, 120)
     turn_with_a_cut(tmp_path)
     if needs_approval:
         network.command("approve")
     if case == "a candidate waits":
-        paths, truth = write_cases(network, 400, "more")
+        network.teach(HOSPITALS)
         assert "A new model waits" in status_after_a_turn(tmp_path)
     files.write_cases(tmp_path / "cases.csv", paths, CLASSES, truth[:, [0, 2, 1]])
     withdraw(network, *HOSPITALS)
