@@ -46,6 +46,9 @@ var (
 
 // A model is a cluster with no nodes: a real log, real rules and real rows, in one goroutine or under its lock.
 type model struct {
+	// backedUp has the shards as they were in the backup that it was restored from.
+	backedUp map[[2]uint32]shardView
+
 	sync.Mutex
 	t         *testing.T
 	authority wire.Digest
@@ -178,6 +181,7 @@ func (m *model) restore(path string, identities ...age.Identity) *model {
 	var err error
 	next.state, _, err = next.store.Restore(parts.Reader(wire.PartState))
 	ensure(err)
+	next.backedUp = viewShards(next.state)
 	for _, data, err := parts.Next(); err != io.EOF; _, data, err = parts.Next() {
 		ensure(err)
 		_, content, err := wire.ParseUpload(append([]byte{}, data...))

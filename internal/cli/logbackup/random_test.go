@@ -302,7 +302,11 @@ func (p *play) checkRestore(t *testing.T, endsInUploads bool) {
 	for _, key := range slices.SortedFunc(maps.Keys(want.shards), func(a, b [2]uint32) int { return slices.Compare(a[:], b[:]) }) {
 		view, e := want.shards[key], c.state.Exchanges[key[0]]
 		// A shard keeps stale uploads until it gets a new version. And no restore brings back what its site may no longer send.
-		isRenewed := got[key].number != view.number
+		number := got[key].number
+		if number == uint64(c.state.Incarnation)<<22 { // the incarnation's first version only repeats the backup's
+			number = c.backedUp[key].number
+		}
+		isRenewed := number != view.number
 		view.halfLife = got[key].halfLife // any new version takes up one that has been changed
 		view.Uploads = slices.DeleteFunc(slices.Clone(view.Uploads), func(u blend.Upload) bool {
 			wasKept := slices.ContainsFunc(restored[key].Uploads, func(kept blend.Upload) bool { return kept.Version == u.Version })
@@ -313,8 +317,8 @@ func (p *play) checkRestore(t *testing.T, endsInUploads bool) {
 		} else if isRenewed && len(view.Uploads) > 0 {
 			p.drawn["a shard with equal labels"]++
 		}
-		if isRenewed && got[key].number>>22 != uint64(c.state.Incarnation) {
-			t.Errorf("version %d is not of the new history %d", got[key].number, c.state.Incarnation)
+		if got[key].number>>22 != uint64(c.state.Incarnation) || isRenewed && number != got[key].number {
+			t.Errorf("version %d, which is like %d, is not a new one of history %d", got[key].number, number, c.state.Incarnation)
 		}
 	}
 }
