@@ -141,12 +141,12 @@ The cause was that the agent judged its teachers by their labels and counts, and
 
 ## Waits that stay open
 
-Release 0.4 tried no new fix for these, and moved many of their tests into [virtual time](virtual-time.md). The known issues name each test.
+Release 0.4 has fixed L-31 and STALL-33, and moved many of the others' tests into [virtual time](virtual-time.md). The known issues name each test.
 
 | id | the last attempt, or the fix that left it |
 | --- | --- |
-| L-31, L-32 | A lower least in-flight limit. |
-| KNOWN-A10 | Fewer uploads in flight at a site. |
+| L-32 | Each node keeps the payloads of its shards in memory, which helps only while they fit. |
+| KNOWN-A10 | Nodes tell sites their windows. That leaves the clients that do not ask, and thousands of sites. |
 | LOAD-2 | A site dropped the handshakes that it no longer needed. That was left out. |
 | STALL-18 | Saving the state every second gained nothing, since the start itself takes over 3 s. |
 | STALL-9, STALL-11 | Cheaper handshakes helped a little, but did not pay for weaker encryption. |
@@ -161,7 +161,6 @@ Release 0.4 tried no new fix for these, and moved many of their tests into [virt
 | LIB-60 | One more sending brought the first bug back. |
 | LEDGER-20 | Two fixes left only the node that can make no directory in memory. |
 | STORE-6 | Each sample is now written once. No run has failed since, so there was nothing to trace. |
-| STALL-33 | Probes are dialled again sooner. Nothing has been tried for the rest. |
 | LOAD-3 | Dropping the log's second sync would lose receipts, and another build still broke the limit. The waits that were seen once have not been traced. |
 | L-54, L-60 | No fix has been tried, since neither has been reproduced. |
 | L-30, OUT-11 | The likely causes are fixed, and neither has been seen since. |

@@ -72,7 +72,7 @@ To rehearse, pass --new-authority: no site trusts such a cluster. With the real 
 		}
 		restore := d.Restore
 		restore.Revocations = config.RevocationsDigest(later)
-		create, revocations := "logitx create --backup FILE", "revocations too: repeat any that were made since. After a whole log backup, none of them had succeeded"
+		create, revocations := "logitx create --backup FILE", "revocations too: repeat any that were made since. If it was made by replaying a whole log backup, it lacks no command that had succeeded"
 		if *identity != "" {
 			create += " --identity FILE"
 		}
