@@ -72,7 +72,7 @@ To rehearse, pass --new-authority: no site trusts such a cluster. With the real 
 		}
 		restore := d.Restore
 		restore.Revocations = config.RevocationsDigest(later)
-		create, revocations := "logitx create --backup FILE", "revocations too: repeat any that were made since. If it was made by replaying a whole log backup, it lacks no command that had succeeded"
+		create, revocations := "logitx create --backup FILE", "revocations too: repeat any that were made since"
 		if *identity != "" {
 			create += " --identity FILE"
 		}
@@ -102,6 +102,9 @@ To rehearse, pass --new-authority: no site trusts such a cluster. With the real 
 		if err == nil {
 			cmd.Printf("The new history will be numbered above %d. All that happened after %s is undone, %s.\n",
 				restore.Incarnation, s.Time.Format(time.RFC3339), revocations)
+			if later == nil {
+				cmd.Println(`If "logitx backup --replay" made this backup from a complete log backup, it has every command that had succeeded.`)
+			}
 			cmd.Println(`No user's token will work: "logitx user rotate" gives each a new one, the backup job too.`)
 			cmd.Println(`The cluster starts closed to sites and readers. Once it runs, repeat what was undone, and then run "logitx open".`)
 		}
