@@ -1065,3 +1065,11 @@ The names of 33 tests are gone, and the reports account for all of them. The new
 | `TestABitThatFlipsJustAfterItWasUnpackedIsFound` and `TestRepairTakesNoPermitWhileANodeCatchesUpUnlessItOnlyDelaysReceipts` | They keep their cases, and have more. |
 | `TestAPayloadCanBeReadEarlyButIsNotStoredUntilItsSync` | It still has payloads that are written and ones that are not. |
 | The three planted bugs that quote new text | Each plants the same fault. |
+
+### Later changes, up to ba1c7adb
+
+| test | finding |
+| --- | --- |
+| The restores from a log that is cut anywhere, in `logbackup` | As strict. A first version stands for the backup's, and must then be the lost cluster's too. Every shard must now have a number of the new history. |
+| `TestSharesNoRuleCodeWithTheServer` | It allows one more package, `rice`, which comes with `wire`. The checker does not import it itself. |
+| `TestANodeIsWorthStayingAtOnlyWhileTheOthersAreCrowdedAndItAnswers` | It follows a new rule. Its three cases stay, with one more input, and it has a fourth. |
