@@ -95,6 +95,17 @@ One whole run of `small-failover.toml` at 15,000 uploads a second also had the n
 It counted every upload, with a p99 of 0.88 s and no violation. The longest gap was **1.43 s**, against a goal of 1.2 s.
 The new leader was elected 0.39 s after the signal. We did not trace the rest of that site's wait. After the return, receipts took 0.20 to 0.27 s, where they had taken 0.20 s.
 
+Three later runs with new seeds **did not sustain that rate**. The machine then had a load average of 43 to 60 on 32 cores. None missed an upload or had a violation.
+
+| seed | counted a second | p99, s | longest gap, s |
+| --- | --- | --- | --- |
+| 7701 | 14,535 | 2.2 | 1.5 |
+| 7702 | 12,655 | 12.2 | 1.9 |
+| 7702 | 13,365 | 9.9 | 1.6 |
+
+The last was traced. It was already behind in its first ten seconds, with no fault. It fell behind again from about the node's return to the end, so a return can still cost uploads when processors are short.
+Three runs on a quiet machine are still owed.
+
 ## What is left
 
 - **The gap after a kill** is over its goal. The dying process takes about 0.25 s of it.
