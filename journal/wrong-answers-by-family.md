@@ -146,7 +146,7 @@ Release 0.4 has fixed L-31 and STALL-33, and moved many of the others' tests int
 | id | the last attempt, or the fix that left it |
 | --- | --- |
 | L-32 | Each node keeps the payloads of its shards in memory, which helps only while they fit. |
-| KNOWN-A10 | Nodes tell sites their windows. That leaves the clients that do not ask, and thousands of sites. |
+| KNOWN-A10 | Nodes tell sites their windows. That leaves one run in fifty, the clients that do not ask, and thousands of sites. |
 | LOAD-2 | A site dropped the handshakes that it no longer needed. That was left out. |
 | STALL-18 | Saving the state every second gained nothing, since the start itself takes over 3 s. |
 | STALL-9, STALL-11 | Cheaper handshakes helped a little, but did not pay for weaker encryption. |

@@ -24,5 +24,8 @@ In the run with 4.2 s, receipts came in every second, and no site went over 2.3 
 
 **In [virtual time](../virtual-time.md).** The first test is now `TestVirtualOverloadAndAKillHoldUpNoSite`, and has a ceiling of 11.5 s.
 
-**The first case is fixed.** Under [one controller](../one-controller.md) a site whose share is under one upload has a window of one, so it has little to send again. The gap fell from 8.2 s to between 1.8 and 2.6 s in 29 runs, and the test is an ordinary one.
+**The first case is nearly fixed.** Under [one controller](../one-controller.md) a site whose share is under one upload has a window of one, so it has little to send again. The gap fell from 8.2 s to between 1.8 and 2.6 s in 29 runs, so we made the test an ordinary one.
 Clients that do not ask for their window waited 4.2 s in the same scene.
+
+That was too early. In 48 more runs the median was 2.0 s, 47 were within 2.7 s, and one took 3.65 s. That run has not been traced.
+So the bug stays open. Its test is `TestVirtualOpenStallOfOverloadAndAKill`, with the same scene and limit. It may fail with that symptom, up to a ceiling of 5 s.
