@@ -138,6 +138,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Virtual time](virtual-time.md): Whole nodes and their clients run on a simulated clock.
 - [The Python tests' clock](python-clock.md): The client's timed tests have a clock that a busy machine cannot move.
 - [The first checks of level 3](check-of-level-3.md): What two independent checks found when the new features met, and what else was run.
+- [The later checks of level 3](later-checks-of-level-3.md): Two more independent checks made six main finds, and left much untried.
 - [Planted bugs](planted-bugs.md): Each safeguard has a deliberate bug that a test must catch.
 - [Suite](suite.md): Tests run in lanes with cores of their own, and an expected failure must have its exact symptom.
 

@@ -1029,6 +1029,7 @@ Someone who made none of them read the differences in the existing tests, the ch
 The names of 33 tests are gone, and the reports account for all of them. The new tests, and the lab's uploader itself, were not read, apart from some successors that are named here.
 
 **Verdict.** No fault test has another seed, and none that passed has a higher limit or is now expected to fail. The first table has all that is weaker or easier.
+One test that passed then has [since been allowed to fail](#a-kill-under-overload-at-3029515f).
 
 ### Weaker or easier
 
@@ -1057,7 +1058,7 @@ The names of 33 tests are gone, and the reports account for all of them. The new
 
 | tests | finding |
 | --- | --- |
-| Those of REST-60, L-31, KNOWN-A10's first case, STALL-33, LIB-26 and AGENT-100 | They were expected to fail, and must now pass with the same limits. That of STALL-33 has one more input, and that of LIB-26 expects a refusal. |
+| Those of REST-60, L-31, STALL-33, LIB-26 and AGENT-100 | They were expected to fail, and must now pass with the same limits. That of STALL-33 has one more input, and that of LIB-26 expects a refusal. That of KNOWN-A10 was among them, but [is an open bug's again](#a-kill-under-overload-at-3029515f). |
 | Those that compare versions across a restore, and the cross-check's keepsake | They leave out the version's number. Four of them require the exact new one. |
 | Both checkers' rules on a restore or an override | Stricter. No shard's newest version may fall. |
 | The tests of the sweep | They have the same bodies and bounds, with the blending ahead in its place. |
@@ -1073,3 +1074,22 @@ The names of 33 tests are gone, and the reports account for all of them. The new
 | The restores from a log that is cut anywhere, in `logbackup` | As strict. A first version stands for the backup's, and must then be the lost cluster's too. Every shard must now have a number of the new history. |
 | `TestSharesNoRuleCodeWithTheServer` | It allows one more package, `rice`, which comes with `wire`. The checker does not import it itself. |
 | `TestANodeIsWorthStayingAtOnlyWhileTheOthersAreCrowdedAndItAnswers` | It follows a new rule. Its three cases stay, with one more input, and it has a fourth. |
+
+### A kill under overload, at 3029515f
+
+The test of KNOWN-A10's first case had become an ordinary one. It then failed once in 48 runs, with 3.65 s, and was marked as an open bug's again.
+Someone who did not make that change compared its four forms, by reading only. All have the same settings, kill and limit of 3 s, and all fail if a promise of safety breaks.
+
+| commit | test | a gap of over 3 s | ceiling | least uploads a second |
+| --- | --- | --- | --- | --- |
+| 80eb5a67 | `TestOverloadAndAKillHoldUpNoSite`, in real time | must occur | none | 50 |
+| 92dcf004 | `TestVirtualOverloadAndAKillHoldUpNoSite` | must occur | 11.5 s | 400 |
+| ba1c7adb | the same name | fails the test | 3 s | 400 |
+| 3029515f | `TestVirtualOpenStallOfOverloadAndAKill` | may occur | 5 s | 400 |
+
+**Verdict.** It is stricter than at 80eb5a67 and 92dcf004, and **weaker than at ba1c7adb**. The ordinary test was right, and the system was not fixed, so this is no replacement by a test as strict.
+It withdraws the claim of a fix, which no release had made. It stands only as that, while the known issues list the bug as open.
+
+- A change that put every run between 3 and 5 s would now pass. The needless advice to leave, which [cost 3.6 s](one-controller.md#what-we-got-wrong), was such a fault in some runs.
+- The run with 3.65 s has not been traced, so it may have another cause than KNOWN-A10's.
+- The lab's uploader now keeps to its window. So this test no longer shows the wait of clients that do not, as it did in its first two forms.

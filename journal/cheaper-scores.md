@@ -1,6 +1,6 @@
 # Cheaper scores
 
-At each generation all 634 sites of `small.toml` ask for a score, and their uploads wait for it. A study had found 0.9 to 1.4 core-seconds in each such burst, and waits of 250 to 500 ms.
+At each generation all 634 sites of `small.toml` ask for a score, and their uploads wait for it. An earlier measurement had found 0.9 to 1.4 core-seconds in each such burst, and waits of 250 to 500 ms.
 **Answering scores now takes half to two thirds of the processor time. The p99 of `small.toml` was not shown to fall by that, and the predictions are still in the log.**
 
 ## Each change

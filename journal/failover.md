@@ -87,7 +87,8 @@ With the new admission, the labels of [STALL-3](bugs/STALL-3-reads-on-a-narrow-l
 | both | 12 | 5.2 to 6.6 |
 | both, as committed, after further changes of the store | 15 | 4.7 to 7.1 |
 
-`TestVirtualOverloadAndAKillHoldUpNoSite` gave 1.7 to 2.8 s in eleven runs with the smaller floor. Without it, eight runs gave 1.9 to 2.4 s, and one was **over 3 s**.
+The test that is now `TestVirtualOpenStallOfOverloadAndAKill` gave 1.7 to 2.8 s in eleven runs with the smaller floor. Without it, eight runs gave 1.9 to 2.4 s, and one was **over 3 s**.
+With it, one of 48 later runs was over 3 s too, so [KNOWN-A10](bugs/KNOWN-A10-failure-under-overload.md) stays open.
 
 ## All of it together
 

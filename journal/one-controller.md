@@ -47,6 +47,7 @@ So light sites do not depend on the flood's clients, and a kill does. **LOAD-3 i
 - **Advice to leave must gain much.** A returned node that was only a little more crowded than the mean sent its sites away, and one waited 3.6 s.
 
 With all of these, and a floor that is a node's share of the disk, 29 runs through the kill had gaps of 1.8 to 2.6 s, and light sites a p99 of 0.60 s. With syncs of 150 ms the gap was 5.9 to 6.6 s.
+Of 48 later runs through the kill, one took 3.65 s, so [KNOWN-A10](bugs/KNOWN-A10-failure-under-overload.md) stays open.
 Two open scenes are worse than at 92dcf004, in few runs, and neither was traced on this build. With syncs of 120 ms the gap was 4.2 and 5.6 s, against 3.4. Seed 940041 of STALL-10 had 2.3, 2.9 and 5.5 s, against 1.5.
 
 ## The pipeline

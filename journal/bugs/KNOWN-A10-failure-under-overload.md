@@ -1,6 +1,6 @@
 # KNOWN-A10. Under overload, the loss of a node can make a site wait over 3 s
 
-State: partly fixed. It stays open for thousands of sites, and for clients that do not ask for their window.
+State: partly fixed. It stays open for thousands of sites, for clients that do not ask for their window, and in about one run of fifty for those that do.
 
 **How it showed.** Gaps of 3.2 to 6 s were seen with 634 sites. With 20,000 sites near the capacity of fifteen machines, [abandoned work](abandoned-work.md) saw up to 56 s.
 
@@ -20,11 +20,11 @@ In the run with 4.2 s, receipts came in every second, and no site went over 2.3 
 | [a lower least in-flight limit](L-31-light-sites-in-overload.md) | 4.1, 4.3 | It gains nothing. |
 | a Go site has half as many of its recent answers in flight | 3.3 | It is still over 3 s. By arithmetic it holds a busy site to 13 uploads a second where answers take 0.4 s. |
 
-**Test.** `TestOverloadAndAKillHoldUpNoSite` shows the first case every time, as an expected failure. `TestOpenStallOfAFailureUnderOverload` stages it on faster disks, where it has never been seen to fail. The second needs many machines, and has no test.
+**Test.** In release 0.3, `TestOverloadAndAKillHoldUpNoSite` showed the first case every time, as an expected failure. `TestOpenStallOfAFailureUnderOverload` stages it on faster disks, where it has never been seen to fail. The second needs many machines, and has no test.
 
-**In [virtual time](../virtual-time.md).** The first test is now `TestVirtualOverloadAndAKillHoldUpNoSite`, and has a ceiling of 11.5 s.
+**In [virtual time](../virtual-time.md).** The first test became `TestVirtualOverloadAndAKillHoldUpNoSite`, with a ceiling of 11.5 s.
 
-**The first case is nearly fixed.** Under [one controller](../one-controller.md) a site whose share is under one upload has a window of one, so it has little to send again. The gap fell from 8.2 s to between 1.8 and 2.6 s in 29 runs, so we made the test an ordinary one.
+**The first case is rarer and shorter.** Under [one controller](../one-controller.md) a site whose share is under one upload has a window of one, so it has little to send again. The gap fell from 8.2 s to between 1.8 and 2.6 s in 29 runs, so we made the test an ordinary one.
 Clients that do not ask for their window waited 4.2 s in the same scene.
 
 That was too early. In 48 more runs the median was 2.0 s, 47 were within 2.7 s, and one took 3.65 s. That run has not been traced.
