@@ -8,7 +8,7 @@ A scaled store that is larger than memory now sustains its storm, where release 
 A quiet 32-core machine ran three nodes and the load, with the data in memory and the lab's limits on cores, disks and links. Release 0.3 (80eb5a67) and 81b2bf9f ran in turn, three times each, and every run is below.
 Each pair had a new seed, but for the headline's. The checker was on, and found no violation in any run. "Never" means that over 1% of the uploads were not readable when the run ended.
 
-Each build was driven by its own generator. The new one's sites behave as the new client does. Its auditor has up to six times as many connections, and the auditor's own queue counts in the p99. So the waits for receipts alone are given too.
+Each build was driven by its own generator. The new one's sites behave as the new client does. Its auditor has up to six times as many connections, and the auditor's own queue counts in the p99. So above about 4,600 uploads a second the two builds' p99 are not strictly comparable, and the long runs give the waits for receipts alone too.
 
 ## `small.toml`
 
