@@ -1093,3 +1093,9 @@ It withdraws the claim of a fix, which no release had made. It stands only as th
 - A change that put every run between 3 and 5 s would now pass. The needless advice to leave, which [cost 3.6 s](one-controller.md#what-we-got-wrong), was such a fault in some runs.
 - The run with 3.65 s has not been traced, so it may have another cause than KNOWN-A10's.
 - The lab's uploader now keeps to its window. So this test no longer shows the wait of clients that do not, as it did in its first two forms.
+
+### Five tests of cold stores run in virtual time
+
+CI failed `TestNodesWithColdStoresDivideTheSumsAndGiveTheSameLabels` once, when a node refused an upload as `no_quorum`. Its lane runs up to twenty clusters under the race detector on six cores, so we suspect starvation. We did not trace it.
+The five tests of `internal/node/cold_test.go` have no limit on time, and now run in virtual time, with `TestVirtual` in their names. Their bodies are unchanged, so any refusal still fails them. They passed eight runs of eight.
+Other tests of that package still upload in real time, and could fail in the same way.

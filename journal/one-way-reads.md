@@ -35,7 +35,7 @@ One thing differs. A read that is under way at the moment when the store turns c
 | Give up the first turn before asking a peer, or before taking the second | Every waiting reader would copy the whole list, and send or hash it. |
 | A peer's job takes the sums if they are free, and otherwise does without | A collision would read the whole list from a cold disk, which is 634 seeks at the usual size. |
 
-So `turn.go` states the order of the two, and `TestANodeBlendsForAPeerWhileItsOwnReaderOfTheShardWaits` holds them apart.
+So `turn.go` states the order of the two, and `TestVirtualANodeBlendsForAPeerWhileItsOwnReaderOfTheShardWaits` holds them apart.
 The second turn is a second entry into the cache, as is the look for a sweep's sums. Both can go once a read is passed whole to the node that has the sums, and there is no sweep.
 
 **The two caches share one lock and one index.** Followed sums are trusted to be those of the version beside them, so both must be taken and stored in one step. A shard that loses its labels also loses its sums.
