@@ -1023,13 +1023,13 @@ It found no time limit of 80eb5a67 raised, no replaced seed and no changed workl
 | `TestAlertsUseMetricsThatExist` | It first has a model scored, since an AUROC that cannot be had is now left out. Nobody else has read that yet. |
 | `test_sites_with_no_code_end_up_with_better_models` | An independent check read it. It reads a copy of a killed agent's spool, since a read-only open fails beside a hot journal. Its limits and assertions are the same. |
 
-## An independent check of the changes from 92dcf004 to ac7f2fef
+## An independent check of the changes from 92dcf004 to 386bcaae
 
 Someone who made none of them read the differences in the existing tests, the checkers, the planted bugs and the workloads, and compared them with their authors' reports.
 The names of 33 tests are gone, and the reports account for all of them. The new tests, and the lab's uploader itself, were not read, apart from some successors that are named here.
 
 **Verdict.** No fault test has another seed, and none that passed has a higher limit or is now expected to fail. The first table has all that is weaker or easier.
-One test that passed then has [since been allowed to fail](#a-kill-under-overload-at-3029515f).
+One test that passed then has [since been allowed to fail](#a-kill-under-overload-at-c1901071).
 
 ### Weaker or easier
 
@@ -1058,7 +1058,7 @@ One test that passed then has [since been allowed to fail](#a-kill-under-overloa
 
 | tests | finding |
 | --- | --- |
-| Those of REST-60, L-31, STALL-33, LIB-26 and AGENT-100 | They were expected to fail, and must now pass with the same limits. That of STALL-33 has one more input, and that of LIB-26 expects a refusal. That of KNOWN-A10 was among them, but [is an open bug's again](#a-kill-under-overload-at-3029515f). |
+| Those of REST-60, L-31, STALL-33, LIB-26 and AGENT-100 | They were expected to fail, and must now pass with the same limits. That of STALL-33 has one more input, and that of LIB-26 expects a refusal. That of KNOWN-A10 was among them, but [is an open bug's again](#a-kill-under-overload-at-c1901071). |
 | Those that compare versions across a restore, and the cross-check's keepsake | They leave out the version's number. Four of them require the exact new one. |
 | Both checkers' rules on a restore or an override | Stricter. No shard's newest version may fall. |
 | The tests of the sweep | They have the same bodies and bounds, with the blending ahead in its place. |
@@ -1067,7 +1067,7 @@ One test that passed then has [since been allowed to fail](#a-kill-under-overloa
 | `TestAPayloadCanBeReadEarlyButIsNotStoredUntilItsSync` | It still has payloads that are written and ones that are not. |
 | The three planted bugs that quote new text | Each plants the same fault. |
 
-### Later changes, up to ba1c7adb
+### Later changes, up to 4d1bfdbb
 
 | test | finding |
 | --- | --- |
@@ -1075,7 +1075,7 @@ One test that passed then has [since been allowed to fail](#a-kill-under-overloa
 | `TestSharesNoRuleCodeWithTheServer` | It allows one more package, `rice`, which comes with `wire`. The checker does not import it itself. |
 | `TestANodeIsWorthStayingAtOnlyWhileTheOthersAreCrowdedAndItAnswers` | It follows a new rule. Its three cases stay, with one more input, and it has a fourth. |
 
-### A kill under overload, at 3029515f
+### A kill under overload, at c1901071
 
 The test of KNOWN-A10's first case had become an ordinary one. It then failed once in 48 runs, with 3.65 s, and was marked as an open bug's again.
 Someone who did not make that change compared its four forms, by reading only. All have the same settings, kill and limit of 3 s, and all fail if a promise of safety breaks.
@@ -1084,10 +1084,10 @@ Someone who did not make that change compared its four forms, by reading only. A
 | --- | --- | --- | --- | --- |
 | 80eb5a67 | `TestOverloadAndAKillHoldUpNoSite`, in real time | must occur | none | 50 |
 | 92dcf004 | `TestVirtualOverloadAndAKillHoldUpNoSite` | must occur | 11.5 s | 400 |
-| ba1c7adb | the same name | fails the test | 3 s | 400 |
-| 3029515f | `TestVirtualOpenStallOfOverloadAndAKill` | may occur | 5 s | 400 |
+| 4d1bfdbb | the same name | fails the test | 3 s | 400 |
+| c1901071 | `TestVirtualOpenStallOfOverloadAndAKill` | may occur | 5 s | 400 |
 
-**Verdict.** It is stricter than at 80eb5a67 and 92dcf004, and **weaker than at ba1c7adb**. The ordinary test was right, and the system was not fixed, so this is no replacement by a test as strict.
+**Verdict.** It is stricter than at 80eb5a67 and 92dcf004, and **weaker than at 4d1bfdbb**. The ordinary test was right, and the system was not fixed, so this is no replacement by a test as strict.
 It withdraws the claim of a fix, which no release had made. It stands only as that, while the known issues list the bug as open.
 
 - A change that put every run between 3 and 5 s would now pass. The needless advice to leave, which [cost 3.6 s](one-controller.md#what-we-got-wrong), was such a fault in some runs.

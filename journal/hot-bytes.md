@@ -23,9 +23,9 @@ The candidate still had the larger allowance of garbage, which was taken out aft
 With the same day's work on the store, the queues and the clients, one run of `small.toml` on shared cores took 244 microseconds at 19,800 a second, with a p99 of 1.0 s.
 So short a run overstates the time, since 634 handshakes and as many scores are spread over few uploads.
 
-On the quiet machine, the headline also ran for 18 s at its full 25,300 a second, with all of that work (8890dd42) in turn with release 0.3. It took 21% less, where the goal was 50%.
+On the quiet machine, the headline also ran for 18 s at its full 25,300 a second, with all of that work (6ae5d2e1) in turn with release 0.3. It took 21% less, where the goal was 50%.
 
-| | release 0.3 | 8890dd42 |
+| | release 0.3 | 6ae5d2e1 |
 | --- | --- | --- |
 | microseconds an upload | 443, 351, 344 | 283, 276, 272 |
 | p99, ms | 75, 53, 51 | 147, 146, 147 |
@@ -106,7 +106,7 @@ The headline ran for 12 s at 15,200 a second, on eleven shared cores.
 | huge pages | 350, 371 | 66, 96 | 2.04, 2.06 |
 | both | 334, 358 | 53, 55 | 2.15, 2.14 |
 
-Both were built in 62455142. **The garbage lost,** and 129d6bcf took it out: a flooded node then took 448 MB, where 400 are allowed. With huge pages alone that flood takes 318 MB, and with neither 299.
+Both were built in 8effa214. **The garbage lost,** and 2c9ee34d took it out: a flooded node then took 448 MB, where 400 are allowed. With huge pages alone that flood takes 318 MB, and with neither 299.
 Go has no setting for huge pages, and maps its heap just before it uses it. So a node grows its heap at the start, marks it, and frees it. That matters only where the system's mode is `madvise`.
 What a fault costs when memory is too fragmented to have a huge page has not been measured. `GODEBUG=disablethp=1` or a `GOMEMLIMIT` keeps small pages.
 

@@ -5,7 +5,7 @@ A scaled store that is larger than memory now sustains its storm, where release 
 
 ## The method
 
-A quiet 32-core machine ran three nodes and the load, with the data in memory and the lab's limits on cores, disks and links. Release 0.3 (80eb5a67) and 81b2bf9f ran in turn, three times each, and every run is below.
+A quiet 32-core machine ran three nodes and the load, with the data in memory and the lab's limits on cores, disks and links. Release 0.3 (80eb5a67) and ffed993a ran in turn, three times each, and every run is below.
 Each pair had a new seed, but for the headline's. The checker was on, and found no violation in any run. "Never" means that over 1% of the uploads were not readable when the run ended.
 
 Each build was driven by its own generator. The new one's sites behave as the new client does. Its auditor has up to six times as many connections, and the auditor's own queue counts in the p99. So above about 4,600 uploads a second the two builds' p99 are not strictly comparable, and the long runs give the waits for receipts alone too.
@@ -14,7 +14,7 @@ Each build was driven by its own generator. The new one's sites behave as the ne
 
 It offers 22,000 uploads a second for 60 s, to nodes of two cores and a standard disk each, 40 ms apart. The seeds were 901 to 903.
 
-| | release 0.3 | 81b2bf9f |
+| | release 0.3 | ffed993a |
 | --- | --- | --- |
 | counted a second | 13,593 · 17,868 · 18,243 | 19,703 · 20,134 · 19,864 |
 | missed, of 1,320,000 | 223,490 · 0 · 0 | 0 · 0 · 0 |
@@ -33,7 +33,7 @@ The highest rate that is sustained for 60 s was not searched for. Runs of 15 to 
 It offers 4,400 uploads a second for 15 s, which stands for 22,000 on a full store. The drain was cut from 150 s to 30, which is why release 0.3 missed some. The seeds were 911 to 913.
 Only the new build has `--settle`, and it was given 18 s, in which it sorts its store. Models are not scored, so processors are not the limit here.
 
-| | release 0.3 | 81b2bf9f |
+| | release 0.3 | ffed993a |
 | --- | --- | --- |
 | counted a second | 1,525 · 1,527 · 1,522 | 4,345 · 4,348 · 4,351 |
 | missed, of 66,000 | 1,553 · 1,779 · 487 | 0 · 0 · 0 |
@@ -44,9 +44,9 @@ Only the new build has `--settle`, and it was given 18 s, in which it sorts its 
 
 ## `headline.toml`
 
-It ran for 18 s at its full 25,360 a second, with its own seed. The new build was 8890dd42, from ten minutes before 81b2bf9f. No upload was missed.
+It ran for 18 s at its full 25,360 a second, with its own seed. The new build was 6ae5d2e1, from ten minutes before ffed993a. No upload was missed.
 
-| | release 0.3 | 8890dd42 |
+| | release 0.3 | 6ae5d2e1 |
 | --- | --- | --- |
 | counted a second | 25,309 · 25,325 · 25,324 | 25,248 · 25,247 · 25,254 |
 | median wait, ms | 39 · 32 · 31 | 87 · 87 · 89 |
@@ -59,7 +59,7 @@ The wait is nearly three times as long as it was, and far within its limit.
 
 It offers 15,000 a second (`--scale 0.682`) for 60 s, with the leader dead for the middle third. The seeds were 921 to 923. The host took processor time away during the first run of release 0.3.
 
-| | release 0.3 | 81b2bf9f |
+| | release 0.3 | ffed993a |
 | --- | --- | --- |
 | counted a second | 10,622 · 12,849 · 12,836 | 13,770 · 13,900 · 13,845 |
 | missed, of 900,000 | 9,753 · 0 · 0 | 0 · 0 · 0 |
@@ -74,7 +74,7 @@ The new build's longest gap came at the kill each time. Its rate shows that it e
 
 It ran for only 12 s, with the same three seeds, at 25,350 a second. No upload was missed.
 
-| | release 0.3 | 81b2bf9f |
+| | release 0.3 | ffed993a |
 | --- | --- | --- |
 | counted a second | 24,905 · 25,285 · 25,288 | 25,202 · 25,195 · 25,195 |
 | median wait, ms | 70 · 47 · 47 | 90 · 90 · 88 |

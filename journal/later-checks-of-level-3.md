@@ -20,9 +20,9 @@ Its smaller finds include [FILE-125](bugs/FILE-125-cut-last-row.md), [FILE-126](
 
 **Not tried:** systemd, packages, zones, `--new-authority`, a damaged backup folder, proxies that inspect TLS, single-label exchanges, `--copies`, a liar beside a wrong audit, and wrong validation labels in the contest.
 
-## The new store, clients and agent, on d8d9db6f
+## The new store, clients and agent, on 91a8ab19
 
-It found no promise broken. Some runs were on 7b3bc112. Only one run of the watched folder, and the repeat of its one find, were on ba1c7adb.
+It found no promise broken. Some runs were on 2fd7d0c6. Only one run of the watched folder, and the repeat of its one find, were on 4d1bfdbb.
 
 That find was that `status` advised approving a candidate which withdrawn sites had taught, and then stopped warning. It showed in three runs of three. [The fix](approval-and-the-record.md#after-a-withdrawal) held when the check was repeated.
 
@@ -43,4 +43,4 @@ It also ran an agent with approval, and agents, students and readers of both rel
 
 ## Random schedules
 
-On ba1c7adb, 60 schedules in virtual time passed, with new seeds from 20270110001 onwards.
+On 4d1bfdbb, 60 schedules in virtual time passed, with new seeds from 20270110001 onwards.

@@ -33,14 +33,14 @@ So light sites do not depend on the flood's clients, and a kill does. **LOAD-3 i
 
 - **One target is not enough to share a disk.** The leader answers a quarter sooner than its followers, so it took twice their share. We first let a node aim higher by the square root of its sites' wait.
   That added 160 ms everywhere, and still left shares of two to one. A bias against the mean of all nodes adds nothing on average, so it can be strong. The lines are now within a tenth of each other.
-- **A save's time cannot tell slow syncs from a queue** (3699405c, removed by 0de198cc). We took for a sync whatever the bytes ahead could not explain at 1 MB/s. Answers come in step, so each batch had 200 kB ahead of it.
+- **A save's time cannot tell slow syncs from a queue** (115b6d89, removed by 69860871). We took for a sync whatever the bytes ahead could not explain at 1 MB/s. Answers come in step, so each batch had 200 kB ahead of it.
   One node then stayed at 200 kB for six seconds, and the gap with syncs of 120 ms rose from 3.4 to 6.1 s. The ledger's sync of twelve bytes is a direct measurement, and brought it back to 3.4.
 - **A limit that may fall to 128 KiB is dangerous wherever lateness is no queue.** So the floor of 4 MiB stays, unless a disk, a link or a backlog is shown to be the cause.
 - **A backlog of readers must not take the limit to its least.** With a store larger than memory, the gap rose from 3.7 to 9.7 s, and readers gained nothing. With a floor of a turn for each site it is 4.8 to 5.0 s.
 - **A generous window is unsafe even at an idle node.** A node that had just returned gave 32, was judged slow for its repair, and sent its sites away. Each then had up to seven uploads to send again, at one a second.
 - **A full disk and slow readers need different floors.** We first told them apart by the length of the backlog, so the brake took hold only in the last tenth of its room.
   `tight-disk.toml` then had 1,900 refusals and a gap of 12.9 s. A report now says whether it is for space, and the refusals are gone.
-  **Its gap is not mended:** one run had 30 s, and a227ab8e, from before this work, had 22 s. An earlier release had [1.2 s](reclaiming-space.md). We did not trace that.
+  **Its gap is not mended:** one run had 30 s, and 6f12fa9a, from before this work, had 22 s. An earlier release had [1.2 s](reclaiming-space.md). We did not trace that.
 - **Even the ledger's sync is no direct measurement.** It begins just as a commit does, so it can wait for the whole of that one every time. The floor then rose with the queue that it had measured, to 4 MiB.
   That showed in about one run of eight through the kill, with gaps of 6 and 7 s, and only because we repeated the test. Counting only syncs beside an idle store failed the other way, since slow syncs leave the store never idle.
   A sync now counts as far as the payloads beside it cannot explain it at 4 MB/s. On a slower disk the floor can still rise.
@@ -78,7 +78,7 @@ No other overlap has such an argument. Payloads must be synced before their reco
 
 ## Narrow links (STALL-10)
 
-We built a link that sends only needed pushes once it is outpaced (4963b466), and removed it (d3d794aa). [The bug's page](bugs/STALL-10-narrow-link-that-receipts-need.md) has the trace.
+We built a link that sends only needed pushes once it is outpaced (e70a4001), and removed it (a484a21f). [The bug's page](bugs/STALL-10-narrow-link-that-receipts-need.md) has the trace.
 
 ## On real processes
 
@@ -87,9 +87,9 @@ These are single runs on eleven cores of a busy machine, with the data in memory
 | workload | build | counted a second | p99, s | light sites' p99, s | reads' p99, s | longest gap, s |
 | --- | --- | --- | --- | --- | --- | --- |
 | `small.toml`, 15 s | 92dcf004 | 20,937 | 2.14 | 1.30 to 1.57 | 0.31 | 0.99 |
-| `small.toml`, 20 s | 80290e39 | 21,570 | 1.80 | 1.21 to 1.23 | 0.54 | 1.27 |
-| the same at three times the load, 12 s | 80290e39 | 22,756 | | 1.23 to 1.25 | 0.37 | 1.19 |
-| `small-failover.toml` at three times the load, 24 s | ee8888b5 | 19,887 | | 1.42 to 2.03 | 0.70 | 2.97 |
+| `small.toml`, 20 s | 27496113 | 21,570 | 1.80 | 1.21 to 1.23 | 0.54 | 1.27 |
+| the same at three times the load, 12 s | 27496113 | 22,756 | | 1.23 to 1.25 | 0.37 | 1.19 |
+| `small-failover.toml` at three times the load, 24 s | e1c8d733 | 19,887 | | 1.42 to 2.03 | 0.70 | 2.97 |
 
 The later builds also have other work of the same hours. **The p99 of 1 s is missed in all of these.** In the second and third rows the longest gap is at the start, where all 634 sites wait for their first scores.
 That leaves a backlog of over a second, which a disk with an eighth to spare drains slowly. In virtual time, where computing is free, the same start has a p99 of 0.9 s.

@@ -103,8 +103,8 @@ We accept that. A store is sorted nearly all of the time, and only sorting helps
 
 ## What failed on the way
 
-- **Residents beside the sweep gained nothing** (870ca4f6): 1,408 a second. The sweep made the sums without making anything resident, and the payloads that it read were the first to be replaced.
-- **A node stood by for too long** (9b5cf3d4): 2,386 and 1,768 a second. While the store was small it kept two thirds of the shards, and its own blending ahead then counted as a peer's asking. So the payloads of its own shards found no room.
+- **Residents beside the sweep gained nothing** (cfc3c8dc): 1,408 a second. The sweep made the sums without making anything resident, and the payloads that it read were the first to be replaced.
+- **A node stood by for too long** (7619719c): 2,386 and 1,768 a second. While the store was small it kept two thirds of the shards, and its own blending ahead then counted as a peer's asking. So the payloads of its own shards found no room.
 - **We first took the payloads that a blend had fetched, less its list, for those that had left.** A hospital's voice is begun again and not subtracted from, so its old payloads stayed in memory. The sums now say what has left.
 - **The first restart took 18.5 s,** which was no gain. The node learned that its store was cold a second after it started, and by then every reader was seeking through a whole shard.
 - **A test found that a flipped bit in a record's size made the wiping of its slot reach into the next.** The slot now has the length too.

@@ -85,7 +85,7 @@ Nine nodes in three zones shared three cores with the generator, and took 1,100 
 | one node (**kept**) | 184, 207 | 21.4, 21.5 | 119, 123 | 175, 177 |
 
 A national network then needs 32,000 streams in place of 160,000, and its sites can afford a standby. A clinic that uploads every 20 s would have used each of five streams too seldom to keep it open.
-Commit cb9244a3 removed the other design. Benchmarks with zones now include the forwarding that real sites cause.
+Commit c41bbda0 removed the other design. Benchmarks with zones now include the forwarding that real sites cause.
 
 ## What else failed
 

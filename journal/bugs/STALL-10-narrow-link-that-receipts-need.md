@@ -48,7 +48,7 @@ No run of either build showed the long wait, so they cannot show that it has gon
 **In [virtual time](../virtual-time.md).** A long wait needs no starved node. With one node on 8 Mbit/s, which is less than the load, the death of another makes a site wait 4 to 5.4 s in every run: `TestVirtualStallBehindPayloadsThatWereQueuedForANarrowLink`.
 That fits the fourth cause, but was not traced. Seed 940041 is now played by `TestVirtualOpenStallOfANarrowLinkThatEveryReceiptNeeds`.
 
-**The fourth cause, traced.** After the kill, the first saves of the surviving node took 4.0 s, behind pushes that no receipt had needed. A link that holds those back once it is outpaced (4963b466) cut that to between 0.8 and 1.7 s.
+**The fourth cause, traced.** After the kill, the first saves of the surviving node took 4.0 s, behind pushes that no receipt had needed. A link that holds those back once it is outpaced (e70a4001) cut that to between 0.8 and 1.7 s.
 The gap only fell from 5.3 s to between 3.7 and 4.9 s, because a second cause lies behind it. The link then carries about 100 uploads a second of the 620 that are offered, so a site gets two receipts a second.
 Sites that had moved to the narrow node are advised to leave it, and send five uploads or more again at that rate. Ending the verdict of slowness at once did not stop the moves.
-The change added a mechanism and passed no test, so d3d794aa removed it. It is the first half of any fix.
+The change added a mechanism and passed no test, so a484a21f removed it. It is the first half of any fix.
