@@ -44,3 +44,15 @@ It also ran an agent with approval, and agents, students and readers of both rel
 ## Random schedules
 
 On 4d1bfdbb, 60 schedules in virtual time passed, with new seeds from 20270110001 onwards.
+
+## CI on a busy host
+
+CI ran at half of its usual speed on 44b48089, while the host took about a sixth of the processor time. We ended it after twenty minutes. Three tests had failed, all of which had passed in the two runs before.
+
+| test | in that run | just afterwards |
+| --- | --- | --- |
+| `TestOpenStallOfAnElectionAmongStarvedNodes`, with a ceiling of 6 s | 9.23 s | 8.17, 7.30, 7.40, 8.77 and 7.00 s |
+| `TestOpenStallOfAPowerCutAmongStarvedNodes` | 7.69 s | 3.52 and 4.60 s |
+| `TestExchangesChangeWhileNodesFailUnderLoad`, seed 11000000001 | 483 uploads unanswered, and a gap of 42 s | passed once |
+
+Beside the last three runs of the first test, 92dcf004 took 3.00 and 4.80 s. **So that is a regression, which shows only on a busy host.** It has not been traced, and no limit was changed.
