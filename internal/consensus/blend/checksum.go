@@ -31,21 +31,21 @@ func (l *Labels) Intact() bool {
 }
 
 func (m *member) checksum() checksum.Sum {
-	return checksum.Of(0, m.record).With(uint64(m.site)<<8 | uint64(m.seat))
+	return checksum.Of(0, m.record).With(uint64(m.site)<<8|uint64(m.seat), checksum.Flag(m.hasUpload))
 }
 
 func (m *member) intact() bool { return m.storedChecksum == m.checksum() }
 
 // checksum leaves out the members, which have checksums of their own, so that its cost does not grow with the list.
 // It also leaves out the totals, which are most of the memory. Each twin has its own, so a bit that flips there
-// is found as soon as it changes a label.
+// is found as soon as it changes a label. A twin that rests has a checksum of them.
 func (r *Running) checksum() checksum.Sum {
 	var generations checksum.Sum // in no order
 	for generation, count := range r.generations {
 		generations += checksum.Sum(0).With(uint64(generation), uint64(count))
 	}
 	s := generations.With(uint64(r.b.shape.Classes), uint64(r.b.shape.Items), uint64(r.b.halfLife), uint64(r.b.rule), uint64(r.b.base),
-		uint64(len(r.members)), uint64(r.uploads), uint64(r.hospitals), checksum.Flag(r.grouped), checksum.Flag(r.b.kept))
+		uint64(r.members.len()), uint64(r.members.records.each), uint64(r.uploads), uint64(r.hospitals), checksum.Flag(r.grouped), checksum.Flag(r.b.kept))
 	s = checksum.Of(checksum.Of(s, r.seats[:]), r.classTallies)
 	for c := 0; r.b.trimming != nil && c < len(r.b.trimming.tails); c++ {
 		for _, tail := range r.b.trimming.tails[c] {
@@ -71,22 +71,23 @@ func (r *Running) checkSums() error {
 
 // checkSites tests the members of some sites. A site that seems to be new must not have a member whose key has gone astray.
 func (r *Running) checkSites(sites []uint32) error {
-	if len(r.members) == 0 {
+	if r.members.len() == 0 {
 		return nil
 	}
-	unknown := map[uint32]bool{}
-	var mayBeUnknown [1024]bool // spares most members a search of the map
+	anyUnknown := false
+	var mayBeUnknown [1024]bool // spares most members a search of the table
 	for _, site := range sites {
-		at, known := r.memberOf[site]
-		if !known {
-			unknown[site] = true
+		if at, known := r.members.find(site); !known {
+			anyUnknown = true
 			mayBeUnknown[site%uint32(len(mayBeUnknown))] = true
-		} else if at < 0 || at >= len(r.members) || r.members[at].site != site || !r.members[at].intact() {
+		} else if at < 0 || at >= r.members.len() {
+			return ErrChanged
+		} else if m := r.members.at(at); m.site != site || !m.intact() {
 			return ErrChanged
 		}
 	}
-	for i := 0; len(unknown) > 0 && i < len(r.members); i++ {
-		if site := r.members[i].site; mayBeUnknown[site%uint32(len(mayBeUnknown))] && unknown[site] {
+	for i := 0; anyUnknown && i < r.members.len(); i++ {
+		if site := r.members.heads[i].site; mayBeUnknown[site%uint32(len(mayBeUnknown))] && r.members.indexOf(site) != i {
 			return ErrChanged
 		}
 	}
@@ -95,8 +96,8 @@ func (r *Running) checkSites(sites []uint32) error {
 
 // checkMembers is for those who go through all of them.
 func (r *Running) checkMembers() error {
-	for i := range r.members {
-		if !r.members[i].intact() {
+	for i := range r.members.len() {
+		if m := r.members.at(i); !m.intact() {
 			return ErrChanged
 		}
 	}

@@ -54,12 +54,17 @@ func newVoice(shape wire.Shape, classes classSet, base uint32, uploads int) *voi
 
 // addTotals is for a voice that is still empty.
 func (v *voice) addTotals() {
+	v.takeTotals()
+	clear(v.totals.memory)
+	clear(v.values) // or a class that has no vote would keep the values of another voice
+}
+
+// takeTotals gives the voice totals that may hold anything.
+func (v *voice) takeTotals() {
 	const perCacheLine = 8
 	stride := roundUp(v.shape.Items, perCacheLine)
 	t := reusableTotals.Get().(*totals)
-	if size := stride * v.classes.count(); len(t.memory) == size {
-		clear(t.memory)
-	} else {
+	if size := stride * v.classes.count(); len(t.memory) != size {
 		t.memory = make([]uint64, size)
 	}
 	t.rows = resize(t.rows, v.shape.Classes)
@@ -71,7 +76,6 @@ func (v *voice) addTotals() {
 		}
 	}
 	v.totals = t
-	clear(v.values) // or a class that has no vote would keep the values of another voice
 }
 
 func (v *voice) release() {

@@ -87,6 +87,7 @@ func (r *reader) moveOnce(view View, q Query, s *cachedShard, memory *reading) (
 		if next.labels, sums, err = r.newestLabels(&step, memory); err != nil {
 			return nil, err
 		}
+		sums = r.shrink(q.Shard, sums, step.from.version)
 	}
 	if err := r.checkCopy(memory, v, copied); err != nil {
 		return nil, err

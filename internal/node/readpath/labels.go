@@ -117,7 +117,8 @@ func (r *reader) blendGiven(t task) (*blend.Labels, error) {
 	if v := s.version.Load(); v != nil && v.inputs == inputs && v.intact(withoutList) {
 		return v.labels, nil
 	}
-	labels, sums, err := r.blendList(t, r.takeIntact(s, withoutList))
+	from := r.takeIntact(s, withoutList)
+	labels, sums, err := r.blendList(t, from)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +127,7 @@ func (r *reader) blendGiven(t task) (*blend.Labels, error) {
 		return nil, blend.ErrChanged
 	}
 	made := &sharedVersion{number: t.Number, receipts: len(t.Uploads), labels: labels, inputs: inputs}
-	r.cache.store(s, made.withChecksums(), sums)
+	r.cache.store(s, made.withChecksums(), r.shrink(t.Shard, sums, from.version))
 	return labels, nil
 }
 
