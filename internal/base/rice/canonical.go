@@ -14,8 +14,13 @@ func DecodeCanonicalRows(dst []byte, rows, count int, packed []byte) (ok bool) {
 	return decodeRows(dst, rows, count, packed, true)
 }
 
-// areCanonical tests the quotients of a row, which were read from codes.
-func areCanonical(quotients, codes []byte, h header) bool {
+// A quotientSurvey has the sum of a row's quotients, and in some byte of seen each bit that any of them has.
+type quotientSurvey struct {
+	seen uint64
+	sum  int
+}
+
+func surveyQuotients(quotients []byte) quotientSurvey {
 	const bias = 0x80
 	seen, sum := survey(quotients, 0)
 	sum -= bias * len(quotients)
@@ -25,9 +30,14 @@ func areCanonical(quotients, codes []byte, h header) bool {
 			sum += int(q)
 		}
 	}
+	return quotientSurvey{seen, sum}
+}
+
+// areCanonical tests so many quotients, which were read from codes.
+func (q quotientSurvey) areCanonical(count int, codes []byte, h header) bool {
 	// A quotient that has wrapped around makes the codes longer than the sum, and so does a one after the last.
 	length := 8*(len(codes)-1) + bits.Len8(codes[len(codes)-1])
-	return length == len(quotients)+sum && seen&^(uint64(0xff>>(h.step+h.width))*lowBits) == 0
+	return length == count+q.sum && q.seen&^(uint64(0xff>>(h.step+h.width))*lowBits) == 0
 }
 
 // isPaddedWithLast says whether all from the last of count values on are equal.

@@ -12,18 +12,31 @@ const avx2Values, avx512Values = 32, 64
 
 // The assembly checks no bounds, so each function here first cuts its slices to the length that the assembly may touch.
 
+// decodeBody is decodeBodyInSteps. The body has all of its planes.
+func decodeBody(dst []byte, groups int, body []byte, h header, canonical bool) (rest []byte, ok bool) {
+	count := groups * groupValues
+	if !hasVBMI2 || count < avx512Values {
+		return decodeBodyInSteps(dst, groups, body, h, canonical)
+	}
+	codes := body[int(h.width)*groups:]
+	read, seen, sum := decodeBodyVBMI2(&dst[:count+avx512Values][0], groups, body, h.centre, h.step, h.width)
+	if read == 0 || canonical && !(quotientSurvey{seen, sum}).areCanonical(count, codes[:read], h) {
+		return nil, false
+	}
+	return codes[read:], true
+}
+
+// decodeBodyVBMI2 returns how many bytes the quotients take, or 0 if they are cut short, and their survey.
+//
+//go:noescape
+func decodeBodyVBMI2(dst *byte, groups int, body []byte, centre, step, width uint8) (read int, seen uint64, sum int)
+
 // readQuotients fills dst with count quotients, and returns what follows them.
 func readQuotients(dst []byte, count int, packed []byte) (rest []byte, ok bool) {
 	if count == 0 {
 		return readQuotientsPortably(dst, count, packed, 0)
 	}
-	var filled, read int
-	var zeros uint8
-	if hasVBMI2 {
-		filled, read, zeros = readQuotientsVBMI2(dst[:count+Slack-groupValues], count, packed)
-	} else {
-		filled, read, zeros = readQuotientsAMD64(dst[:count+groupValues], count, packed, &unary)
-	}
+	filled, read, zeros := readQuotientsAMD64(dst[:count+groupValues], count, packed, &unary)
 	if filled >= count {
 		return packed[read:], true
 	}
@@ -38,10 +51,6 @@ func readQuotientsAMD64(dst []byte, count int, packed []byte, table *[256]unaryB
 // merge turns a row's quotients into its values.
 func merge(row, planes []byte, h header) {
 	groups := len(row) / groupValues
-	if hasVBMI2 && len(row) >= avx512Values {
-		mergeGFNI(row, planes[:int(h.width)*groups], groups, h.centre, h.step)
-		return
-	}
 	whole := len(row) - len(row)%avx2Values
 	if !hasAVX2 || whole == 0 {
 		mergePortably(row, planes, h, 0)
@@ -53,14 +62,6 @@ func merge(row, planes []byte, h header) {
 
 //go:noescape
 func mergeAVX2(row, planes []byte, planeBytes int, centre, step uint8)
-
-//go:noescape
-func mergeGFNI(row, planes []byte, planeBytes int, centre, step uint8)
-
-// readQuotientsVBMI2 reads eight bytes at a time. It stops early if fewer are left, or if they are all zero.
-//
-//go:noescape
-func readQuotientsVBMI2(dst []byte, count int, packed []byte) (filled, read int, zeros uint8)
 
 // add adds the prediction to the count values from start on. It may change up to a register beyond them.
 func (p *prediction) add(values []byte, start, count int, step uint8) {

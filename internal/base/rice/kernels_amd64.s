@@ -73,60 +73,6 @@ unfold:
 // UNFOLDING is the matrix over GF(2) that takes a folded number to its distance: bit k of that is bit k+1 plus bit 0.
 #define UNFOLDING $0x0305091121418101
 
-// func mergeGFNI(row, planes []byte, planeBytes int, centre, step uint8)
-TEXT ·mergeGFNI(SB), NOSPLIT, $0-58
-	MOVQ         row_base+0(FP), DI
-	MOVQ         planes_base+24(FP), SI
-	MOVQ         planes_len+32(FP), R9
-	MOVQ         planeBytes+48(FP), DX
-	SUBQ         DX, R9                 // where the highest plane begins, or negative if there is none
-	MOVBQZX      centre+56(FP), BX
-	VPBROADCASTB BX, Z2
-	MOVBQZX      step+57(FP), CX
-	SHLQ         $3, CX
-	MOVQ         UNFOLDING, AX
-	SHRQ         CX, AX                 // which multiplies its result by the step
-	VPBROADCASTQ AX, Z3
-
-	// The row's last register may overlap the one before it, so its quotients are loaded before any is overwritten.
-	LEAQ      -8(DX), R8       // its first group
-	VMOVDQU64 (DI)(R8*8), Z1
-	XORQ      BX, BX           // the first group of the present register
-
-values:
-	CMPQ      BX, R8
-	JGE       last
-	VMOVDQU64 (DI)(BX*8), Z0
-
-planes:
-	LEAQ  (SI)(BX*1), R10
-	MOVQ  R9, AX
-	TESTQ AX, AX
-	JLT   unfold
-
-plane:
-	KMOVQ    (R10)(AX*1), K1
-	VPMOVM2B K1, Z4          // -1 where the bit is set
-	VPADDB   Z0, Z0, Z0
-	VPSUBB   Z4, Z0, Z0
-	SUBQ     DX, AX
-	JGE      plane
-
-unfold:
-	VGF2P8AFFINEQB $0, Z3, Z0, Z0
-	VPADDB         Z2, Z0, Z0
-	VMOVDQU64      Z0, (DI)(BX*8)
-	ADDQ           $8, BX
-	CMPQ           BX, DX
-	JLT            values
-	VZEROUPPER
-	RET
-
-last:
-	MOVQ      R8, BX
-	VMOVDQA64 Z1, Z0
-	JMP       planes
-
 // positions has 0 to 63.
 DATA positions<>+0(SB)/8, $0x0706050403020100
 DATA positions<>+8(SB)/8, $0x0f0e0d0c0b0a0908
@@ -138,62 +84,136 @@ DATA positions<>+48(SB)/8, $0x3736353433323130
 DATA positions<>+56(SB)/8, $0x3f3e3d3c3b3a3938
 GLOBL positions<>(SB), RODATA|NOPTR, $64
 
-// func readQuotientsVBMI2(dst []byte, count int, packed []byte) (filled, read int, zeros uint8)
-TEXT ·readQuotientsVBMI2(SB), NOSPLIT, $0-73
-	MOVQ      dst_base+0(FP), DI
-	MOVQ      count+24(FP), R8
-	MOVQ      packed_base+32(FP), SI
-	MOVQ      packed_len+40(FP), R9
-	SUBQ      $8, R9                 // where the last whole word begins
-	VMOVDQU64 positions<>(SB), Z0
-	XORQ      AX, AX                 // filled
-	XORQ      BX, BX                 // read
-	XORQ      DX, DX                 // the zeros after the last one bit
+// JOIN_LANES combines the eight 64-bit lanes of a register in its lowest. It takes the register by all three of its names.
+#define JOIN_LANES(op, x, y, z) \
+	VEXTRACTI64X4 $1, z, Y0 \
+	op            Y0, y, y  \
+	VEXTRACTI128  $1, y, X0 \
+	op            X0, x, x  \
+	VPSRLDQ       $8, x, X0 \
+	op            X0, x, x
+
+// func decodeBodyVBMI2(dst *byte, groups int, body []byte, centre, step, width uint8) (read int, seen uint64, sum int)
+//
+// The first pass writes the position of each one bit, modulo 256, from dst+1 on. A quotient is the distance between
+// two neighbours, less 1. The second pass writes each register of values just behind the positions that it still needs.
+TEXT ·decodeBodyVBMI2(SB), NOSPLIT, $0-72
+	MOVQ         dst+0(FP), DI
+	MOVQ         groups+8(FP), DX
+	LEAQ         (DX*8), R8             // the number of values
+	MOVBQZX      width+42(FP), R12
+	IMULQ        DX, R12                // the bytes of the planes
+	MOVQ         body_base+16(FP), R13
+	LEAQ         (R13)(R12*1), SI       // the codes
+	MOVQ         body_len+24(FP), R9
+	SUBQ         R12, R9
+	SUBQ         $8, R9                 // where their last whole word begins
+	VMOVDQU64    positions<>(SB), Z0
+	MOVQ         $64, AX
+	VPBROADCASTB AX, Z5
+	MOVB         $-1, (DI)
+	XORQ         AX, AX                 // positions written
+	XORQ         BX, BX                 // bytes read
 
 word:
-	CMPQ    BX, R9
-	JGT     done
-	MOVQ    (SI)(BX*1), R10
-	POPCNTQ R10, CX
-	JEQ     done            // so many zeros are rare
-	ADDQ    AX, CX
+	CMPQ BX, R9
+	JGT  part
+	MOVQ (SI)(BX*1), R10
 
-	// A quotient is the position of its one bit, less that at which its code begins: 0, or just after the one before.
-	// The compressions merge into a register that was just cleared, since some processors wait for its old contents even when zeroing.
-	LEAQ        1(R10)(R10*1), R11
+	// The compression merges into a register that was just cleared, since some processors wait for its old contents even when zeroing.
+compress:
 	KMOVQ       R10, K1
-	KMOVQ       R11, K2
+	POPCNTQ     R10, CX
 	VPXOR       X1, X1, X1
-	VPXOR       X2, X2, X2
 	VPCOMPRESSB Z0, K1, Z1
-	VPCOMPRESSB Z0, K2, Z2
-	VPSUBB      Z2, Z1, Z1
-	VMOVD       DX, X3
-	VPADDB      Z3, Z1, Z1
-	VMOVDQU64   Z1, (DI)(AX*1)
-	CMPQ        CX, R8
-	JGE         last
-	LZCNTQ      R10, DX
-	MOVQ        CX, AX
+	VMOVDQU64   Z1, 1(DI)(AX*1)
+	VPADDB      Z5, Z0, Z0
 	ADDQ        $8, BX
-	JMP         word
+	ADDQ        CX, AX
+	CMPQ        AX, R8
+	JLT         word
 
-last:
 	// The row ends in the byte that has the one bit of its last quotient.
-	LEAQ   -1(R8), CX
+	LEAQ   -1(R8)(CX*1), CX
 	SUBQ   AX, CX
 	XORQ   R11, R11
 	BTSQ   CX, R11
 	PDEPQ  R10, R11, R11
 	TZCNTQ R11, R11
 	SHRQ   $3, R11
-	LEAQ   1(BX)(R11*1), BX
-	MOVQ   R8, AX
+	LEAQ   -7(BX)(R11*1), BX
+	MOVQ   BX, read+48(FP)
 
-done:
-	MOVQ AX, filled+56(FP)
-	MOVQ BX, read+64(FP)
-	MOVB DX, zeros+72(FP)
+	// So the codes have a byte for each group at least, and a word can be read from any group of any plane.
+	MOVBQZX      centre+40(FP), BX
+	VPBROADCASTB BX, Z2
+	MOVBQZX      step+41(FP), CX
+	SHLQ         $3, CX
+	MOVQ         UNFOLDING, AX
+	SHRQ         CX, AX                // which multiplies its result by the step
+	VPBROADCASTQ AX, Z3
+	VPTERNLOGQ   $0xff, Z5, Z5, Z5     // -1
+	VPXOR        X6, X6, X6            // the bits seen
+	VPXOR        X7, X7, X7            // the sums
+	VPXOR        X8, X8, X8
+	KXNORQ       K2, K2, K2            // the lanes that are in the row
+	SUBQ         DX, R12               // where the highest plane begins, or negative if there is none
+
+values:
+	CMPQ  R8, $64
+	JGE   whole
+	MOVQ  $-1, AX
+	BZHIQ R8, AX, AX
+	KMOVQ AX, K2
+
+whole:
+	VPSUBB   (DI), Z5, Z0
+	VPADDB.Z 1(DI), Z0, K2, Z0
+	VPORQ    Z0, Z6, Z6
+	VPSADBW  Z8, Z0, Z1
+	VPADDQ   Z1, Z7, Z7
+	MOVQ     R12, AX
+	TESTQ    AX, AX
+	JLT      unfold
+
+plane:
+	KMOVQ  (R13)(AX*1), K1
+	VPADDB Z0, Z0, Z0
+	VPSUBB Z5, Z0, K1, Z0
+	SUBQ   DX, AX
+	JGE    plane
+
+unfold:
+	VGF2P8AFFINEQB $0, Z3, Z0, Z0
+	VPADDB         Z2, Z0, Z0
+	VMOVDQU64      Z0, (DI)
+	ADDQ           $8, R13
+	ADDQ           $64, DI
+	SUBQ           $64, R8
+	JGT            values
+
+	JOIN_LANES(VPOR, X6, Y6, Z6)
+	VMOVQ X6, seen+56(FP)
+	JOIN_LANES(VPADDQ, X7, Y7, Z7)
+	VMOVQ X7, sum+64(FP)
+	VZEROUPPER
+	RET
+
+part:
+	LEAQ       8(R9), CX
+	SUBQ       BX, CX            // the bytes that are left
+	JLE        cutShort
+	MOVQ       $-1, R10
+	BZHIQ      CX, R10, R10
+	KMOVQ      R10, K1
+	VMOVDQU8.Z (SI)(BX*1), K1, Z1
+	VMOVQ      X1, R10
+	JMP        compress
+
+cutShort:
+	MOVQ $0, read+48(FP)
+	MOVQ $0, seen+56(FP)
+	MOVQ $0, sum+64(FP)
 	VZEROUPPER
 	RET
 

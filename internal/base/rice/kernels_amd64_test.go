@@ -5,7 +5,6 @@ import "testing"
 func TestDecodingAlsoAgreesWithoutAVX512(t *testing.T) {
 	defer func(had bool) { hasVBMI2 = had }(hasVBMI2)
 	hasVBMI2 = false
-	TestMergingAgreesWithItsPortableTwinOnAnyBytes(t)
-	TestReadingQuotientsAgreesWithItsPortableTwinOnAnyBytes(t)
+	TestRowsOfEveryKindComeBack(t)
 	TestExactlyTheCanonicalRowsAreTaken(t)
 }

@@ -2,6 +2,10 @@
 
 package rice
 
+func decodeBody(dst []byte, groups int, body []byte, h header, canonical bool) (rest []byte, ok bool) {
+	return decodeBodyInSteps(dst, groups, body, h, canonical)
+}
+
 func merge(row, planes []byte, h header) { mergePortably(row, planes, h, 0) }
 
 func readQuotients(dst []byte, count int, packed []byte) (rest []byte, ok bool) {

@@ -235,13 +235,8 @@ func decode(values []byte, index, count int, packed []byte, canonical bool) (res
 		return nil, false
 	}
 	terms, packed := packed[:termsEnd], packed[termsEnd:]
-	row, codes := dst[:groups*groupValues], packed[planeBytes:]
-	rest, ok = readQuotients(dst, len(row), codes)
-	if !ok || canonical && !areCanonical(row, codes[:len(codes)-len(rest)], h) {
-		return nil, false
-	}
-	merge(row, packed[:planeBytes], h)
-	ok = !canonical || isPaddedWithLast(row, count)
+	rest, ok = decodeBody(dst, groups, packed, h, canonical)
+	ok = ok && (!canonical || isPaddedWithLast(dst[:groups*groupValues], count))
 	if ok && len(terms) > 0 {
 		var p prediction
 		if p, ok = predictionOf(terms, index, count); ok {
@@ -249,6 +244,18 @@ func decode(values []byte, index, count int, packed []byte, canonical bool) (res
 		}
 	}
 	return rest, ok
+}
+
+// decodeBodyInSteps decodes the planes and the quotients of a row of so many groups. It does not test the padding.
+func decodeBodyInSteps(dst []byte, groups int, body []byte, h header, canonical bool) (rest []byte, ok bool) {
+	planeBytes := int(h.width) * groups
+	row, codes := dst[:groups*groupValues], body[planeBytes:]
+	rest, ok = readQuotients(dst, len(row), codes)
+	if !ok || canonical && !surveyQuotients(row).areCanonical(len(row), codes[:len(codes)-len(rest)], h) {
+		return nil, false
+	}
+	merge(row, body[:planeBytes], h)
+	return rest, true
 }
 
 // DecodeRows is Decode for so many rows, which must be all that packed holds.

@@ -154,6 +154,36 @@ func TestMergingAgreesWithItsPortableTwinOnAnyBytes(t *testing.T) {
 	}
 }
 
+func TestDecodingABodyAgreesWithDoingItInStepsOnAnyBytes(t *testing.T) {
+	random := rand.New(rand.NewPCG(6, 6))
+	taken := 0
+	for range 30_000 {
+		groups, step := 1+random.IntN(40), uint8(random.IntN(valueBits))
+		h := header{centre: uint8(random.Uint32()), step: step, width: uint8(random.IntN(int(valueBits - step)))}
+		body := make([]byte, int(h.width)*groups+random.IntN(400))
+		for range random.IntN(1<<random.IntN(14)) * min(len(body), 1) {
+			body[random.IntN(len(body))] |= 1 << random.IntN(8)
+		}
+		count, canonical := groups*groupValues, random.IntN(2) == 0
+		room := count - (groupValues - 1) + Slack
+		got, want := make([]byte, room+Slack), make([]byte, room)
+		rest, ok := decodeBody(got[:room:room], groups, body, h, canonical)
+		wantRest, wantOK := decodeBodyInSteps(want, groups, body, h, canonical)
+		if ok != wantOK || len(rest) != len(wantRest) || ok && !bytes.Equal(got[:count], want[:count]) {
+			t.Fatalf("%d groups with %+v in %x: %x, %v, and not %x, %v", groups, h, body, got, ok, want, wantOK)
+		}
+		if bytes.Count(got[room:], []byte{0}) != len(got[room:]) {
+			t.Fatalf("%d groups with %+v in %x were written beyond their slack", groups, h, body)
+		}
+		if ok {
+			taken++
+		}
+	}
+	if taken < 3000 {
+		t.Errorf("only %d bodies were whole", taken)
+	}
+}
+
 func FuzzRows(f *testing.F) {
 	f.Add([]byte{0, 0, 3, 1, 2, 3, 0xff}, uint16(8))
 	f.Add(append(make([]byte, 300), 0x80), uint16(1))
@@ -163,4 +193,26 @@ func FuzzRows(f *testing.F) {
 			requireRoundTrip(t, data)
 		}
 	})
+}
+
+// There are enough payloads that the processor cannot learn their branches.
+func BenchmarkDecodeRows(b *testing.B) {
+	const rows, count = 14, 500
+	random := rand.New(rand.NewPCG(5, 5))
+	payloads := make([][]byte, 128)
+	for i := range payloads {
+		for range rows {
+			payloads[i] = new(Encoder).Append(payloads[i], normalRow(random, count, -30, 8+3*random.Float64(), 0))
+		}
+	}
+	dst := make([]byte, rows*count+Slack)
+	for name, decode := range map[string]func([]byte, int, int, []byte) bool{"trusted": DecodeRows, "canonical": DecodeCanonicalRows} {
+		b.Run(name, func(b *testing.B) {
+			for n := 0; b.Loop(); n++ {
+				if !decode(dst, rows, count, payloads[n%len(payloads)]) {
+					b.Fatal("the rows were refused")
+				}
+			}
+		})
+	}
 }
