@@ -152,7 +152,7 @@ func (c *caches) dropSuperseded(state *exchange.State) {
 		}
 		// Nobody finds the shards of an exchange object that has been replaced, as it is when its settings change.
 		if e != nil && int(e.ID) < len(state.Exchanges) && state.Exchanges[e.ID] == e {
-			if newest := e.NewestNumber(s.key.shard); newest == v.number || s.isFollowed() && v.isFollowable(newest) {
+			if newest := e.NewestNumber(s.key.shard); newest == v.number || s.isFollowed() && v.mayHelpWith(newest) {
 				continue
 			}
 		}

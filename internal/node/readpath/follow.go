@@ -101,7 +101,7 @@ func (r *reader) moveOnce(view View, q Query, s *cachedShard, memory *reading) (
 			r.cache.store(s, new(sharedVersion).withChecksums(), nil)
 			return nil, errKeptChanged
 		}
-	} else if r.worthAList(len(v.List), sums) && (q.List || sums != nil || !step.withLabels()) {
+	} else if r.worthAList(len(v.List), sums, step.from.version) && (q.List || sums != nil || !step.withLabels()) {
 		next.list = wire.NewServedList().Apply(v.Number, memory.changes())
 	}
 	r.cache.store(s, next.withChecksums(), sums)
@@ -155,8 +155,12 @@ func (r *reader) newestLabels(step *step, memory *reading) (*blend.Labels, *blen
 }
 
 // worthAList says whether a list should be kept beside a shard's labels. Without sums it saves only its own copying.
-func (p *Path) worthAList(receipts int, sums *blend.Twins) bool {
-	return receipts >= p.lists.SentAsChanges && (sums != nil || receipts >= p.lists.Followed)
+// Where memory is short, the sums of another shard save more than the list of one that is seldom read.
+func (p *Path) worthAList(receipts int, sums *blend.Twins, last *sharedVersion) bool {
+	if receipts < p.lists.SentAsChanges {
+		return false
+	}
+	return receipts >= p.lists.Followed || sums != nil && (isReadOften(last) || p.cache.hasRoomForSums())
 }
 
 // copyNewest copies a shard's whole list into memory, if the reader may have the memory. It is called under the terms of State.View.

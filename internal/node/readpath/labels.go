@@ -14,7 +14,7 @@ const (
 	// It is above the 634 sites of a network whose students go through 4,000 shards in turn, which would only evict each other.
 	fewestFollowed = 1024
 	// fewestSummed is the length of list below which sums take more memory than they save time. They are about a megabyte at most.
-	fewestSummed = 128
+	fewestSummed = 64
 )
 
 // uploadsOf expects the version's calibrations to have been found. The result lasts as long as the reading.

@@ -63,7 +63,12 @@ func (v *sharedVersion) isFollowable(later uint64) bool {
 	return later-v.number <= uint64(v.receipts/2+1)
 }
 
-// isNear says whether the version's sums would save at least half of the work of blending a list.
+// mayHelpWith says whether the version's sums could still save work for a later one. They do if its list has only grown.
+func (v *sharedVersion) mayHelpWith(later uint64) bool {
+	return later-v.number <= 2*uint64(v.receipts)
+}
+
+// isNear says whether the version's sums would save at least a quarter of the work of blending a list.
 // The answer affects only costs, so it can trust the version numbers.
 func (v *sharedVersion) isNear(uploads []blend.Upload) bool {
 	fresh := 0
@@ -73,5 +78,5 @@ func (v *sharedVersion) isNear(uploads []blend.Upload) bool {
 		}
 	}
 	gone := v.receipts - (len(uploads) - fresh) // negative only for a list from before v
-	return v.number != 0 && 2*(fresh+max(gone, -gone)) <= len(uploads)
+	return v.number != 0 && 4*(fresh+max(gone, -gone)) <= 3*len(uploads)
 }

@@ -212,7 +212,7 @@ func (p *Path) copySlots(e *exchange.Exchange, s *sighting) error {
 
 // lacksOnlyItsList is true of a cached version that is the newest, and whose list is too short to be kept without sums.
 func (p *Path) lacksOnlyItsList(v *sharedVersion, newest uint64) bool {
-	return v != nil && v.number == newest && v.labels != nil && v.list == nil && !p.worthAList(v.receipts, nil) && v.intact(withoutList)
+	return v != nil && v.number == newest && v.labels != nil && v.list == nil && !p.worthAList(v.receipts, nil, nil) && v.intact(withoutList)
 }
 
 // described is the version whose whole list the reading has, without its labels.
