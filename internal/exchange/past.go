@@ -16,6 +16,12 @@ func (e *Exchange) PastPayloadRetention() func(*Trail, *Receipt) bool {
 	}
 }
 
+// Incarnation is the cluster's.
+func (e *Exchange) Incarnation() uint32 {
+	e.state.testMeta()
+	return e.state.Incarnation
+}
+
 // Past is a copy of a shard's slots, from which its earlier versions can be rebuilt.
 type Past struct {
 	shard                uint32

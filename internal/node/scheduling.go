@@ -25,7 +25,10 @@ func (n *Node) AdmitRead(c Caller) (b Barrier, err error) {
 // ReadPermit is for all the reads of one request. Once one of them has begun, the others are not refused for overload,
 // since its work would be wasted.
 func (n *Node) ReadPermit(ctx context.Context, c Caller) Permit {
-	account := c.Account()
+	return n.readPermit(ctx, c.Account())
+}
+
+func (n *Node) readPermit(ctx context.Context, account sched.Caller) Permit {
 	var begun atomic.Bool
 	return func(again bool) (func(), error) {
 		if !begun.Load() {

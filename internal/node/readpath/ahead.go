@@ -68,9 +68,7 @@ func (p *Path) review() longLists {
 
 // backgroundReader blends ahead of the readers. It counts as one of them, because they may be waiting for its shard.
 func (p *Path) backgroundReader() *reader {
-	r := p.newReader(p.host.PatientPermit(sched.Caller{Role: "ahead"}))
-	r.ahead = true
-	return r
+	return p.newReader(p.host.PatientPermit(sched.Caller{Role: "ahead"}))
 }
 
 // followAhead moves on the shards that are behind, one at a time. Those that must be read from the disk come last.

@@ -92,7 +92,7 @@ func (c *coldness) review(outgrown bool) {
 // divides says whether only one node is to keep the sums of a list of this length. A read finds that in its task.
 func (p *Path) divides(receipts int) bool { return p.cold.on.Load() && p.mayDivide(receipts) }
 
-// mayDivide is false for a list that is too long to be sent to a peer for each read.
+// mayDivide is false for a list that is too long to be compared with the sums for each read.
 func (p *Path) mayDivide(receipts int) bool {
 	return receipts >= fewestLong && receipts < p.lists.Followed
 }
@@ -171,7 +171,7 @@ func coldSumsBytes(total, process, mappings int64) int64 {
 // awaitDisk is for a long list of a cold store, for which the reader has no sums. It waits until the list may be
 // blended from nothing, after which leave must be called.
 func (r *reader) awaitDisk(t task) (leave func(), _ error) {
-	defer r.store.ExpectPreloads(len(t.Uploads) * t.Shape().ContentBytes())()
+	defer r.store.ExpectPreloads(len(t.Uploads) * t.Shape.ContentBytes())()
 	r.lease.yield()
 	ctx, cancel := r.waitContext()
 	defer cancel()

@@ -112,8 +112,8 @@ func (r *reader) moveOnce(view View, q Query, s *cachedShard, memory *reading) (
 func (p *Path) takeList(view View, q Query, s *cachedShard, memory *reading) (step, error) {
 	st := step{shard: s, from: p.takeIntact(s, q.usesListSince())}
 	last := st.from.version
-	if p.copies.Owner(q.Shard) != nil || last != nil && p.divides(last.receipts) {
-		st.from.sums = nil // they are kept for given lists, here or at a peer
+	if last != nil && p.divides(last.receipts) {
+		st.from.sums = nil // they are kept for given lists
 	}
 	st.followed = last != nil && last.list != nil && (st.from.sums != nil || !st.withLabels())
 	err := view(func(e *exchange.Exchange) error {

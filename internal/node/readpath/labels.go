@@ -6,7 +6,7 @@ import (
 	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/node/delegate"
+	"github.com/lanternway/logitx/internal/node/relay"
 )
 
 const (
@@ -34,23 +34,15 @@ func uploadOf(v *exchange.Version, i int) blend.Upload {
 	}
 }
 
-// jobOf is uploadsOf, with all else that the labels depend on.
-func (r *reading) jobOf(config *exchange.Config, v *exchange.Version) *delegate.Job {
-	return &delegate.Job{Uploads: r.uploadsOf(v), Head: delegate.Head{
-		Exchange: config.ID, Shard: v.Shard, Number: v.Number, Options: delegate.NewOptions(v.Rule, true),
-		Classes: uint32(v.Classes), Items: config.ItemsPerShard, HalfLife: config.HalfLifeOf(v),
-	}}
-}
-
 // A task is a whole list that is to be blended.
 type task struct {
-	*delegate.Job
+	*job
 	// divided says that the store is cold, and that one node keeps this shard's sums for all.
 	// It is decided once, so that every stage of a read acts on the same answer.
 	divided bool
 }
 
-func (p *Path) taskOf(job *delegate.Job) task { return task{job, p.divides(len(job.Uploads))} }
+func (p *Path) taskOf(job *job) task { return task{job, p.divides(len(job.Uploads))} }
 
 func (t task) shardKey() shardKey { return shardKey{t.Exchange, t.Shard} }
 
@@ -73,7 +65,7 @@ func (p *Path) checkCopy(memory *reading, v *exchange.Version, copied checksum.S
 
 // labelsOfCopy gives the labels of a list that was not taken under its shard's turn, such as an earlier version's.
 // If the cache has that version under the given key, which may be zero, they are the very labels that its readers got.
-func (r *reader) labelsOfCopy(key cacheKey, job *delegate.Job) (*blend.Labels, error) {
+func (r *reader) labelsOfCopy(key cacheKey, job *job) (*blend.Labels, error) {
 	if read := r.cache.peek(key); read != nil && read.number == job.Number && read.labels != nil && read.intact(withoutList) {
 		return read.labels, nil
 	}
@@ -81,12 +73,12 @@ func (r *reader) labelsOfCopy(key cacheKey, job *delegate.Job) (*blend.Labels, e
 	return labels, err
 }
 
-// labelsOf is the way of every whole list to its labels: a peer makes them if it is better placed, and otherwise this node.
+// labelsOf is the way of every whole list to its labels.
 // own is nil unless the caller has the turn of the shard's newest version. Only then may it be given sums to keep.
-func (r *reader) labelsOf(job *delegate.Job, own *base) (*blend.Labels, *blend.Twins, error) {
+func (r *reader) labelsOf(job *job, own *base) (*blend.Labels, *blend.Twins, error) {
 	t := r.taskOf(job)
-	if labels, err := r.askPeer(t); labels != nil || err != nil {
-		return labels, nil, err
+	if r.mayDecline && r.declines(t) {
+		return nil, nil, relay.ErrDeclined
 	}
 	if own != nil && !t.divided {
 		return r.blendList(t, *own)
@@ -95,13 +87,13 @@ func (r *reader) labelsOf(job *delegate.Job, own *base) (*blend.Labels, *blend.T
 	return labels, nil, err
 }
 
-// blendGiven blends a list here, whichever node's state it is from. It compares lists, never version numbers.
+// blendGiven blends a list with the sums that any version of its shard may use. It compares lists, never version numbers.
 func (r *reader) blendGiven(t task) (*blend.Labels, error) {
-	if !t.Cache() && !t.divided {
+	if !t.Keep && !t.divided {
 		return r.blendAnew(t)
 	}
-	given := t.Checksum()
-	inputs, err := blend.Inputs(t.Shape(), t.HalfLife, t.Rule(), t.Uploads)
+	given := t.checksum()
+	inputs, err := blend.Inputs(t.Shape, t.HalfLife, t.Rule, t.Uploads)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +113,7 @@ func (r *reader) blendGiven(t task) (*blend.Labels, error) {
 	if err != nil {
 		return nil, err
 	}
-	if given != t.Checksum() { // the labels would be kept as those of the right list
+	if given != t.checksum() { // the labels would be kept as those of the right list
 		r.ReportBadMemory(t.Shard)
 		return nil, blend.ErrChanged
 	}
@@ -144,7 +136,7 @@ func (r *reader) blendList(t task, from base) (*blend.Labels, *blend.Twins, erro
 		}
 	}
 	// The shard's rule may have changed, or an override may have given the exchange's number to another.
-	if from.sums != nil && !from.sums.IsFor(t.Shape(), t.HalfLife, t.Rule()) {
+	if from.sums != nil && !from.sums.IsFor(t.Shape, t.HalfLife, t.Rule) {
 		from.sums = nil
 	}
 	labels, sums, err := r.blendFrom(t, from)
@@ -162,9 +154,9 @@ func (r *reader) blendFrom(t task, from base) (*blend.Labels, *blend.Twins, erro
 		return labels, nil, err
 	}
 	if sums == nil {
-		sums = blend.NewTwins(t.Shape(), t.HalfLife, t.Rule())
+		sums = blend.NewTwins(t.Shape, t.HalfLife, t.Rule)
 	}
-	labels, left, err := sums.BecomeAndList(t.Uploads, r.fetcher(t.Shard, t.Shape()))
+	labels, left, err := sums.BecomeAndList(t.Uploads, r.fetcher(t.Shard, t.Shape))
 	if t.divided && from.version != nil && from.version.number < t.Number && !r.isLate(t) {
 		r.store.Retire(left)
 	}
@@ -198,7 +190,7 @@ func (p *Path) worthSums(t task, last *sharedVersion) bool {
 
 // blendAnew keeps no sums.
 func (r *reader) blendAnew(t task) (*blend.Labels, error) {
-	labels, err := blend.Twice(t.Shape(), t.HalfLife, t.Rule(), t.Uploads, r.fetcher(t.Shard, t.Shape()))
+	labels, err := blend.Twice(t.Shape, t.HalfLife, t.Rule, t.Uploads, r.fetcher(t.Shard, t.Shape))
 	if errors.Is(err, blend.ErrChanged) {
 		r.ReportBadMemory(t.Shard)
 	}

@@ -3,6 +3,7 @@ package readpath
 import (
 	"context"
 	"log/slog"
+	"net"
 	"sync"
 	"time"
 
@@ -11,8 +12,9 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/fsm"
 	"github.com/lanternway/logitx/internal/ledger"
+	"github.com/lanternway/logitx/internal/network/calls"
 	"github.com/lanternway/logitx/internal/network/peer"
-	"github.com/lanternway/logitx/internal/node/delegate"
+	"github.com/lanternway/logitx/internal/node/relay"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -80,7 +82,7 @@ type Config struct {
 	Store  Store
 	Copies Copies
 	Host   Host
-	// Network carries the lists that nodes blend for each other.
+	// Network carries the reads that are passed to peers.
 	Network    *peer.Network
 	Thresholds Thresholds
 	// Timeout bounds each of a read's waits.
@@ -91,16 +93,16 @@ type Config struct {
 
 // A Path makes the versions of shards for one node. It is safe for concurrent use.
 type Path struct {
-	self      string
-	state     State
-	store     Store
-	copies    Copies
-	host      Host
-	delegates *delegate.Delegates
-	lists     Thresholds
-	timeout   time.Duration
-	log       *slog.Logger
-	panics    *panics.Catcher
+	self    string
+	state   State
+	store   Store
+	copies  Copies
+	host    Host
+	peers   *calls.Client
+	lists   Thresholds
+	timeout time.Duration
+	log     *slog.Logger
+	panics  *panics.Catcher
 
 	cache     *caches
 	pastRows  pastRows
@@ -108,7 +110,7 @@ type Path struct {
 	residency residency
 }
 
-// New makes a Path, which at once begins to blend for the peers that ask.
+// New makes a Path.
 func New(c Config) *Path {
 	p := &Path{
 		self: c.Self, state: c.State, store: c.Store, copies: c.Copies, host: c.Host,
@@ -116,7 +118,9 @@ func New(c Config) *Path {
 	}
 	p.cache = newCaches(p.lists.FollowedBytes)
 	p.cold.blends = make(chan struct{}, coldBlendsAtOnce)
-	p.delegates = delegate.New(c.Network, c.Panics, p.blendForPeer)
+	p.peers = calls.NewClient(func(ctx context.Context, to calls.Address) (net.Conn, error) {
+		return c.Network.Dial(ctx, to.Name, to.Peer, relay.Service)
+	})
 	return p
 }
 
@@ -126,6 +130,7 @@ func (p *Path) Run(ctx context.Context) {
 	wg.Go(func() { p.tidyCache(ctx) })
 	wg.Go(func() { p.blendAhead(ctx) })
 	wg.Wait()
+	p.peers.Close()
 }
 
 // A reader makes the versions for one request. It belongs to one goroutine, and works only inside its lease's run.
@@ -134,8 +139,10 @@ type reader struct {
 	lease lease
 	// ended has the receipts of an earlier version that have ended since, whose payloads may be gone for good.
 	ended []exchange.Ended
-	// ahead is set if nobody has asked. What counts is then that this node has the sums, so no other is asked for the labels.
-	ahead bool
+	// request is as in the query.
+	request context.Context
+	// mayDecline is set while there is another owner to ask.
+	mayDecline bool
 	// noDeadline is set for work that would lose too much by being told to ask again, such as an export.
 	noDeadline bool
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/node/delegate"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -80,7 +79,7 @@ func TestANodeThatReturnsInAStormLeavesItsShardsToItsStandInUntilItHasReadThem(t
 		inStorm, hasLoaded, declines bool
 	}{{0, true, false, true}, {0, true, true, false}, {0, false, false, false}, {1, true, false, false}} {
 		w := &residentWorld{inStorm: c.inStorm, hasLoaded: c.hasLoaded}
-		job := &delegate.Job{Head: delegate.Head{Shard: c.shard}, Uploads: make([]blend.Upload, fewestLong)}
+		job := &job{Shard: c.shard, Uploads: make([]blend.Upload, fewestLong)}
 		if w.coldPath().declines(task{job, true}) != c.declines {
 			t.Errorf("%+v is not so", c)
 		}

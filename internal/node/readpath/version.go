@@ -1,13 +1,16 @@
 package readpath
 
 import (
+	"context"
 	"iter"
 	"slices"
 	"sync"
 
+	"github.com/lanternway/logitx/internal/base/checksum"
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
-	"github.com/lanternway/logitx/internal/node/delegate"
+	"github.com/lanternway/logitx/internal/node/relay"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -24,10 +27,20 @@ type Query struct {
 	// Has, if set, says whether the caller already has a version, which is then given with its number alone.
 	Has func(number uint64) bool
 	// Reserve, if set, is told how large the version may be before its whole list is copied, and can refuse the read.
-	// It is called under the terms of State.View, and not at all for a version that is in the cache or made from its changes.
+	// It may be called under the terms of State.View. It is not called for a version that is in the cache or made from its changes.
 	Reserve func(shape wire.Shape, receipts int) error
 	// Permit, if set, limits the read's use of processors. The caller must not hold one already.
 	Permit Permit
+
+	// The rest is for a read that is passed to a peer.
+
+	// Request, if set, ends when the reader has left.
+	Request context.Context
+	// Relayed, if set, is given a peer's answer in its binary form, in place of the call of use. It may keep that.
+	Relayed func(number uint64, version []byte)
+	// Index is that of the last entry that this node had applied after the reader's barrier. Account is charged for the peer's work.
+	Index   uint64
+	Account sched.Caller
 }
 
 func (q Query) withDefaults() Query {
@@ -84,26 +97,62 @@ func (l *loan) giveBack() {
 // Version passes the version asked for to use, which must not keep it. It calls participant after view, for whom the list is meant.
 // If it fails, it gives the receipts of the version that have ended since, whose payloads may be gone for good.
 func (p *Path) Version(view View, q Query, participant func() *wire.Participant, use func(*wire.Version)) (ended []exchange.Ended, err error) {
+	q = q.withDefaults()
 	r := p.newReader(q.Permit)
+	r.request = q.Request
 	err = r.lease.runHeld(func() error {
-		var borrowed loan
-		defer borrowed.giveBack()
-		v, shape, err := r.version(view, &q, &borrowed)
+		to, err := p.routeOf(view, q, participant)
 		if err != nil {
-			ended = r.ended
 			return err
 		}
-		if err := r.lease.hold(); err != nil {
+		relayed, err := r.follow(to, func() error { return r.answerHere(view, q, participant, use) })
+		switch {
+		case relayed == nil:
 			return err
+		case q.Relayed != nil:
+			q.Relayed(relay.NumberOf(relayed), relayed)
+			return nil
 		}
-		if shape == (wire.Shape{}) {
-			use(&wire.Version{Shard: q.Shard, Number: v.number})
-		} else {
-			use(r.answer(q, participant(), shape, v, borrowed.taken))
-		}
-		return nil
+		return r.useRelayed(relayed, use)
 	})
-	return ended, err
+	return r.ended, err
+}
+
+func (r *reader) useRelayed(relayed []byte, use func(*wire.Version)) error {
+	arrived := checksum.Of(0, relayed)
+	if err := r.lease.hold(); err != nil {
+		return err
+	}
+	if arrived != checksum.Of(0, relayed) { // the permit may have taken long
+		return relay.ErrChanged
+	}
+	v, err := wire.ParseVersion(relayed)
+	if err == nil {
+		use(v)
+	}
+	return err
+}
+
+// answerHere is Version for a read that is not passed to a peer.
+func (r *reader) answerHere(view View, q Query, participant func() *wire.Participant, use func(*wire.Version)) error {
+	if err := r.lease.hold(); err != nil {
+		return err
+	}
+	var borrowed loan
+	defer borrowed.giveBack()
+	v, shape, err := r.version(view, &q, &borrowed)
+	if err != nil {
+		return err
+	}
+	if err := r.lease.hold(); err != nil {
+		return err
+	}
+	if shape == (wire.Shape{}) {
+		use(&wire.Version{Shard: q.Shard, Number: v.number})
+	} else {
+		use(r.answer(q, participant(), shape, v, borrowed.taken))
+	}
+	return nil
 }
 
 // A sighting is what a read has found under the state's lock.
@@ -133,7 +182,7 @@ type sighting struct {
 // version finds or makes the version that a query asks for, and lowers the query's Since to what it can serve.
 // If the caller has the version already, it gives only its number, and no shape.
 func (r *reader) version(view View, asked *Query, borrowed *loan) (*sharedVersion, wire.Shape, error) {
-	s := &sighting{query: asked.withDefaults(), archive: r.archive(&r.lease)}
+	s := &sighting{query: *asked, archive: r.archive(&r.lease)}
 	err := view(func(e *exchange.Exchange) error { return r.sight(e, s, borrowed) })
 	v := s.complete
 	switch {
@@ -245,7 +294,7 @@ func (r *reader) byNumber(view View, s *sighting, memory *reading) (*sharedVersi
 	}
 	copied := versionLayout.Of(0, &memory.version)
 	job := memory.jobOf(s.config, &memory.version)
-	job.Options = delegate.NewOptions(v.rule, s.key != cacheKey{} || v.receipts >= r.lists.Followed)
+	job.Keep = s.key != cacheKey{} || v.receipts >= r.lists.Followed
 	v.labels, err = r.labelsOfCopy(s.key, job)
 	if err == nil {
 		err = r.checkCopy(memory, &memory.version, copied)

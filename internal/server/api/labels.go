@@ -74,6 +74,7 @@ func (a *API) labels(w http.ResponseWriter, r *http.Request, c node.Caller) erro
 	permit := a.node.ReadPermit(r.Context(), c)
 	for i := range queries {
 		queries[i].Permit = permit
+		queries[i].Request = r.Context()
 	}
 	request := &labelsRequest{api: a, caller: c, barrier: barrier, queries: queries, stride: stride, cells: cells, parts: make([][]byte, len(queries))}
 	if err := request.readSideBySide(r.Context()); err != nil {

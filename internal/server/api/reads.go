@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
@@ -137,6 +138,13 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 			}
 		}
 	}
+	if binary {
+		q.Relayed = func(relayedNumber uint64, version []byte) {
+			a.node.Recent.Read()
+			number, encoded = relayedNumber, version
+		}
+	}
+	q.Request = r.Context()
 	q.Permit = a.node.ReadPermit(r.Context(), c)
 	err = a.node.Version(barrier, c, q, encode)
 	if err = cmp.Or(err, encodeErr); err != nil {
@@ -155,6 +163,18 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 		return send(w, wire.MediaVersion, encoded)
 	}
 	return reply(w, described, nil)
+}
+
+// reserveForPeer is a node.ReadMemory.
+func (a *API) reserveForPeer(account sched.Caller, q *node.Query) (release func()) {
+	memory := a.memory.Reserve(account)
+	q.Reserve = func(shape wire.Shape, receipts int) error {
+		if refusal := memory.Resize(versionBytes(*q, shape, receipts)); refusal != nil {
+			return refusal
+		}
+		return nil
+	}
+	return memory.Release
 }
 
 func (a *API) receiptStatus(w http.ResponseWriter, r *http.Request, c node.Caller) error {
