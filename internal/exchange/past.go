@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/logitx/internal/base/checksum"
@@ -43,15 +44,44 @@ func (e *Exchange) Past(shard uint32) (*Past, *wire.Refusal) {
 	if refusal := e.CheckShard(shard); refusal != nil {
 		return nil, refusal
 	}
-	p := &Past{shard: shard, pastPayloadRetention: e.PastPayloadRetention(), untrimmedBelow: e.state.UntrimmedBelow, trails: make([]Trail, 0, len(e.shards[shard].seats))}
+	trails := make([]Trail, 0, len(e.shards[shard].seats))
 	for i := range e.slots(&e.shards[shard]) {
-		p.trails = append(p.trails, e.trailOf(e.row(shard, i)))
+		trails = append(trails, e.trailOf(e.row(shard, i)))
 	}
+	return e.pastOf(shard, trails), nil
+}
+
+// PastSince is Past with only the slots that have changed after version base. The others are alike in all later versions.
+// So of a later version that an upload has made, it gives all but the receipts in those.
+func (e *Exchange) PastSince(shard uint32, base uint64) *Past {
+	var trails []Trail
+	for p := range e.pagesChangedSince(shard, base) {
+		for i := range p.receipts {
+			if r := &p.receipts[i]; changedIn(r, p.mutingsAt(i)) > base || r.Status != Live && r.End > base {
+				trails = append(trails, e.trailOf(Row{e.ID, shard, *r, p.weightsAt(i, 2*len(e.Classes)), p.mutingsAt(i)}))
+			}
+		}
+	}
+	slices.SortFunc(trails, func(a, b Trail) int { return cmp.Compare(a.Site, b.Site) })
+	return e.pastOf(shard, trails)
+}
+
+func (e *Exchange) pastOf(shard uint32, trails []Trail) *Past {
+	p := &Past{shard: shard, pastPayloadRetention: e.PastPayloadRetention(), untrimmedBelow: e.state.UntrimmedBelow, trails: trails}
 	p.freed = e.freedOf(&e.shards[shard])
 	e.testSettings()
 	p.firstVersions, p.firstClassCount = e.firstVersions(), e.firstClassCount()
 	p.storedChecksum = p.checksum()
-	return p, nil
+	return p
+}
+
+// Sites has those whose slots it has, in order.
+func (p *Past) Sites() []uint32 {
+	sites := make([]uint32, len(p.trails))
+	for i := range p.trails {
+		sites[i] = p.trails[i].Site
+	}
+	return sites
 }
 
 func (p *Past) checksum() checksum.Sum {

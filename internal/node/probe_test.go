@@ -59,6 +59,12 @@ func (n *Node) IsWarm(name string, shard uint32) (warm bool) {
 	return warm
 }
 
+// HasLabels says whether the node keeps any labels of a shard.
+func (n *Node) HasLabels(name string, shard uint32) (has bool) {
+	n.viewExchange(name, func(e *exchange.Exchange) { has = n.probe().HasLabels(e, shard) })
+	return has
+}
+
 // TakeTurn keeps the node's own readers of a shard's newest labels waiting until end is called. It returns nil if one is at work.
 func (n *Node) TakeTurn(name string, shard uint32) (end func()) {
 	n.viewExchange(name, func(e *exchange.Exchange) { end = n.probe().TakeTurn(e, shard) })

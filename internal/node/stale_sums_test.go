@@ -10,7 +10,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The node falls behind with its copies between move's two calls of Owner, and later catches up.
+// The node falls behind with its copies in the middle of a read, and later catches up.
 func TestSumsThatAPeersAnswerHasPassedAreNotFollowed(t *testing.T) {
 	const sites = 300
 	shape := wire.Shape{Classes: 2, Items: 70}

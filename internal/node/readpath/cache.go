@@ -43,7 +43,7 @@ const (
 	forLabels purpose = iota
 	// forListAlone keeps the readers of a long list from depending on payloads, which may be slow to fetch, or lost.
 	forListAlone
-	// forGivenLists is for the lists that come whole from a peer, from an export or from an earlier version.
+	// forGivenLists is for the lists that come whole from an export or from an earlier version.
 	// On a cold store, the sums that serve all nodes are kept under it too.
 	forGivenLists
 	// forLateLists keeps those who are far behind from moving the sums that serve all nodes back and forth.

@@ -44,7 +44,7 @@ func (p Probe) BlendEarlier(config *exchange.Config, past *exchange.Past, number
 		}
 		return func() {}, nil
 	})
-	_, err := blender.byNumber(p.Path.viewOf(config.ID), &sighting{query: q, config: config, past: past, archive: p.Path.state.Archive()}, r)
+	_, err := blender.byNumber(p.Path.viewOf(config.ID), &sighting{query: q.withDefaults(), config: config, past: past, archive: p.Path.state.Archive()}, r)
 	return err
 }
 
@@ -61,7 +61,12 @@ func (p Probe) HasSums(e *exchange.Exchange, shard uint32) bool {
 	return p.Path.cache.hasSums(shardKey{e.ID, shard}.forGivenLists()) || p.Path.cache.hasSums(newestKey(e, shard, forLabels))
 }
 
-// TakeTurn stands for a read of a shard's newest labels that waits for a peer. It returns nil if another has the turn.
+// HasLabels says whether any labels of a shard are kept. It is called under the terms of State.View.
+func (p Probe) HasLabels(e *exchange.Exchange, shard uint32) bool {
+	return p.Path.cache.peek(shardKey{e.ID, shard}.forGivenLists()) != nil || p.Path.cache.peek(newestKey(e, shard, forLabels)) != nil
+}
+
+// TakeTurn stands for a read of a shard's newest labels that takes long. It returns nil if another has the turn.
 // It is called under the terms of State.View.
 func (p Probe) TakeTurn(e *exchange.Exchange, shard uint32) (end func()) {
 	if s := p.Path.cache.find(newestKey(e, shard, forLabels)); s.tryTurn() {

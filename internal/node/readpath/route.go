@@ -148,8 +148,10 @@ func (r *reader) follow(to route, here func() error) (version []byte, err error)
 		case errors.Is(err, relay.ErrDeclined) || errors.Is(err, calls.ErrAbsent):
 		case wire.IsFinal(err), ctx.Err() != nil, to.divided && wire.IsRefusal(err, wire.Overloaded):
 			return nil, err
-		default:
+		case wire.AsRefusal(err) != nil:
 			failure = err
+		default:
+			failure = wire.Refuse(wire.Unavailable, "node %s holds shard %d, and has not answered node %s", owner.Name, to.request.Shard, r.self)
 		}
 	}
 	if failure != nil && !slices.Contains(to.owners, nil) {

@@ -2,13 +2,11 @@ package readpath
 
 // A shard has a turn under each of its keys, and they are of two kinds:
 //
-//   - The turn of the newest version (forLabels, forListAlone) lets this node's readers share one result.
-//     Its holder may wait for a peer's labels, and for a turn of the second kind.
-//   - The turn of the given lists (forGivenLists, forLateLists) guards sums that also serve peers and exports.
-//     Its holder waits for neither.
+//   - The turn of the newest version (forLabels, forListAlone) lets this node's readers, and its peers', share one result.
+//     Its holder may wait for a turn of the second kind, if the shard is divided.
+//   - The turn of the given lists (forGivenLists, forLateLists) guards sums that any version may use. Its holder waits for no other.
 //
-// A peer's job takes only the second kind, so no circle of waits can form. With one turn for both, two nodes that ask
-// each other for a shard's labels would wait until their timeouts. Only the read of a divided shard holds both.
+// A read holds neither while it is passed to a peer, so no circle of waits can form.
 
 // tryTurn takes the turn if it is free.
 func (s *cachedShard) tryTurn() bool {

@@ -164,7 +164,7 @@ type sighting struct {
 	newestClasses int
 	archive       exchange.Archive
 
-	// Exactly one of the next four is set.
+	// Exactly one of the next five is set.
 
 	// had says that the caller has the version already.
 	had bool
@@ -174,7 +174,11 @@ type sighting struct {
 	cached *cachedShard
 	// past can rebuild the list of a version that was asked for by its number.
 	past *exchange.Past
+	// near is followed, and has a version from which that one can be reached.
+	near *cachedShard
 
+	// isFar says that a version has proved too far from the one that is kept.
+	isFar bool
 	// key is set only for a read by number of the newest version, whose labels other readers may have been given.
 	key cacheKey
 }
@@ -185,6 +189,13 @@ func (r *reader) version(view View, asked *Query, borrowed *loan) (*sharedVersio
 	s := &sighting{query: *asked, archive: r.archive(&r.lease)}
 	err := view(func(e *exchange.Exchange) error { return r.sight(e, s, borrowed) })
 	v := s.complete
+	if err == nil && s.near != nil {
+		if v, err = r.stepTo(view, s, borrowed.reading()); err == errFar {
+			s.near, s.isFar = nil, true
+			err = view(func(e *exchange.Exchange) error { return r.sight(e, s, borrowed) })
+			v = s.complete
+		}
+	}
 	switch {
 	case err != nil:
 	case s.had:
@@ -219,6 +230,11 @@ func (p *Path) sight(e *exchange.Exchange, s *sighting, borrowed *loan) error {
 	case wantsNewest && s.newest != 0 && q.Has != nil && q.Has(s.newest):
 		s.had = true
 	case q.Number != 0 && (!wantsNewest || q.Labels != wire.NoLabels):
+		if !s.isFar {
+			if s.near = p.keptNear(e, q); s.near != nil {
+				return nil
+			}
+		}
 		if wantsNewest {
 			s.key = newestKey(e, q.Shard, forLabels)
 		}
