@@ -35,6 +35,20 @@ The time is in the record and not in the model's file, since a round that learns
 
 A receipt's id already ends in its site's name, and every participant may read the lists. So the operator needs no further command to turn receipts into names.
 
+### Whose versions they are
+
+The lists were first filed under the digest of the labels, and fetched by shard and number from whatever cluster the site then had. Tests showed three wrong answers:
+
+| when | what `card` said |
+| --- | --- |
+| The site moved to a new cluster while lists were awaited, or before its first turn with this release | The new cluster's sites, whose versions have the same numbers |
+| Other sites gave the very same labels, as those with one vendor's model do | The first sites, even after their withdrawal |
+| The site moved to an exchange of another name | Receipts with the new name |
+
+A restore and an exchange that is created anew in the same cluster were suspected too. Both were right already, since neither uses a number again.
+A list is now filed under the exchange's origin, its name and the versions, and the model's notes carry all three. Release 0.3 noted the origin only in the file of the labels, which is believed if it has the same versions.
+Lists of another origin are reported as lost, but stay awaited on disk. So credentials that are swapped by mistake for a day cost nothing.
+
 ### Their size
 
 The first form fetched each version's whole list, at 70 bytes a receipt. That was several times the labels themselves on crowded shards. `GET X/receipts` sends only each receipt's site and age, for 32 versions at once, and the site stores that form.

@@ -224,9 +224,10 @@ def test_the_record_outlasts_the_horizon_the_kept_models_and_an_outage(
 
         wait_for("the horizon", is_forgotten)
         late = receipts.Receipts(tmp_path / "late")
-        late.want({"digest": {"0": version.number}})
+        source = receipts.Source(reader._credentials.origin, network.exchange, {"0": version.number})
+        late.want([source])
         late.fetch(reader, lambda: None)
-        assert late.summary("digest") == {"sites": {}, "awaited_shards": 0, "lost_shards": 1}
+        assert late.summary(source.key, source.origin) == {"sites": {}, "awaited_shards": 0, "lost_shards": 1}
     for folder in ("triage-models", "own.json.agent", "own.json.spool"):
         shutil.rmtree(tmp_path / folder)
     shown = json.loads(network.command("card", "--json", "--model", first["digest"][:8]))
@@ -302,8 +303,24 @@ def test_the_kept_receipts_are_those_of_the_versions_lists(cluster: Cluster, tmp
             site.flush()
     with logitx.Reader(tmp_path / "site1.json") as reader:
         versions, kept = [reader.version(shard) for shard in shards], receipts.Receipts(tmp_path / "kept")
-        kept.want({"digest": {**{str(of.shard): of.number for of in versions}, "69": 1, "70": 1}})
+        numbers = {**{str(of.shard): of.number for of in versions}, "69": 1, "70": 1}
+        source = receipts.Source(reader._credentials.origin, exchange, numbers)
+        kept.want([source])
         kept.fetch(reader, lambda: None)
     wanted = {str(of.shard): (of.number, [receipt.id for receipt in of.receipts]) for of in versions}
-    assert kept.lists("digest", exchange) == {**wanted, "69": (1, []), "70": (1, [])}
-    assert (kept.summary("digest") or {})["lost_shards"] == 2
+    assert kept.lists(source.key) == {**wanted, "69": (1, []), "70": (1, [])}
+    assert (kept.summary(source.key, source.origin) or {})["lost_shards"] == 2
+
+
+def test_approval_that_is_turned_on_again_starts_from_the_model_in_use(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=False)
+    ask_for_approval(tmp_path)
+    turn_with_a_cut(tmp_path)
+    network.set_up(upload=False)
+    network.teach(HOSPITALS)
+    turn_with_a_cut(tmp_path)
+    assert not list(tmp_path.glob("triage-candidate*"))
+    ask_for_approval(tmp_path)
+    network.teach(HOSPITALS, away=True)
+    turn_with_a_cut(tmp_path)
+    assert "c2" in (export.notes_of(tmp_path / "triage-candidate.onnx") or {})["known_classes"]

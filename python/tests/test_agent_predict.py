@@ -217,6 +217,45 @@ def test_a_vendors_model_scores_nobody_until_the_agent_has_accepted_that_very_on
     assert columns(predicted(tmp_path, patient), "c0", "c1") == pytest.approx(right)
 
 
+def test_a_commands_model_meets_the_same_checks_at_a_site_that_uploads_nothing(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    clinic, patient = make_clinic(cluster, tmp_path), "reference/040.png"
+    layers: Any = ("Flatten", [], {}), ("MatMul", [np.linspace(-1, 0.5, 32).reshape(16, 2)], {})
+    files.write_network(tmp_path / "trained.onnx", (1, 4, 4), *layers, ("Sigmoid", [], {}))
+    (tmp_path / "site.toml").write_text(
+        f'credentials = "{clinic.credentials.name}"\nreference = "reference"\nupload = false\n'
+        'learn.command = ["cp", "trained.onnx", "model.onnx"]\n[model]\nonnx = "model.onnx"\nclasses = ["c0", "c1"]\n'
+    )
+    printed = clinic.once()
+    assert "has not accepted" in agents.command(tmp_path, "predict", patient, ok=False)
+    assert "seems to give probabilities" in printed
+    clinic.edit("site.toml", "[model]", '[model]\ngives = "probabilities"')
+    clinic.once()
+    given = onnxruntime.InferenceSession(tmp_path / "model.onnx").run(
+        None, {"items": [items.load(tmp_path / patient, Preprocess())]}
+    )
+    assert columns(predicted(tmp_path, patient), "c0", "c1") == pytest.approx(given[0], abs=1e-5)
+
+
+@pytest.mark.parametrize("fault", ["swapped columns", "no table"])
+def test_new_thresholds_come_while_the_table_is_refused(cluster: Cluster, tmp_path: Path, fault: str) -> None:
+    pilot = Pilot(cluster, tmp_path)
+    pilot.set("--generation", "1ms", "--sensitivity", 0.7)
+    pilot.once()
+    pilot.add_cases(160)
+    pilot.once()
+    files.write_cases(tmp_path / "cases.csv", pilot.cases[0], CLASSES, np.array(pilot.cases[1])[:, [1, 0, 2]])
+    if fault == "no table":
+        (tmp_path / "cases.csv").unlink()
+    pilot.set("--sensitivity", 0.9)
+    for has_rollback in (False, True):
+        if has_rollback:
+            pilot.command("rollback")
+        assert "cases.csv" in pilot.command("run", "--once", ok=False)
+        assert predicted(tmp_path, pilot.cases[0][0])[0]["sensitivity"] == "0.9"
+
+
 def test_a_watched_folder_has_each_file_once_through_kills_and_a_new_model(cluster: Cluster, tmp_path: Path) -> None:
     pilot, table = Pilot(cluster, tmp_path), tmp_path / "predictions.csv"
     pilot.once()

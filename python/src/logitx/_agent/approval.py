@@ -6,6 +6,7 @@ The candidate is the learner's exported file, with all the guards and contests t
 from __future__ import annotations
 
 import argparse
+import shutil
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -105,6 +106,19 @@ def prepare(context: Context, learner: LearnerSettings) -> None:
             context.warn(f"{models.file} had been damaged or replaced, so the approved model was put back.")
         if not candidates.file.exists() and not candidates.history():
             candidates.install(models.file.read_bytes(), partial(_copy_labels, models.folder, candidates.folder))
+
+
+def discard_candidate(context: Context, learner: LearnerSettings) -> None:
+    """Is for a site that has turned approval off. Should that come on again, the model in use has moved on."""
+    candidates = EarlierModels(context.settings, learner.approving)
+    exports = [x.learner.in_use.export.resolve() for x in context.top.exchanges if x.learner]
+    if not candidates.folder.exists() or candidates.file.resolve() in exports:
+        return
+    with candidates.locked():
+        if candidates.present():
+            candidates.file.unlink()
+        History(context.settings).candidates_receipts.delete_all_but(())
+        shutil.rmtree(candidates.folder)
 
 
 def warn_of_withdrawals(context: Context) -> None:

@@ -35,6 +35,7 @@ def gather(settings: ExchangeSettings, wanted: str | None) -> dict[str, Any]:
     )
     entries, state = record.entries(digest), Record.load(settings.state)
     uses = [entry for entry in entries if "digest" in entry]
+    origin = credentials.origin
     found = [use for use in uses if (use["digest"].startswith(wanted) if wanted else use["digest"] == digest)]
     if wanted and len({use["digest"] for use in found}) != 1:
         raise ProblemError(f"{'Several models' if found else 'No model'} in {record.folder} began with {wanted!r}.")
@@ -43,46 +44,50 @@ def gather(settings: ExchangeSettings, wanted: str | None) -> dict[str, Any]:
         "exchange": credentials.exchange.name,
         "in_use": digest,
         "in_use_suspects": approval.suspects_in_use(settings.learner, state) if settings.learner else [],
-        "model": _traced(found[-1], record.receipts, credentials.exchange.name) if found else None,
-        "candidate": _candidate(settings, record, uses[-1] if uses and uses[-1]["digest"] == digest else {}),
-        "history": [_traced(entry, record.receipts) if "digest" in entry else entry for entry in entries],
+        "model": _traced(found[-1], record.receipts, origin, in_full=True) if found else None,
+        "candidate": _candidate(settings, record, origin, uses[-1] if uses and uses[-1]["digest"] == digest else {}),
+        "history": [_traced(entry, record.receipts, origin) if "digest" in entry else entry for entry in entries],
     }
 
 
-def _traced(facts: Mapping[str, Any], receipts: Receipts, exchange: str = "") -> dict[str, Any]:
+def _traced(facts: Mapping[str, Any], receipts: Receipts, origin: str, *, in_full: bool = False) -> dict[str, Any]:
     """Adds who taught the model. Its classes may be from the labels of different rounds.
 
-    With the name of the `exchange`, it also lists the receipts.
+    `origin` is that of the site's present exchange. `in_full` also lists the receipts.
     """
     digests = list(dict.fromkeys(facts["labels"].values()))
-    found = {digest: receipts.summary(digest) for digest in digests}
-    lists = {digest: receipts.lists(digest, exchange) for digest in digests} if exchange else {}
-    summaries = {digest: summary for digest, summary in found.items() if summary and (not exchange or lists[digest])}
+    keys = {digest: facts["sources"][digest] for digest in digests if digest in facts["sources"]}
+    found = {digest: receipts.summary(key, origin) for digest, key in keys.items()}
+    lists = {digest: receipts.lists(key) for digest, key in keys.items()} if in_full else {}
+    summaries = {digest: summary for digest, summary in found.items() if summary and (not in_full or lists[digest])}
     teachers: dict[str, Any] = {
         "sites": dict(sum((Counter(summary["sites"]) for summary in summaries.values()), Counter[str]())),
         **{key: sum(summary[key] for summary in summaries.values()) for key in ("awaited_shards", "lost_shards")},
         "lost_labels": [digest for digest in digests if digest not in summaries],
     }
-    if exchange:
+    if in_full:
         ids = (id_ for shards in lists.values() for own in (shards or {}).values() for id_ in own[1])
         teachers["receipts"] = list(dict.fromkeys(ids))
         teachers["sites"] = dict(sorted(Counter(id_.split(":", 3)[3] for id_ in teachers["receipts"]).items()))
         teachers["versions"] = {
             digest: {shard: own[0] for shard, own in shards.items()} for digest, shards in lists.items() if shards
         }
-    return {**facts, **teachers}
+    return {name: fact for name, fact in facts.items() if name != "sources"} | teachers
 
 
-def _candidate(settings: ExchangeSettings, record: History, in_use: Mapping[str, Any]) -> dict[str, Any] | None:
+def _candidate(
+    settings: ExchangeSettings, record: History, origin: str, in_use: Mapping[str, Any]
+) -> dict[str, Any] | None:
     if not settings.learner or (entry := approval.waiting(settings)) is None:
         return None
-    facts = history.facts_of(entry.digest, export.notes_of(settings.learner.export) or {})
+    notes = export.notes_of(settings.learner.export) or {}
+    facts = history.facts_of(entry.digest, notes, record.sources(notes))
     given = thresholds.load(settings.learner.in_use.models_folder, entry.weights)
     state = Record.load(settings.state)
     compared = state.lesson.get("comparison", {})
     is_current = compared.get("weights") == [entry.weights, in_use.get("weights")]
     return {
-        **_traced(facts, record.candidates_receipts, Credentials.load(settings.credentials).exchange.name),
+        **_traced(facts, record.candidates_receipts, origin, in_full=True),
         "thresholds": [given.described()] if given and given.sensitivity_percent else [],
         "comparison": compared if is_current else None,
         "suspects": approval.suspects(settings.learner, state),
@@ -150,7 +155,7 @@ def _facts(model: Mapping[str, Any]) -> Iterator[str]:
     if model["awaited_shards"]:
         yield f"The receipts of {count(model['awaited_shards'], 'shard')} are still to be fetched."
     if model["lost_shards"]:
-        yield f"The receipts of {count(model['lost_shards'], 'shard')} had left the cluster before they were fetched."
+        yield f"The receipts of {count(model['lost_shards'], 'shard')} can no longer be fetched."
     if model["lost_labels"]:
         yield "The receipts behind some of its labels are not here."
 

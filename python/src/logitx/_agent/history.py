@@ -17,10 +17,12 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from .. import _disk as disk
+from .._made_for import UNKNOWN
 from .._release import __version__
 from . import thresholds
+from .labels import file_of_labels, saved_origin
 from .models import fingerprint
-from .receipts import Receipts, write
+from .receipts import Receipts, Source, write
 from .settings import ExchangeSettings
 
 MADE = "made"
@@ -49,7 +51,7 @@ def now() -> str:
     return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 
 
-def facts_of(digest: str, notes: Mapping[str, Any]) -> dict[str, Any]:
+def facts_of(digest: str, notes: Mapping[str, Any], sources: Mapping[str, Source]) -> dict[str, Any]:
     """What the record says of a model that has these notes. Those of earlier releases say less."""
     made = notes.get(MADE, {})
     return {
@@ -61,6 +63,7 @@ def facts_of(digest: str, notes: Mapping[str, Any]) -> dict[str, Any]:
         "learnt_by_release": made.get("release"),
         "scores": {"held_out": notes.get("kept"), "held_out_losses": notes.get("losses", {})},
         "labels": {name: of["labels"] for name, of in notes.get("taught", {}).items()},
+        "sources": {labels: source.key for labels, source in sources.items()},
         "withdrawal_marks": notes.get("withdrawals", {}),
     }
 
@@ -72,6 +75,17 @@ class History:
         self.receipts = Receipts(self.folder)
         self.candidates_receipts = Receipts(self.folder / "candidate")
         self._coming = self.folder / "coming.json"
+
+    def sources(self, notes: Mapping[str, Any]) -> dict[str, Source]:
+        """By the digest of a model's labels. Release 0.3 named their exchange only in their own file."""
+        settings, found = self._settings, {}
+        folders = [settings.labels_folder, *([settings.learner.in_use.models_folder] if settings.learner else [])]
+        for digest, versions in notes.get("versions", {}).items():
+            if versions:
+                saved = (saved_origin(file_of_labels(folder, digest), versions) for folder in folders)
+                origin, name = notes.get("origins", {}).get(digest) or next(filter(None, saved), (UNKNOWN, ""))
+                found[digest] = Source(origin, name, versions)
+        return found
 
     def _files(self) -> Sequence[Path]:
         return sorted((file for file in self.folder.glob("*.json") if file.stem.isdecimal()), key=lambda f: int(f.stem))
@@ -94,10 +108,11 @@ class History:
         self.settle(replaces)
         if digest == replaces:
             return
-        self.receipts.want(notes.get("versions", {}), self.candidates_receipts)
+        sources = self.sources(notes)
+        self.receipts.want(sources.values(), self.candidates_receipts)
         number = 1 + max((int(file.stem) for file in self._files()[-1:]), default=0)
         entry = {"number": number, "time": now(), **occasion._asdict(), "release": __version__, "replaces": replaces}
-        _write(self._coming, self._with_thresholds({**entry, **facts_of(digest, notes), "thresholds": []}))
+        _write(self._coming, self._with_thresholds({**entry, **facts_of(digest, notes, sources), "thresholds": []}))
 
     def settle(self, present: str | None) -> None:
         if entry := self._come_about(present):

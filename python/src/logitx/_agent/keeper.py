@@ -53,7 +53,7 @@ log = logging.getLogger("logitx")
 
 _ABOUT_AS_MANY = 2 / 3
 _ROUNDING = 1e-6
-_NOTED = "kept", "losses", "most_cases", "taught_items", "withdrawals", "taught", "versions"
+_NOTED = "kept", "losses", "most_cases", "taught_items", "withdrawals", "taught", "versions", "origins"
 """The facts of a lesson that stand in for the notes of a damaged file."""
 
 

@@ -44,6 +44,11 @@ class RoundLabels:
         self._file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
         self._shard_bytes = 4 * exchange.items_per_shard * len(exchange.classes)
 
+    @property
+    def origin(self) -> list[str]:
+        """That of the exchange whose versions these are, and its name."""
+        return [self._made_for.origin if self._made_for else UNKNOWN, self.exchange.name]
+
     def close(self) -> None:
         self._file.close()
 
@@ -158,6 +163,17 @@ class RoundLabels:
 
 def file_of_labels(folder: Path, digest: str) -> Path:
     return folder / f"labels-{digest}.npz"
+
+
+def saved_origin(file: Path, versions: Mapping[str, int]) -> list[str] | None:
+    """The `origin` of the labels in a file, if it says so and they are these versions."""
+    try:
+        with np.load(file) as saved:
+            made_for = decode(saved["made_for"].item())
+            is_same = {str(shard): number for shard, number in saved["versions"].tolist()} == versions
+    except DAMAGE:
+        return None
+    return [made_for.origin, made_for.name] if made_for and is_same else None
 
 
 def _write_array(

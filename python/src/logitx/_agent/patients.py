@@ -66,8 +66,7 @@ class Scorer:
         if settings.command and record.training_from is not None:
             raise ProblemError(f"{settings.model.file} may be unfinished, since its training has not succeeded yet.")
         network = models.load(settings.model, settings.preprocess, threads)
-        is_kept_here = settings.command and not settings.upload and record.lesson  # it meets no checks of an upload
-        if network.reading not in record.accepted and not is_kept_here:
+        if network.reading not in record.accepted:
             network.close()
             raise ProblemError(
                 f"The agent has not accepted {settings.model.file} as it is now, so it scores nobody. Run: "

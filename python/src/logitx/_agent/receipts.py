@@ -1,7 +1,7 @@
 """The receipts behind the labels that taught a model. The site keeps them, since the cluster forgets them.
 
-There is a file for each set of labels, by their digest. It is `awaited-` while some lists are still to be fetched,
-and then `receipts-`. Its first line of JSON sums it up, and the second has the lists.
+There is a file for each `Source`, by its key. It is `awaited-` while some lists are still to be fetched, and then
+`receipts-`. Its first line of JSON sums it up, and the second has the lists.
 """
 
 from __future__ import annotations
@@ -10,16 +10,14 @@ import gzip
 import json
 import zlib
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from .. import _disk as disk
 from .._reader import Reader
-
-Versions = Mapping[str, Mapping[str, int] | None]
-"""For each digest of labels, the version of each shard. Early releases did not note those."""
+from .models import fingerprint
 
 _AWAITED, _WHOLE = "awaited", "receipts"
 _DAMAGE = (EOFError, ValueError, zlib.error, gzip.BadGzipFile)
@@ -30,6 +28,19 @@ _TIMEOUT_S = 30.0
 def write(file: Path, content: bytes) -> None:
     """The agent and a person's commands may run as different users."""
     disk.replace(file, content, lambda unfinished: unfinished.chmod(0o644))
+
+
+class Source(NamedTuple):
+    """The versions that a round's labels were. Other versions, with other teachers, can have the very same labels."""
+
+    origin: str
+    """As in `Credentials`, since another cluster has the same numbers. A restore uses none of them again."""
+    exchange: str
+    versions: Mapping[str, int]
+
+    @property
+    def key(self) -> str:
+        return fingerprint(self.origin, self.exchange, sorted(self.versions.items()))
 
 
 class _List(NamedTuple):
@@ -62,28 +73,29 @@ class Receipts:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
 
-    def _file(self, kind: str, digest: str) -> Path:
-        return self._folder / f"{kind}-{digest}.json.gz"
+    def _file(self, kind: str, key: str) -> Path:
+        return self._folder / f"{kind}-{key}.json.gz"
 
-    def _found(self, digest: str) -> Path | None:
-        return next((file for kind in (_WHOLE, _AWAITED) if (file := self._file(kind, digest)).exists()), None)
+    def _found(self, key: str) -> Path | None:
+        return next((file for kind in (_WHOLE, _AWAITED) if (file := self._file(kind, key)).exists()), None)
 
-    def want(self, versions: Versions, source: Receipts | None = None) -> None:
-        """Notes which lists are to be fetched, unless they are here or at the `source`."""
-        for digest, numbers in versions.items():
-            if self._found(digest) or not numbers:
+    def want(self, sources: Iterable[Source], other: Receipts | None = None) -> None:
+        """Notes which lists are to be fetched, unless they are here or in the `other` folder."""
+        for source in sources:
+            if self._found(source.key):
                 continue
-            if found := source and source._found(digest):
+            if found := other and other._found(source.key):
                 write(self._folder / found.name, found.read_bytes())
             else:
-                self._save(digest, {shard: _List(number) for shard, number in numbers.items()})
+                self._save(source, {shard: _List(number) for shard, number in source.versions.items()})
 
     def fetch(self, client: Reader, on_progress: Callable[[], None]) -> None:
-        """What has come before an error is kept."""
+        """What has come before an error is kept. Another exchange's lists stay awaited, in case the site returns."""
         for file in sorted(self._folder.glob(f"{_AWAITED}-*.json.gz")):
-            digest = file.name.removeprefix(f"{_AWAITED}-").removesuffix(".json.gz")
-            if (shards := self._lists(digest)) is None:
+            read = self._read(_key_of(file))
+            if read is None or read[0].origin != client._credentials.origin:
                 continue
+            source, shards = read
             lacking = [shard for shard, own in shards.items() if own.is_awaited]
             saved = dict(shards)
             try:
@@ -94,11 +106,13 @@ class Receipts:
                     on_progress()
             finally:
                 if shards != saved or not lacking:
-                    self._save(digest, shards)
+                    self._save(source, shards)
 
-    def _save(self, digest: str, shards: Mapping[str, _List]) -> None:
+    def _save(self, source: Source, shards: Mapping[str, _List]) -> None:
         sites = Counter(site for own in shards.values() for site, _ in own.receipts or ())
         summary = {
+            "origin": source.origin,
+            "exchange": source.exchange,
             "sites": sites,
             "awaited_shards": sum(own.is_awaited for own in shards.values()),
             "lost_shards": sum(own.is_lost for own in shards.values()),
@@ -107,42 +121,53 @@ class Receipts:
         lines = (summary, {shard: own.packed(places) for shard, own in shards.items()})
         content = "".join(json.dumps(line, separators=(",", ":")) + "\n" for line in lines)
         kind = _AWAITED if summary["awaited_shards"] else _WHOLE
-        write(self._file(kind, digest), gzip.compress(content.encode()))
+        write(self._file(kind, source.key), gzip.compress(content.encode()))
         if kind == _WHOLE:
-            self._file(_AWAITED, digest).unlink(missing_ok=True)
+            self._file(_AWAITED, source.key).unlink(missing_ok=True)
 
-    def _lines(self, digest: str, *, both: bool) -> list[Any] | None:
+    def _lines(self, key: str, *, both: bool) -> list[Any] | None:
         try:
-            with gzip.open(self._found(digest) or self._file(_WHOLE, digest)) as file:
+            with gzip.open(self._found(key) or self._file(_WHOLE, key)) as file:
                 return [json.loads(file.readline()), *([json.loads(file.read())] if both else [])]
         except (FileNotFoundError, *_DAMAGE):
             return None
 
-    def _lists(self, digest: str) -> dict[str, _List] | None:
-        if (lines := self._lines(digest, both=True)) is None:
+    def _read(self, key: str) -> tuple[Source, dict[str, _List]] | None:
+        if (lines := self._lines(key, both=True)) is None:
             return None
-        sites = list(lines[0]["sites"])
-        return {shard: _List.unpacked(own, sites) for shard, own in lines[1].items()}
+        summary, packed = lines
+        sites = list(summary["sites"])
+        shards = {shard: _List.unpacked(own, sites) for shard, own in packed.items()}
+        versions = {shard: own.version for shard, own in shards.items()}
+        return Source(summary["origin"], summary["exchange"], versions), shards
 
-    def summary(self, digest: str) -> dict[str, Any] | None:
-        """It is None if the file is missing or damaged."""
-        lines = self._lines(digest, both=False)
-        return dict(lines[0]) if lines else None
+    def summary(self, key: str, origin: str) -> dict[str, Any] | None:
+        """It is None if the file is missing or damaged. Lists count as awaited only from the exchange of `origin`."""
+        if (lines := self._lines(key, both=False)) is None:
+            return None
+        [summary] = lines
+        awaited = summary["awaited_shards"] if summary["origin"] == origin else 0
+        lost = summary["lost_shards"] + summary["awaited_shards"] - awaited
+        return {"sites": summary["sites"], "awaited_shards": awaited, "lost_shards": lost}
 
-    def lists(self, digest: str, exchange: str) -> dict[str, tuple[int, list[str]]] | None:
+    def lists(self, key: str) -> dict[str, tuple[int, list[str]]] | None:
         """For each shard: its version, and the ids of the receipts as far as they are here."""
-        lists = self._lists(digest)
-        if lists is None:
+        if (read := self._read(key)) is None:
             return None
+        source, shards = read
         return {
-            shard: (own.version, [f"{exchange}:{shard}:{version}:{site}" for site, version in own.receipts or ()])
-            for shard, own in lists.items()
+            shard: (own.version, [f"{source.exchange}:{shard}:{n}:{site}" for site, n in own.receipts or ()])
+            for shard, own in shards.items()
         }
 
-    def delete_all_but(self, digests: Collection[str]) -> None:
+    def delete_all_but(self, keys: Collection[str]) -> None:
         for file in self._folder.glob("*.json.gz*"):
-            if file.name.partition("-")[2].removesuffix(".json.gz") not in digests:
+            if _key_of(file) not in keys:
                 file.unlink()
+
+
+def _key_of(file: Path) -> str:
+    return file.name.partition("-")[2].removesuffix(".json.gz")
 
 
 def _ask(client: Reader, versions: Mapping[str, int]) -> dict[str, _List]:

@@ -101,11 +101,20 @@ def _answer_to(context: Context, validation: Validation, codes: bytes, values: V
 
 
 def _lacks_thresholds(context: Context, validation: Validation) -> bool:
-    learner, weights = context.settings.learner, context.record.lesson.get("weights")
-    if not learner or not weights or not _sensitivity(context):
+    learner = context.settings.learner
+    if not learner or not _sensitivity(context) or not (weights := _weights(context, learner)):
         return False
     given = thresholds.load(learner.in_use.models_folder, weights)
     return not given or (given.sensitivity_percent, given.validation_set) != (_sensitivity(context), validation.name)
+
+
+def _weights(context: Context, learner: LearnerSettings) -> str | None:
+    """Those of the exported file. A person may have put another back since the last round that succeeded."""
+    lesson = context.record.lesson
+    if learner.export.exists() and keeper.export_stamp(learner.export) != lesson.get("export"):
+        present = EarlierModels(context.settings, learner).present()
+        return present.weights if present else None
+    return lesson.get("weights")
 
 
 def _sensitivity(context: Context) -> int:
@@ -115,14 +124,15 @@ def _sensitivity(context: Context) -> int:
 def _offer(context: Context, validation: Validation) -> str:
     """Patients go without flags until the model is scored, so with a sensitivity it is offered in each generation."""
     sensitivity = _sensitivity(context)
-    parts = [*[sensitivity, context.generation] * bool(sensitivity), *_approval(context)]
+    parts = [*[sensitivity, context.generation] * bool(sensitivity), *_in_use(context)]
     return " ".join([validation.name, *map(str, parts)])
 
 
-def _approval(context: Context) -> list[int]:
-    """It changes when a person puts another model in use."""
+def _in_use(context: Context) -> list[int]:
+    """It changes when a person puts another model in use, by an approval or a rollback."""
     learner = context.settings.learner
-    return keeper.export_stamp(learner.approved) if learner and learner.approved and learner.approved.exists() else []
+    stamp = keeper.export_stamp(learner.in_use.export) if learner and learner.in_use.export.exists() else []
+    return [] if stamp == context.record.lesson.get("export") else stamp
 
 
 def compare(
@@ -223,4 +233,4 @@ def _key(context: Context, validation: Validation) -> str:
     lesson = context.record.lesson
     model = lesson.get("weights") or lesson["export"] if context.settings.learner else context.outputs().key
     origin = context.described.get("history"), context.described.get("identity")
-    return fingerprint(model, validation.part, *origin, *filter(None, [_sensitivity(context)]), *_approval(context))
+    return fingerprint(model, validation.part, *origin, *filter(None, [_sensitivity(context)]), *_in_use(context))

@@ -461,8 +461,13 @@ class Teaching:
             elif is_taken:
                 taught.pop(name, None)
         versions = {**before.get("versions", {}), digest: {str(s): n for s, n in self.labels.versions.items()}}
-        named = (of[key] for of in taught.values() for key in ("labels", "disputed") if key in of)
-        return {"taught": taught, "versions": {digest: versions.get(digest) for digest in named}}
+        origins = {**before.get("origins", {}), digest: self.labels.origin}
+        named = [of[key] for of in taught.values() for key in ("labels", "disputed") if key in of]
+        return {
+            "taught": taught,
+            "versions": {digest: versions.get(digest) for digest in named},
+            "origins": {digest: origins.get(digest) for digest in named},
+        }
 
     def _doubts(self, taught: Taught, name: str) -> dict[str, Any]:
         """What speaks against these labels, for a class that takes them. It lasts for as long as they stay alike."""

@@ -59,8 +59,9 @@ def catch_up(context: Context) -> None:
         with models.locked():
             record.add_thresholds()
             if learner.approved and (notes := export.notes_of(learner.export)):
-                record.candidates_receipts.want(notes.get("versions", {}), record.receipts)
-                record.candidates_receipts.delete_all_but(notes.get("versions", {}))
+                sources = record.sources(notes).values()
+                record.candidates_receipts.want(sources, record.receipts)
+                record.candidates_receipts.delete_all_but({source.key for source in sources})
     try:
         for receipts in (record.receipts, record.candidates_receipts) if context.online else ():
             receipts.fetch(context.client, context.on_progress)
