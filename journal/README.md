@@ -64,6 +64,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Read path](read-path.md): Reads test payloads by CRC, and add them up where they lie in locked memory.
 - [One-way reads](one-way-reads.md): A read takes the list, obtains the payloads, and blends them.
 - [One job for each package](one-job-for-each-package.md): Wording, kept predictions and the lab's uploader have packages of their own.
+- [Passing reads](passing-reads.md): A node that should not blend a shard sends the query to an owner, and relays the answer.
 - [Reading changes](reading-changes.md): A node and its readers both handle only the receipts that came and went.
 - [Crowds](crowds.md): Checksums and other work that still grew with a list now go by its blocks and changes.
 - [Store larger than memory](store-larger-than-memory.md): The nodes divide the sums, and a storm is slowed to what the disks can seek.

@@ -16,8 +16,8 @@ import (
 // is made from the one that is kept, by changing only the places that differ. Its labels take the shard's own sums there,
 // and the next read of the newest version moves them on again.
 
-// nearShare bounds how long the readers of the newest version wait for that: at most one receipt in nearShare may have changed.
-const nearShare = 16
+// These bound how long the readers of the newest version wait for that: at most one receipt in nearShare may have changed, or a few.
+const nearShare, fewChanges = 16, 8
 
 // errFar means that a version must be rebuilt whole.
 var errFar = errors.New("the version is too far from the one that is kept")
@@ -28,7 +28,7 @@ func mayStepTo(e *exchange.Exchange, q *Query, kept *sharedVersion) bool {
 		return false
 	}
 	earlier, newest := min(kept.number, q.Number), e.NewestNumber(q.Shard)
-	return q.Number <= newest && newest-earlier <= uint64(kept.receipts/nearShare) && e.CommonBase(q.Shard, earlier) == earlier
+	return q.Number <= newest && newest-earlier <= uint64(max(kept.receipts/nearShare, fewChanges)) && e.CommonBase(q.Shard, earlier) == earlier
 }
 
 // keptNear gives the followed shard from which a query's version can be reached, or nil. It is called under the terms of State.View.
