@@ -142,12 +142,33 @@ func TestASegmentThatABlendUsesIsNotWrittenOver(t *testing.T) {
 func TestOnlyTheLatestSegmentsStayMappedWithinTheBudget(t *testing.T) {
 	s, _, _ := openMapped(t)
 	older, later := s.segments.get(1), s.segments.get(2)
-	s.options.MappedBytes = max(older.mappableBytes(), later.mappableBytes())
-	if s.makeRoomToMap(older, []*segment{later}) || later.mapped.current.Load() == nil {
+	limit := &mappingLimit{mostBytes: max(older.mappableBytes(), later.mappableBytes()), available: func() int64 { return 1 << 40 }}
+	if makeRoomToMap(older, []*segment{later}, limit) || later.mapped.current.Load() == nil {
 		t.Error("an older segment has displaced a later one")
 	}
-	if !s.makeRoomToMap(later, []*segment{older}) || older.mapped.current.Load() != nil {
+	if !makeRoomToMap(later, []*segment{older}, limit) || older.mapped.current.Load() != nil {
 		t.Error("a later segment has not displaced an older one")
+	}
+}
+
+func TestMappingsLeaveTheMachineMemoryToReclaim(t *testing.T) {
+	const total = 128
+	for _, c := range []struct{ mapped, available, want int64 }{{0, 120, 32}, {10, 20, 14}, {10, 8, 2}} {
+		limit := mappingLimit{mostBytes: UsualMappedBytes(total), available: func() int64 { return c.available }}
+		if got := limit.given(c.mapped); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+func TestABlendReadsEachRecordOfAFileOnceAndRemembersItsChecksum(t *testing.T) {
+	r := newResidentRig(t, 0)
+	items := r.putHeld(newItems(20, 5000))
+	if reads := r.blend(items); reads != 20 {
+		t.Errorf("the blend took %d reads", reads)
+	}
+	if e := r.table.get(&items[0].Digest); !e.matchesDigest || !e.content.is(sumOf(items[0].Data)) {
+		t.Error("the next blend would hash the payload again")
 	}
 }
 

@@ -3,9 +3,12 @@ package payload
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // miscopied is an item with one bit flipped, as bad memory would leave it before its checksum is made.
@@ -13,6 +16,35 @@ func miscopied(item Item) Item {
 	item.Data = bytes.Clone(item.Data)
 	item.Data[0] ^= 1
 	return item
+}
+
+func TestCompareEachNamesExactlyThePayloadsThatMatch(t *testing.T) {
+	items := append(newItems(40, 300), newItems(5, 17)...)
+	var want, got []int
+	for i := range items {
+		switch i % 7 {
+		case 2:
+			items[i] = miscopied(items[i])
+		case 4: // it is passed over
+		case 5:
+			items[i].Data = make([]byte, 20) // it begins as a packed payload does
+		default:
+			want = append(want, i)
+		}
+	}
+	CompareEach(len(items), func(i int) (*wire.Digest, []byte) {
+		if i%7 == 4 {
+			return nil, nil
+		}
+		return &items[i].Digest, items[i].Data
+	}, func(i int, checksum uint32) {
+		if contentSum(checksum) == sumOf(items[i].Data) {
+			got = append(got, i)
+		}
+	})
+	if !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
 }
 
 func TestACopyThatDoesNotMatchItsDigestIsFoundByWhateverReadsItFirst(t *testing.T) {

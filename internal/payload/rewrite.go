@@ -75,11 +75,12 @@ func (s *Store) readToRewrite(st stretch, room []byte) (failure error) {
 		return nil
 	}
 	s.inTurn(g, func() { g.readStretch(st, room) })
+	s.compareStretch(st)
 	for i := range st {
 		r := &st[i]
 		data := room[:r.bytes()]
 		room = room[len(data):]
-		if s.isGood(r) {
+		if r.isGood() {
 			continue
 		}
 		r.data = nil

@@ -115,14 +115,20 @@ func (r *located) isIn(data []byte) bool {
 	return ok && parsed.digest == r.digest && parsed.bytes() == len(data)
 }
 
-// isGood says whether a record has been read, and matches its digest.
-func (s *Store) isGood(r *located) bool {
-	if r.data != nil && !r.matchesDigest {
-		sum, matches := compare(r.digest, r.data[headerBytes:])
-		r.matchesDigest = matches && s.noteMatch(r.digest, r.segment, r.offset, sum)
-	}
-	return r.data != nil && r.matchesDigest
+// compareStretch compares with their digests the records that have been read, unless this process has done so before.
+func (s *Store) compareStretch(st stretch) {
+	CompareEach(len(st), func(i int) (*wire.Digest, []byte) {
+		if st[i].data == nil || st[i].matchesDigest {
+			return nil, nil
+		}
+		return &st[i].digest, st[i].data[headerBytes:]
+	}, func(i int, checksum uint32) {
+		st[i].matchesDigest = s.noteMatch(st[i].digest, st[i].segment, st[i].offset, contentSum(checksum))
+	})
 }
+
+// isGood says whether a record has been read, and has matched its digest.
+func (r *located) isGood() bool { return r.data != nil && r.matchesDigest }
 
 // A TurnReader gives a list of payloads one after another, from memory if they are resident. When it has to read one,
 // it also reads those that lie beside it. It belongs to one goroutine.
@@ -131,6 +137,28 @@ type TurnReader struct {
 	digests []wire.Digest
 	// places has, by index, the payloads that have neighbours in the list.
 	places []placeInStretch
+	// memory is nil until a stretch has been read, and then in use up to its length.
+	memory *[]byte
+}
+
+// turnMemories spare a node that a peer catches up from as much garbage as it sends.
+var turnMemories = sync.Pool{New: func() any { return new([]byte) }}
+
+// take never moves what it has given out before.
+func (t *TurnReader) take(bytes int) []byte {
+	if t.memory == nil {
+		t.memory = turnMemories.Get().(*[]byte)
+	}
+	return takeFrom(t.memory, bytes)
+}
+
+// Release ends the reader's use.
+func (t *TurnReader) Release() {
+	if t.memory != nil {
+		*t.memory = (*t.memory)[:0]
+		turnMemories.Put(t.memory)
+		t.memory = nil
+	}
 }
 
 type placeInStretch struct {
@@ -161,9 +189,10 @@ func (t *TurnReader) ViewStored(i int, use func(stored []byte)) error {
 	}
 	if st, g := *place.unread, s.segments.get(place.record.segment); st != nil && g != nil {
 		*place.unread = nil
-		s.inTurn(g, func() { g.readStretch(st, make([]byte, st.bytes())) })
+		s.inTurn(g, func() { g.readStretch(st, t.take(int(st.bytes()))) })
+		s.compareStretch(st)
 	}
-	if !s.isGood(place.record) {
+	if !place.record.isGood() {
 		return s.ViewStored(t.digests[i], use)
 	}
 	use(place.record.data[headerBytes:])
