@@ -30,11 +30,12 @@ func calibratePortably(dst, values []byte, scale uint8, offset int8) {
 	}
 }
 
-// translatePortably looks up each value in a table whose entries fit a byte.
-func translatePortably(dst, values []byte, table *[256]uint16) {
+// makeCanonicalPortably gives each value the compact form of its probability.
+func makeCanonicalPortably(dst, values []byte) {
+	table := canonical()
 	dst = dst[:len(values)]
 	for i, value := range values {
-		dst[i] = byte(table[value])
+		dst[i] = table[value]
 	}
 }
 

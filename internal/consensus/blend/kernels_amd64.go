@@ -43,11 +43,11 @@ func calibrate(dst, values []byte, scale uint8, offset int8) {
 	}
 }
 
-func translate(dst, values []byte, table *[256]uint16) {
-	if hasAVX512 {
-		translateAVX512(dst[:len(values)], values, table)
+func makeCanonical(dst, values []byte) {
+	if hasAVX2 && len(values) >= avx2Items {
+		makeCanonicalAVX2(dst[:len(values)], values, excesses())
 	} else {
-		translatePortably(dst, values, table)
+		makeCanonicalPortably(dst, values)
 	}
 }
 
@@ -172,6 +172,19 @@ func clampToBand(dst, values, lower, upper []byte) {
 		clampToBandPortably(dst, values, lower, upper)
 	}
 }
+
+// A value is canonical up to a distance of lastCanonical from 0. From firstCertain on, all have the same probability.
+const lastCanonical, firstCertain = 72, lastCanonical + 31
+
+// excesses says by how much each distance between those two exceeds that of its canonical value.
+var excesses = sync.OnceValue(func() *[32]byte {
+	var table [32]byte
+	for i := range table {
+		value := byte(128 + lastCanonical + i)
+		table[i] = value - canonical()[value]
+	}
+	return &table
+})
 
 // A splitTable has the low and the high bytes of its entries apart, since AVX2 looks up only bytes, among 16 at a time.
 type splitTable struct {
@@ -328,7 +341,7 @@ func compactVBMI(dst, labels []byte, tables *buckets)
 func calibrateAVX512(dst, values []byte, scale, biasedOffset int64)
 
 //go:noescape
-func translateAVX512(dst, values []byte, table *[256]uint16)
+func makeCanonicalAVX2(dst, values []byte, excesses *[32]byte)
 
 //go:noescape
 func accumulateAVX512(totals []uint64, values []byte, weight uint64, table *[256]uint16)

@@ -49,6 +49,43 @@ loop:
 	VMOVDQU   Y0, (DI)(AX*1)
 	NEXT_TURN
 
+#define EACH_BYTE(value, x, y) \
+	MOVQ         value, AX \
+	VMOVQ        AX, x     \
+	VPBROADCASTB x, y
+
+// func makeCanonicalAVX2(dst, values []byte, excesses *[32]byte)
+TEXT ·makeCanonicalAVX2(SB), NOSPLIT, $0-56
+	MOVQ           dst_base+0(FP), DI
+	MOVQ           values_base+24(FP), SI
+	MOVQ           values_len+32(FP), CX
+	SUBQ           $32, CX
+	MOVQ           excesses+48(FP), DX
+	VBROADCASTI128 (DX), Y4
+	VBROADCASTI128 16(DX), Y5
+	EACH_BYTE($128, X6, Y6)
+	EACH_BYTE($const_firstCertain, X7, Y7)
+	EACH_BYTE($const_lastCanonical, X8, Y8)
+	EACH_BYTE($(128-16), X9, Y9)
+	EACH_BYTE($16, X10, Y10)
+	XORQ           AX, AX
+
+loop:
+	VPXOR    (SI)(AX*1), Y6, Y0
+	VPABSB   Y0, Y1
+	VPMINUB  Y7, Y1, Y1
+	VPSUBUSB Y8, Y1, Y2
+	VPSUBB   Y10, Y2, Y3        // a negative index looks up 0, so each is found in only one half of the table
+	VPADDB   Y9, Y2, Y2
+	VPSHUFB  Y2, Y4, Y2
+	VPSHUFB  Y3, Y5, Y3
+	VPSUBB   Y2, Y1, Y1
+	VPSUBB   Y3, Y1, Y1
+	VPSIGNB  Y0, Y1, Y1
+	VPXOR    Y6, Y1, Y1
+	VMOVDQU  Y1, (DI)(AX*1)
+	NEXT_TURN
+
 // func sortRowsAVX2(rows []byte, stride int, network []comparator)
 TEXT ·sortRowsAVX2(SB), NOSPLIT, $0-56
 	MOVQ rows_base+0(FP), R8

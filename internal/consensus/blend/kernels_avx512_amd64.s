@@ -76,28 +76,6 @@ loop:
 	VZEROUPPER
 	RET
 
-// func translateAVX512(dst, values []byte, table *[256]uint16)
-TEXT ·translateAVX512(SB), NOSPLIT, $0-56
-	MOVQ dst_base+0(FP), DI
-	MOVQ values_base+24(FP), SI
-	MOVQ values_len+32(FP), CX
-	MOVQ table+48(FP), DX
-	LOAD_TABLE
-	FIRST_LANES
-
-loop:
-	LANES(32)
-	VMOVDQU8.Z (SI), K7, Y0
-	LOOK_UP
-	VPMOVWB    Z0, Y0
-	VMOVDQU8   Y0, K7, (DI)
-	ADDQ       $32, SI
-	ADDQ       $32, DI
-	SUBQ       $32, CX
-	JG         loop
-	VZEROUPPER
-	RET
-
 // ADD8 adds the eight probabilities in x, times the weight in Z24, to the totals at the given offset.
 #define ADD8(x, z, lanes, offset) \
 	VPMOVZXWQ x, z                     \

@@ -6,7 +6,7 @@ func calibrate(dst, values []byte, scale uint8, offset int8) {
 	calibratePortably(dst, values, scale, offset)
 }
 
-func translate(dst, values []byte, table *[256]uint16) { translatePortably(dst, values, table) }
+func makeCanonical(dst, values []byte) { makeCanonicalPortably(dst, values) }
 
 func accumulate(totals []uint64, values []byte, weight uint64) {
 	accumulatePortably(totals, values, weight)

@@ -35,9 +35,9 @@ func TestKernelsAgreeWithTheirPortableTwins(t *testing.T) {
 		compare("calibrate",
 			func(dst []byte) { calibrate(dst, values, scale, offset) },
 			func(dst []byte) { calibratePortably(dst, values, scale, offset) })
-		compare("translate",
-			func(dst []byte) { translate(dst, values, canonical()) },
-			func(dst []byte) { translatePortably(dst, values, canonical()) })
+		compare("makeCanonical",
+			func(dst []byte) { makeCanonical(dst, values) },
+			func(dst []byte) { makeCanonicalPortably(dst, values) })
 		labels := w.bytes(2*count, 256)
 		compare("compact",
 			func(dst []byte) { compact(dst[:count], labels) },

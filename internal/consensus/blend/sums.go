@@ -172,7 +172,7 @@ func (v *voice) setValues(class int, terms []term, s *scratch) {
 		clear(v.row(class)) // or it would keep the values of another voice
 	case 1:
 		calibrate(s.values, terms[0].values, uint8(terms[0].scale), int8(terms[0].offset))
-		translate(v.row(class), s.values, canonical())
+		makeCanonical(v.row(class), s.values)
 	default:
 		addUploads(s.totals, terms, overwrite, s.values)
 		v.settle(class, s.totals, s)

@@ -52,10 +52,10 @@ func gap(z, label int) int {
 }
 
 // canonical maps a biased value to the compact form of its probability. The two differ only far out in the tails.
-var canonical = sync.OnceValue(func() *[256]uint16 {
-	var table [256]uint16
+var canonical = sync.OnceValue(func() *[256]byte {
+	var table [256]byte
 	for value, probability := range sigmoid {
-		table[value] = uint16(nearest()[probability])
+		table[value] = nearest()[probability]
 	}
 	return &table
 })
