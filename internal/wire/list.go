@@ -3,7 +3,6 @@ package wire
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
 	"iter"
@@ -266,6 +265,15 @@ func mergeBlock(old *ListBlock, changes []Change, served bool) *ListBlock {
 		entries: make([]blockEntry, 0, min(len(old.entries)+len(changes), blockPlaces)),
 		lines:   make([]byte, 0, room),
 	}
+	hashes := lineHashes.Get().(*lineHasher)
+	defer lineHashes.Put(hashes)
+	count := func(c Change, sign int) {
+		if len(c.Line) != 0 {
+			b.totals.receipts += sign
+			b.totals.lineBytes += sign * len(c.Line)
+			hashes.add(c.Place, c.Line)
+		}
+	}
 	kept := 0
 	for _, c := range changes {
 		first := kept
@@ -274,41 +282,21 @@ func mergeBlock(old *ListBlock, changes []Change, served bool) *ListBlock {
 		}
 		b.addUnchanged(old, first, kept)
 		if kept < len(old.entries) && old.entries[kept].place == c.Place {
-			b.totals.count(old.change(kept), -1, served)
+			count(old.change(kept), -1)
 			kept++
 		}
 		b.add(c)
-		b.totals.count(c, +1, served)
+		count(c, +1)
 	}
 	b.addUnchanged(old, kept, len(old.entries))
+	hashes.toggleIn(&b.totals.digest)
 	if served {
+		hashes.withhold()
+		hashes.toggleIn(&b.totals.withheldDigest)
 		b.storedChecksum = b.checksum()
 	}
+	hashes.reset()
 	return b
-}
-
-// count is add for a single line.
-func (t *listTotals) count(c Change, sign int, served bool) {
-	if len(c.Line) == 0 {
-		return
-	}
-	t.receipts += sign
-	t.lineBytes += sign * len(c.Line)
-	t.digest.toggle(c.Place, c.Line, false)
-	if served {
-		t.withheldDigest.toggle(c.Place, c.Line, true)
-	}
-}
-
-// toggle puts a line into the digest of a list, or takes it out again.
-func (d *Digest) toggle(place uint32, line []byte, withheld bool) {
-	const usualBytes = 256 // so that most lines need no allocation
-	hashed := append(le.AppendUint32(make([]byte, 0, usualBytes), place), line...)
-	if withheld {
-		new(Participant).withhold(hashed[len(hashed)-len(line):])
-	}
-	hash := sha256.Sum256(hashed)
-	subtle.XORBytes(d[:], d[:], hash[:])
 }
 
 // Since gives what turns the list of an earlier version into this one. The base must be 0, or a version that this list

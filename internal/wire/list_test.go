@@ -180,3 +180,14 @@ func TestABitThatFlipsInABlockIsFoundByWhoeverUsesItOrACopyOfIt(t *testing.T) {
 		t.Error("the flip was sealed with the next change to its block")
 	}
 }
+
+func BenchmarkApplyToAnEmptyList(b *testing.B) {
+	var changes []Change
+	for place := range uint32(340) {
+		line := Listed{Site: fmt.Sprint("site-", place), Version: uint64(place + 1), Positives: make([]byte, 14), Quality: make([]byte, 14)}
+		changes = append(changes, Change{Place: place, Version: line.Version, Line: line.AppendLine(nil)})
+	}
+	for b.Loop() {
+		NewServedList().Apply(340, changes)
+	}
+}

@@ -68,8 +68,11 @@ func (l *SharedList) SinceFor(p *Participant, base uint64) *ListChanges {
 	since.Changes = slices.DeleteFunc(since.Changes, func(c Change) bool { return c.Version <= base })
 	since.Digest = l.withheldDigest
 	if own := l.lineOf(p); own != nil {
-		since.Digest.toggle(p.Place, own, true)
-		since.Digest.toggle(p.Place, own, false)
+		var hashes lineHasher
+		hashes.add(p.Place, own)
+		hashes.toggleIn(&since.Digest)
+		hashes.withhold()
+		hashes.toggleIn(&since.Digest)
 	}
 	return since
 }

@@ -44,6 +44,13 @@ func TestMixedLengthsMatchTheStandardLibrary(t *testing.T) {
 	}
 }
 
+func TestLengthsThatDifferALittleMatchTheStandardLibrary(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{3})
+	for shortest := range 3 * blockBytes {
+		compareWithStandard(t, randomMessages(random, 2*Lanes+3, func(int) int { return shortest + int(random.Uint64()%4) }))
+	}
+}
+
 func BenchmarkSum(b *testing.B) {
 	for _, count := range []int{1, 2, 7, 12, 13, Lanes} {
 		messages := randomMessages(rand.NewChaCha8([32]byte{}), count, func(int) int { return 7018 })
