@@ -98,7 +98,8 @@ func (s *Stream) Take(bytes int) Place { return s.gate.room.take(&s.shared.user,
 
 // Window is how many uploads the site should have unanswered here. It is 0 if no upload has had room yet.
 func (s *Stream) Window() int {
-	return int(max(s.shared.user.window.Load(), s.gate.room.leastWindow.Load()))
+	site := &s.shared.user
+	return int(max(site.window.Load(), min(site.quietWindow.Load(), s.gate.room.leastWindow.Load())))
 }
 
 // Pace runs work that no ordinary frame needs. All of a site's streams get a quarter of one core for it,

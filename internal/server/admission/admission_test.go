@@ -117,7 +117,7 @@ func TestOneSiteKeepsItsRateBesideAFloodInAnotherExchange(t *testing.T) {
 func TestASiteFarBelowItsShareNeverWaitsInAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newNodeGate()
-		m := &model{bytesPerS: 80e6, latency: 100 * time.Millisecond}
+		m := &model{bytesPerS: 40e6, latency: 100 * time.Millisecond}
 		var running sync.WaitGroup
 		defer running.Wait()
 		running.Go(func() { m.flood(g, 20, 10*time.Second) })

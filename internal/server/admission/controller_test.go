@@ -177,7 +177,8 @@ func TestALedgerThatIsSlowByItselfStillGetsLargeBatches(t *testing.T) {
 func TestAQueueIsNotTakenForDistance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &model{bytesPerS: 100e6, latency: 100 * time.Millisecond}
-		if o := m.flood(newNodeGate(), 20, 10*time.Second); o.bytesPerS < 0.95*m.bytesPerS || o.longestHeld > 300*time.Millisecond {
+		g := New(Limits{MinBytes: 128 << 10, MaxBytes: 64 << 20, Streams: 1000, SiteStreams: 1, Waiting: 1000})
+		if o := m.flood(g, 20, 10*time.Second); o.bytesPerS < 0.95*m.bytesPerS || o.longestHeld > 300*time.Millisecond {
 			t.Errorf("%.0f bytes a second were answered, and an upload took %v", o.bytesPerS, o.longestHeld)
 		}
 	})
@@ -208,7 +209,7 @@ func TestAWindowFollowsTheSitesShare(t *testing.T) {
 		bytesPerS   float64
 		least, most int
 	}{
-		"alone":                      {1, 20e6, quietWindow, wire.MaxWindow},
+		"alone":                      {1, 20e6, mostQuietWindow, wire.MaxWindow},
 		"a share of eight uploads":   {30, 60e6, 8, 25},
 		"a share of under an upload": {300, 20e6, 1, 1},
 	} {
@@ -223,6 +224,25 @@ func TestAWindowFollowsTheSitesShare(t *testing.T) {
 			g.mu.Unlock()
 			if window < c.least || window > c.most {
 				t.Errorf("%s: the window is %d, want %d to %d", name, window, c.least, c.most)
+			}
+		})
+	}
+}
+
+func TestAQuietClusterGivesASiteAWindowOfHalfASecond(t *testing.T) {
+	for _, c := range []struct{ perS, least, most int }{{1, 4, 4}, {20, 8, 12}, {100, 32, 32}} {
+		synctest.Test(t, func(t *testing.T) {
+			m := &model{bytesPerS: 100e6, latency: 5 * time.Millisecond}
+			stream, _ := newNodeGate().Open(Holder{})
+			var answering sync.WaitGroup
+			for range 3 * c.perS {
+				place := stream.Take(uploadBytes)
+				answering.Go(func() { m.answer(stream, place) })
+				time.Sleep(time.Second / time.Duration(c.perS))
+			}
+			answering.Wait()
+			if window := stream.Window(); window < c.least || window > c.most {
+				t.Errorf("at %d uploads a second the window is %d, want %d to %d", c.perS, window, c.least, c.most)
 			}
 		})
 	}

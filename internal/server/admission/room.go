@@ -1,11 +1,13 @@
 package admission
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/sched"
+	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -17,8 +19,10 @@ const (
 	recordBytes = 128
 	// leastBytes is the room that even the smallest upload takes. Below about this size it is the counting that bounds a node's rate.
 	leastBytes = 2 << 10
-	// quietWindow is the least window in a cluster that is not crowded.
-	quietWindow = 32
+	// In a cluster that is not crowded, a site's window is at least what it has sent in about the last quietSpan, within these bounds.
+	// A site fills its window while a fault holds up the answers, and may have to send all of it again through a far smaller share.
+	leastQuietWindow, mostQuietWindow = 4, 32
+	quietSpan                         = timing.Resume / 6
 )
 
 // room holds the uploads that have been read and not yet answered. It hands out the controller's limit fairly.
@@ -38,7 +42,7 @@ type room struct {
 	leastWindow atomic.Int32
 }
 
-// A user is one site's part of the room. All but its window is guarded by room.mu.
+// A user is one site's part of the room. All but its windows are guarded by room.mu.
 type user struct {
 	caller sched.Caller
 	// bytes is what it holds or waits for.
@@ -47,7 +51,11 @@ type user struct {
 	turnBytes int64
 	// waited is its longest recent wait in the line. It halves with each upload.
 	waited time.Duration
-	window atomic.Int32
+	// lately counts its uploads up to latelyAt, each for less the older it is.
+	lately   float64
+	latelyAt time.Time
+
+	window, quietWindow atomic.Int32
 }
 
 type waiter struct {
@@ -108,6 +116,9 @@ func (r *room) take(site *user, bytes int64) Place {
 		site.waited = max(site.waited, waited)
 		now = now.Add(waited)
 	}
+	site.lately = 1 + site.lately*math.Exp(-float64(now.Sub(site.latelyAt))/float64(quietSpan))
+	site.latelyAt = now
+	site.quietWindow.Store(int32(min(max(site.lately, leastQuietWindow), mostQuietWindow)))
 	site.window.Store(r.windowOf(site, bytes))
 	r.ages.add(now, +1)
 	return Place{At: now, bytes: bytes, aheadBytes: r.usedBytes}
@@ -168,10 +179,15 @@ func (r *room) takeFree(site *user, bytes int64) bool {
 // overdraw goes beyond the limit for a site that has less than its share. The caller holds r.mu.
 //
 // Room is freed only once in a commit, so even the head of the line waits for long. A site that holds less than half of
-// an even share is therefore not made to wait at all. It is not such sites that have used up the limit.
+// an even share is therefore not made to wait at all. Nor is one with a whole share, unless it has waited lately, as every
+// site of a flood has. It is not such sites that have used up the limit.
 func (r *room) overdraw(site *user, bytes int64) bool {
+	shareBytes := r.limitBytes() / r.users
+	if site.waited > 0 {
+		shareBytes /= 2
+	}
 	switch {
-	case 2*site.bytes*r.users <= r.limitBytes() && r.usedBytes < 2*r.limitBytes():
+	case site.bytes <= shareBytes && r.usedBytes < 2*r.limitBytes():
 	case (bytes <= siteBurstBytes || r.usedBytes < r.limitBytes()*5/4) && r.line.IsOwed(site.caller):
 		r.line.Charge(site.caller, bytes+recordBytes)
 	default:
@@ -219,7 +235,7 @@ func (r *room) saved(s Save) {
 	defer r.mu.Unlock()
 	r.controller.saved(s, now, r.ages.mean(now), r.waitingBytes)
 	// It follows the whole cluster, since a site may have to take what it has in flight to any node.
-	r.leastWindow.Store(int32(min(0.5/s.Crowding, quietWindow)))
+	r.leastWindow.Store(int32(min(0.5/s.Crowding, mostQuietWindow)))
 	r.call()
 }
 
