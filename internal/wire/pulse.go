@@ -17,5 +17,12 @@ const WindowHeader = "Logitx-Window"
 // MaxWindow is the largest window that a node gives.
 const MaxWindow = 512
 
+// AgainHeader on a request of uploads says how many of its first frames have been sent before, with no final answer.
+// A busy node admits up to MaxAgain of those sooner.
+const (
+	AgainHeader = "Logitx-Again"
+	MaxAgain    = 64
+)
+
 // StandbyHeader on a request lets a node that runs out of connections close this one, until its next request.
 const StandbyHeader = "Logitx-Standby"

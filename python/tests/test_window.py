@@ -137,6 +137,8 @@ def test_a_dead_nodes_uploads_carry_on_at_once_unless_the_link_is_slow(
         assert sorted(map(str, answered)) == sorted(map(str, range(SHARDS))), "none that had arrived is sent again"
     else:
         assert all(map(is_upload, since))
+        assert any(int(request.headers.get("Logitx-Again", 0)) for request in since)
+        assert "Logitx-Again" not in since[-1].headers
 
 
 def whole_request(refusal: dict[str, object]) -> httpx.Response:

@@ -7,6 +7,7 @@ package admission
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/sched"
@@ -27,6 +28,9 @@ type Limits struct {
 // gain it nothing. But one may be dead and one for retries, and refusing the next would cost it seconds.
 const crowdedStreams = 3
 
+// againShares is how many shares of the room a site gets for uploads that go again.
+const againShares = 4
+
 // Gate admits uploads.
 type Gate struct {
 	limits Limits
@@ -34,7 +38,7 @@ type Gate struct {
 
 	mu      sync.Mutex
 	streams int
-	// sites has only those that have a request open.
+	// sites keeps idle ones too, since a site's window follows its rate over all of its requests. Enrolment bounds it.
 	sites map[sched.Caller]*siteStreams
 }
 
@@ -58,6 +62,9 @@ type Stream struct {
 	gate   *Gate
 	site   sched.Caller
 	shared *siteStreams
+	// taken counts its uploads, of which the first again have been sent before.
+	taken atomic.Int64
+	again int64
 }
 
 // Open admits a request before its body is sent, or refuses it if it could only add to a queue.
@@ -88,19 +95,29 @@ func (s *Stream) Close() {
 	defer g.mu.Unlock()
 	g.streams--
 	s.shared.open--
-	if s.shared.open == 0 {
-		delete(g.sites, s.site)
-	}
 }
+
+// BeginsAgain takes the site's word that the first so many uploads of the request have been sent before. They have waited
+// through a failure already, and would otherwise wait for several turns more, among uploads that are new.
+// A site that lies gains againShares times its share and no more.
+func (s *Stream) BeginsAgain(uploads int) { s.again = int64(min(uploads, wire.MaxAgain)) }
 
 // Take waits for room for one upload.
-func (s *Stream) Take(bytes int) Place { return s.gate.room.take(&s.shared.user, int64(bytes)) }
+func (s *Stream) Take(bytes int) Place {
+	shares := int64(1)
+	// The first goes to the head of the line in any case, since its site has used nothing here lately.
+	if nth := s.taken.Add(1); 1 < nth && nth <= s.again {
+		shares = againShares
+	}
+	return s.gate.room.take(&s.shared.user, int64(bytes), shares)
+}
+
+// WasRepeat is told of an upload that turned out to have its receipt already. It has cost no disk anything,
+// so its site's next upload need not wait for a whole turn more.
+func (s *Stream) WasRepeat(p Place) { s.gate.room.discount(&s.shared.user, p, againShares) }
 
 // Window is how many uploads the site should have unanswered here. It is 0 if no upload has had room yet.
-func (s *Stream) Window() int {
-	site := &s.shared.user
-	return int(max(site.window.Load(), min(site.quietWindow.Load(), s.gate.room.leastWindow.Load())))
-}
+func (s *Stream) Window() int { return s.gate.room.windowNow(&s.shared.user) }
 
 // Pace runs work that no ordinary frame needs. All of a site's streams get a quarter of one core for it,
 // even on an idle node, where the scheduler would give them every core.

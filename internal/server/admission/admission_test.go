@@ -192,3 +192,59 @@ func reachLimit(stream *Stream, bytes int, held *atomic.Int64, release <-chan st
 		go func() { <-release; stream.Free(taken, 0) }()
 	}
 }
+
+func TestUploadsThatGoAgainOvertakeAFloodButDoNotStopIt(t *testing.T) {
+	const uploads = 40
+	admitAll := func(again int) (took time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			g := newNodeGate()
+			m := &model{bytesPerS: 10e6, latency: 100 * time.Millisecond}
+			var running sync.WaitGroup
+			defer running.Wait()
+			running.Go(func() { m.flood(g, 20, 15*time.Second) })
+			time.Sleep(3 * time.Second)
+			stream, _ := g.Open(Holder{ID: 1000})
+			defer stream.Close()
+			stream.BeginsAgain(again)
+			began := time.Now()
+			for range uploads {
+				taken := stream.Take(uploadBytes)
+				running.Go(func() { m.answer(stream, taken) })
+			}
+			took = time.Since(began)
+		})
+		return took
+	}
+	asNew, again := admitAll(0), admitAll(uploads)
+	if again > asNew/2 || again < asNew/(2*againShares) {
+		t.Errorf("uploads that go again were admitted in %v, and new ones in %v", again, asNew)
+	}
+}
+
+func TestARepeatCostsItsSiteNoWholeTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newNodeGate()
+		m := &model{bytesPerS: 10e6, latency: 20 * time.Millisecond}
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() { m.flood(g, 300, 20*time.Second) })
+		time.Sleep(5 * time.Second)
+		stream, _ := g.Open(Holder{ID: 1000})
+		defer stream.Close()
+		stream.Free(stream.Take(uploadBytes/4), 0) // the flood's sites are in step, and this one would be the first of each round
+		waitAfter := func(isRepeat bool) time.Duration {
+			stream.Free(stream.Take(uploadBytes), 0)
+			place := stream.Take(uploadBytes)
+			if isRepeat {
+				stream.WasRepeat(place)
+			}
+			stream.Free(place, 0)
+			next := stream.Take(uploadBytes)
+			stream.Free(next, 0)
+			return next.At.Sub(place.At)
+		}
+		if turn, afterRepeat := waitAfter(false), waitAfter(true); afterRepeat > turn/2 {
+			t.Errorf("a turn takes %v, and the wait after a repeat %v", turn, afterRepeat)
+		}
+	})
+}

@@ -248,6 +248,25 @@ func TestAQuietClusterGivesASiteAWindowOfHalfASecond(t *testing.T) {
 	}
 }
 
+func TestAWindowFallsWithTheLimitBeforeTheSitesNextTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, m := newNodeGate(), &model{bytesPerS: 100e6, latency: 50 * time.Millisecond}
+		m.flood(g, 10, time.Second)
+		stream, _ := g.Open(Holder{ID: 1000})
+		places := make([]Place, 20)
+		for i := range places {
+			places[i] = stream.Take(uploadBytes)
+		}
+		before := stream.Window()
+		time.Sleep(2 * time.Second)
+		g.Saved(Save{Congested: true, Crowding: 1})
+		stream.Free(places[0], 0)
+		if after := stream.Window(); before < len(places) || after > before/4 {
+			t.Errorf("the window went from %d to %d", before, after)
+		}
+	})
+}
+
 func TestANodeIsWorthStayingAtOnlyWhileTheOthersAreCrowdedAndItAnswers(t *testing.T) {
 	for name, c := range map[string]struct {
 		own, clusterCrowding float64

@@ -34,12 +34,15 @@ type room struct {
 	// users counts the sites that hold room or wait for it.
 	users int64
 	// line is empty unless the limit has been reached, or some who have been called from it have yet to run.
+	// called counts their shares.
 	line         *sched.Queue[waiter]
 	called       int64
 	waitingBytes int64
 	ages         ages
 	// leastWindow is half of a site's even share at an average node.
 	leastWindow atomic.Int32
+	// latestLimitBytes is the limit as of the last answer, for those who do not hold mu.
+	latestLimitBytes atomic.Int64
 }
 
 // A user is one site's part of the room. All but its windows are guarded by room.mu.
@@ -49,18 +52,28 @@ type user struct {
 	bytes int64
 	// turnBytes is how much more it may take while others who were called with it have yet to run.
 	turnBytes int64
-	// waited is its longest recent wait in the line. It halves with each upload.
+	// waited is its longest recent wait in the line. It halves with each upload, and ends with a rest.
 	waited time.Duration
 	// lately counts its uploads up to latelyAt, each for less the older it is.
 	lately   float64
 	latelyAt time.Time
 
+	// Both are as of its last upload, when the limit was windowsLimitBytes.
 	window, quietWindow atomic.Int32
+	windowsLimitBytes   atomic.Int64
 }
 
+// A claim is the room that one upload asks for. Its site gets so many shares for it.
+type claim struct {
+	site          sched.Caller
+	bytes, shares int64
+}
+
+// cost is what the site is charged in the line.
+func (c claim) cost() int64 { return (c.bytes + recordBytes) / c.shares }
+
 type waiter struct {
-	site     sched.Caller
-	bytes    int64
+	claim
 	admitted chan struct{}
 }
 
@@ -71,6 +84,8 @@ type Place struct {
 	bytes int64
 	// aheadBytes is how much of the room was in use then.
 	aheadBytes int64
+	// turnCost is what its site was charged in the line, if it waited there.
+	turnCost int64
 }
 
 // ages gives the mean age of the uploads in flight. The sum may overflow, since only a difference of such sums is used.
@@ -100,8 +115,9 @@ func newRoom(limits Limits) *room {
 func (r *room) limitBytes() int64 { return int64(r.controller.limitBytes) }
 
 // take waits until it is the site's turn and there is room.
-func (r *room) take(site *user, bytes int64) Place {
+func (r *room) take(site *user, bytes, shares int64) Place {
 	bytes = max(bytes, leastBytes)
+	c := claim{site.caller, bytes, shares}
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -110,8 +126,13 @@ func (r *room) take(site *user, bytes int64) Place {
 	}
 	site.bytes += bytes
 	site.waited /= 2
-	if !r.takeFree(site, bytes) && !r.overdraw(site, bytes) {
-		r.wait(site, bytes)
+	if now.Sub(site.latelyAt) > timing.Resume {
+		site.waited = 0
+	}
+	var turnCost int64
+	if !r.takeFree(site, c) && !r.overdraw(site, c) {
+		r.wait(site, c)
+		turnCost = c.cost()
 		waited := time.Since(now)
 		site.waited = max(site.waited, waited)
 		now = now.Add(waited)
@@ -119,27 +140,28 @@ func (r *room) take(site *user, bytes int64) Place {
 	site.lately = 1 + site.lately*math.Exp(-float64(now.Sub(site.latelyAt))/float64(quietSpan))
 	site.latelyAt = now
 	site.quietWindow.Store(int32(min(max(site.lately, leastQuietWindow), mostQuietWindow)))
+	site.windowsLimitBytes.Store(r.limitBytes())
 	site.window.Store(r.windowOf(site, bytes))
 	r.ages.add(now, +1)
-	return Place{At: now, bytes: bytes, aheadBytes: r.usedBytes}
+	return Place{At: now, bytes: bytes, aheadBytes: r.usedBytes, turnCost: turnCost}
 }
 
 // wait lets go of r.mu until the site has been called.
 //
 // A commit frees room for many uploads of each site, but a site asks for only one at a time. So those who are called
 // divide what is free. Otherwise the first to get a processor would take it all.
-func (r *room) wait(site *user, bytes int64) {
-	w := waiter{site: site.caller, bytes: bytes, admitted: make(chan struct{})}
+func (r *room) wait(site *user, c claim) {
+	w := waiter{claim: c, admitted: make(chan struct{})}
 	r.line.Push(site.caller, w, false)
-	r.waitingBytes += bytes
+	r.waitingBytes += c.bytes
 	r.mu.Unlock()
 	<-w.admitted
 	r.mu.Lock()
-	if r.called == 1 {
+	if r.called == c.shares {
 		r.call()
 	}
-	site.turnBytes = (r.limitBytes() - r.usedBytes) / r.called
-	r.called--
+	site.turnBytes = (r.limitBytes() - r.usedBytes) * c.shares / r.called
+	r.called -= c.shares
 }
 
 // windowOf is how many uploads of this size a site should have unanswered. It is more than the site holds, so that the line
@@ -163,16 +185,26 @@ func (r *room) windowOf(site *user, bytes int64) int32 {
 	return int32(min(window, wire.MaxWindow))
 }
 
-// takeFree takes room that is free, and not meant for others. The caller holds r.mu.
-func (r *room) takeFree(site *user, bytes int64) bool {
-	if bytes > site.turnBytes {
-		return r.called == 0 && r.fit(bytes)
+// windowNow is what a site is told with an answer. If that is late, the limit has fallen since the upload was admitted,
+// and the site's share with it.
+func (r *room) windowNow(site *user) int {
+	window := float64(site.window.Load())
+	if now, then := r.latestLimitBytes.Load(), site.windowsLimitBytes.Load(); 0 < now && now < then {
+		window = math.Ceil(window * float64(now) / float64(then))
 	}
-	if !r.fit(bytes) {
+	return max(int(window), int(min(site.quietWindow.Load(), r.leastWindow.Load())))
+}
+
+// takeFree takes room that is free, and not meant for others. The caller holds r.mu.
+func (r *room) takeFree(site *user, c claim) bool {
+	if c.bytes > site.turnBytes {
+		return r.called == 0 && r.fit(c.bytes)
+	}
+	if !r.fit(c.bytes) {
 		return false
 	}
-	site.turnBytes -= bytes
-	r.line.Charge(site.caller, bytes+recordBytes)
+	site.turnBytes -= c.bytes
+	r.line.Charge(site.caller, c.cost())
 	return true
 }
 
@@ -181,19 +213,19 @@ func (r *room) takeFree(site *user, bytes int64) bool {
 // Room is freed only once in a commit, so even the head of the line waits for long. A site that holds less than half of
 // an even share is therefore not made to wait at all. Nor is one with a whole share, unless it has waited lately, as every
 // site of a flood has. It is not such sites that have used up the limit.
-func (r *room) overdraw(site *user, bytes int64) bool {
-	shareBytes := r.limitBytes() / r.users
+func (r *room) overdraw(site *user, c claim) bool {
+	shareBytes := r.limitBytes() * c.shares / r.users
 	if site.waited > 0 {
 		shareBytes /= 2
 	}
 	switch {
 	case site.bytes <= shareBytes && r.usedBytes < 2*r.limitBytes():
-	case (bytes <= siteBurstBytes || r.usedBytes < r.limitBytes()*5/4) && r.line.IsOwed(site.caller):
-		r.line.Charge(site.caller, bytes+recordBytes)
+	case (c.bytes <= siteBurstBytes || r.usedBytes < r.limitBytes()*5/4) && r.line.IsOwed(site.caller):
+		r.line.Charge(site.caller, c.cost())
 	default:
 		return false
 	}
-	r.usedBytes += bytes
+	r.usedBytes += c.bytes
 	return true
 }
 
@@ -219,6 +251,7 @@ func (r *room) free(site *user, p Place) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.controller.answered(p.bytes, max(p.aheadBytes, r.usedBytes), held)
+	r.latestLimitBytes.Store(r.limitBytes())
 	r.ages.add(p.At, -1)
 	r.usedBytes -= p.bytes
 	site.bytes -= p.bytes
@@ -227,6 +260,15 @@ func (r *room) free(site *user, p Place) {
 		site.turnBytes = 0
 	}
 	r.call()
+}
+
+// discount corrects the charge for a place to what it would have been with so many shares.
+func (r *room) discount(site *user, p Place, shares int64) {
+	if excess := p.turnCost - (claim{bytes: p.bytes, shares: shares}).cost(); excess > 0 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.line.Charge(site.caller, -excess)
+	}
 }
 
 func (r *room) saved(s Save) {
@@ -243,10 +285,10 @@ func (r *room) saved(s Save) {
 func (r *room) call() {
 	for r.line.Len() > 0 && r.usedBytes < r.limitBytes() {
 		w := r.line.Pop()
-		r.line.Charge(w.site, w.bytes+recordBytes)
+		r.line.Charge(w.site, w.cost())
 		r.fit(w.bytes)
 		r.waitingBytes -= w.bytes
-		r.called++
+		r.called += w.shares
 		close(w.admitted)
 	}
 }

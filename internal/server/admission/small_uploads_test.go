@@ -9,7 +9,7 @@ func TestTheRoomCountsWhatASmallUploadCostsBesidesItsContent(t *testing.T) {
 	room, site := newRoom(Limits{MinBytes: roomBytes, MaxBytes: roomBytes}), new(user)
 	admitted := 0
 	for ; room.usedBytes < room.limitBytes(); admitted++ {
-		room.take(site, contentBytes)
+		room.take(site, contentBytes, 1)
 	}
 	if most := roomBytes/(contentBytes+recordBytes) + 1; admitted > most {
 		t.Errorf("%d small uploads are in flight, and there is room for %d", admitted, most)

@@ -43,6 +43,9 @@ type pending struct {
 }
 
 func (p *pending) Answered(version uint64, refusal *wire.Refusal) {
+	if refusal == nil && !p.upload.LookedNew() {
+		p.stream.admitted.WasRepeat(p.place)
+	}
 	p.stream.admitted.Free(p.place, p.upload.HoldBack())
 	if refusal != nil && refusal.Reason == wire.UnknownShard {
 		refusal = untilAppended(refusal)
@@ -113,6 +116,9 @@ func (a *API) uploads(w http.ResponseWriter, r *http.Request, c node.Caller) err
 		return refusal
 	}
 	defer admitted.Close()
+	if again, err := strconv.Atoi(r.Header.Get(wire.AgainHeader)); err == nil { // it is only advice
+		admitted.BeginsAgain(again)
+	}
 	_ = http.NewResponseController(w).EnableFullDuplex() // answers leave while frames still arrive
 	w.Header().Set("Content-Type", wire.MediaAnswers)
 	w.Header().Set("X-Accel-Buffering", "no")

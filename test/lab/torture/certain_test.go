@@ -23,14 +23,23 @@ func playCertainStall(t *testing.T, bug string, s Schedule, known symptom) {
 }
 
 // Every step of an election and of a receipt waits for two syncs of the log.
-func TestVirtualStallOfAnElectionOnSaturatedDisks(t *testing.T) {
+func electionOnSaturatedDisks(sync time.Duration) Schedule {
 	s := briefly(9*time.Second,
-		cluster.Fault{At: time.Second / 2, For: 9 * time.Second, Do: cluster.Slow, Target: cluster.All, By: 150 * time.Millisecond},
+		cluster.Fault{At: time.Second / 2, For: 9 * time.Second, Do: cluster.Slow, Target: cluster.All, By: sync},
 		cluster.Fault{At: 4 * time.Second, For: time.Second, Do: cluster.Wipe, Target: cluster.Leader},
 	)
 	s.Workload.Exchange.ItemsPerShard = 500
 	s.Workload.Cluster.DiskMBPerS = 4
-	playCertainStall(t, "LOAD-3", s, gapUpTo(8*time.Second))
+	return s
+}
+
+// This one keeps the limit now and then.
+func TestVirtualOpenStallOfAnElectionOnSaturatedDisks(t *testing.T) {
+	playOpenStallVirtually(t, "LOAD-3", electionOnSaturatedDisks(150*time.Millisecond), gapUpTo(8*time.Second))
+}
+
+func TestVirtualStallOfAnElectionOnSlowerDisksStill(t *testing.T) {
+	playCertainStall(t, "LOAD-3", electionOnSaturatedDisks(250*time.Millisecond), gapUpTo(10*time.Second))
 }
 
 // The others fill their connections to the third node while no receipt needs it. Once one of them dies, every receipt does.

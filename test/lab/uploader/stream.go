@@ -136,8 +136,11 @@ var batches = sync.Pool{New: func() any { return new([]byte) }}
 
 // send writes frames as the window allows. It leaves failures to receive, which may know a better reason.
 func (s *stream) send(ctx context.Context) {
-	head := fmt.Sprintf("POST %s/uploads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n%s: 1\r\n%s: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
-		client.ExchangePath(s.Exchange), s.conn.host, s.c.Credentials().Token, wire.MediaUploads, wire.PulseHeader, wire.WindowHeader)
+	s.mu.Lock()
+	again := len(s.again)
+	s.mu.Unlock()
+	head := fmt.Sprintf("POST %s/uploads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n%s: 1\r\n%s: 1\r\n%s: %d\r\nTransfer-Encoding: chunked\r\n\r\n",
+		client.ExchangePath(s.Exchange), s.conn.host, s.c.Credentials().Token, wire.MediaUploads, wire.PulseHeader, wire.WindowHeader, wire.AgainHeader, again)
 	if _, err := io.WriteString(s.conn.tls, head); err != nil {
 		return
 	}

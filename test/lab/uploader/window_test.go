@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -148,4 +149,31 @@ func TestADeadNodesUploadsCarryOnAtOnceWithTheirWindow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASiteSaysHowManyUploadsGoAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := new(router)
+		var said []string
+		var mu sync.Mutex
+		r.cluster.onRequest = func(_ int, request *http.Request) *wire.Refusal {
+			mu.Lock()
+			defer mu.Unlock()
+			if again := request.Header.Get(wire.AgainHeader); again != "" {
+				said = append(said, again)
+			}
+			return nil
+		}
+		var refused atomic.Bool
+		r.cluster.onFrame = func(int, wire.Frame) *wire.Refusal {
+			if refused.Swap(true) {
+				return nil
+			}
+			return wire.Refuse(wire.NoQuorum, "cut off")
+		}
+		r.startSite(t, Path{}).upload(1)
+		if !slices.Equal(said, []string{"0", "1"}) {
+			t.Errorf("its requests said %q", said)
+		}
+	})
 }
