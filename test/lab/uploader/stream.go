@@ -179,7 +179,7 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 	if pause := s.resume.Sub(now); pause > 0 {
 		return ups, pause
 	}
-	room := min(limit, s.window.limit()-len(s.flight))
+	room := min(limit, max(s.window.limit()-len(s.flight), min(len(s.again), s.window.limitAgain()-len(s.flight))))
 	// A write costs a node more than the frame in it. But a slow link must not idle.
 	if len(s.queue) > 0 && s.Path.BytesPerS == 0 {
 		s.gathersUntil = s.boardedAt.Add(s.window.gather)

@@ -63,6 +63,14 @@ func (w *window) limit() int {
 	return limit
 }
 
+// limitAgain is limit for uploads that go again. To keep those at the site would not spare them a second sending.
+func (w *window) limitAgain() int {
+	if w.probing || w.path.BytesPerS > 0 {
+		return w.limit()
+	}
+	return mostCarried
+}
+
 // onThePath is how many uploads the path holds when it is full: those of one round trip. A slow link needs more, or it
 // would be idle after each lost packet.
 func (w *window) onThePath() int {

@@ -151,6 +151,18 @@ func TestADeadNodesUploadsCarryOnAtOnceWithTheirWindow(t *testing.T) {
 	}
 }
 
+func TestUploadsThatGoAgainAreNotHeldToAWindowThatHasShrunk(t *testing.T) {
+	s := &stream{Uploader: &Uploader{window: window{told: 2, frameBytes: 1000}}, look: time.NewTimer(time.Hour), flight: make([]flying, 1)}
+	s.FrameBytes = 1000
+	for range 10 {
+		s.again = append(s.again, new(Upload))
+		s.queue = append(s.queue, new(Upload))
+	}
+	if ups, _ := s.board(nil, 100); len(ups) != 10 || len(s.again) != 0 {
+		t.Errorf("%d uploads were sent, and %d have yet to go again", len(ups), len(s.again))
+	}
+}
+
 func TestASiteSaysHowManyUploadsGoAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := new(router)
