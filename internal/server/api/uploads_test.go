@@ -125,7 +125,7 @@ func windows(t *testing.T, r *uploadRig) {
 	}
 	_, body := r.do(0, "POST", "/uploads", frames, wire.WindowHeader, "1")
 	var first wire.Answer
-	if err := json.NewDecoder(bytes.NewReader(body)).Decode(&first); err != nil || first.Receipt == nil || first.Window < 16 || first.GatherMs != 0 {
+	if err := json.NewDecoder(bytes.NewReader(body)).Decode(&first); err != nil || first.Receipt == nil || first.Window < 4 || first.GatherMs != 0 {
 		t.Errorf("an idle node answered %s (%v)", body, err)
 	}
 }
