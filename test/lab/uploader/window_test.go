@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -148,4 +149,43 @@ func TestADeadNodesUploadsCarryOnAtOnceWithTheirWindow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUploadsThatGoAgainAreNotHeldToAWindowThatHasShrunk(t *testing.T) {
+	s := &stream{Uploader: &Uploader{window: window{told: 2, frameBytes: 1000}}, look: time.NewTimer(time.Hour), flight: make([]flying, 1)}
+	s.FrameBytes = 1000
+	for range 10 {
+		s.again = append(s.again, new(Upload))
+		s.queue = append(s.queue, new(Upload))
+	}
+	if ups, _ := s.board(nil, 100); len(ups) != 10 || len(s.again) != 0 {
+		t.Errorf("%d uploads were sent, and %d have yet to go again", len(ups), len(s.again))
+	}
+}
+
+func TestASiteSaysHowManyUploadsGoAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := new(router)
+		var said []string
+		var mu sync.Mutex
+		r.cluster.onRequest = func(_ int, request *http.Request) *wire.Refusal {
+			mu.Lock()
+			defer mu.Unlock()
+			if again := request.Header.Get(wire.AgainHeader); again != "" {
+				said = append(said, again)
+			}
+			return nil
+		}
+		var refused atomic.Bool
+		r.cluster.onFrame = func(int, wire.Frame) *wire.Refusal {
+			if refused.Swap(true) {
+				return nil
+			}
+			return wire.Refuse(wire.NoQuorum, "cut off")
+		}
+		r.startSite(t, Path{}).upload(1)
+		if !slices.Equal(said, []string{"0", "1"}) {
+			t.Errorf("its requests said %q", said)
+		}
+	})
 }
