@@ -78,6 +78,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Blind audit](blind-audit.md): Where no vote can tell an expert from a liar, a few secret labels do.
 - [Where calibrations live](where-calibrations-live.md): A calibration is stored once, and receipts name it by an id.
 - [Protecting validation labels](protecting-validation-labels.md): A site gets three scores in a generation, and is told only its weights.
+- [Results by group](results-by-group.md): Groups are stored with the validation labels, and their AUROCs and what each hospital adds are measured on request.
 - [Quality](quality.md): A site is warned of if its uploads are much further from its peers' than its validation predictions are.
 - [Scheduling](scheduling.md): Each site is advised a stable set of shards, towards eight hospitals on each.
 - [Nightly training](nightly-training.md): The default staleness bound stays at eight hours, and the agent learns every two.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -79,6 +80,9 @@ func exchangeCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			x.ValidationGroups = validation.groups
+		} else if len(validation.groupBy) > 0 {
+			return errors.New("--groups names columns of the table of validation labels\nNext: give that table with --validation-labels, and its items with --manifest")
 		}
 		created, err := c.CreateExchange(ctx, x)
 		if err != nil {

@@ -25,24 +25,45 @@ func exchangeQualityCommand() *cobra.Command {
 which classes the audit protects, and each site's mutes and warnings.
 A warning appears within about 10 s of the uploads that earn it, and goes once they have been replaced.
 The AUROC cannot see a fault that is only in a site's uploads, so read the warnings too. docs/guides/quality.md says what to do about each.`,
-		Example: "  logitx exchange quality xray\n  logitx exchange quality xray --json",
+		Example: "  logitx exchange quality xray\n  logitx exchange quality xray --by age\n  logitx exchange quality xray --json",
 	}
 	asJSON := jsonFlag(cmd)
-	everySite := cmd.Flags().Bool("sites", false, "also list the figures of every site")
-	everyTriage := cmd.Flags().Bool("triage", false, "also list how each site's triage model does on the validation set")
+	everySite := cmd.Flags().Bool("sites", false, "also list the figures of every site, and what the consensus would lose without each hospital or region")
+	everyTriage := cmd.Flags().Bool("triage", false, "also list how each site's triage model does on the validation set, and what it gains over training alone")
+	by := cmd.Flags().StringSlice("by", nil, "also list the AUROC of each group in these `COLUMNS`, which were given with --groups")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		q, err := c.Quality(ctx, args[0])
 		if err != nil {
 			return err
 		}
+		if len(*by) > 0 {
+			if q.Groupings, err = chooseGroupings(args[0], q.Groupings, *by); err != nil {
+				return err
+			}
+		}
+		var contributions []wire.LeftOut
+		if *everySite {
+			if contributions, err = fetchContributions(ctx, cmd, c, args[0]); err != nil {
+				return err
+			}
+		}
 		if *asJSON {
-			return console.PrintJSON(cmd.OutOrStdout(), q)
+			return console.PrintJSON(cmd.OutOrStdout(), struct {
+				wire.Quality
+				Contributions []wire.LeftOut `json:"contributions,omitzero"`
+			}{q, contributions})
 		}
 		x, err := c.Exchange(ctx, args[0])
 		if err != nil {
 			return err
 		}
 		if err := printQuality(cmd.OutOrStdout(), &x, &q, *everySite); err != nil {
+			return err
+		}
+		if err := printContributions(cmd.OutOrStdout(), x.Classes, contributions); err != nil {
+			return err
+		}
+		if err := printGroupings(cmd.OutOrStdout(), q.Groupings, len(*by) > 0); err != nil {
 			return err
 		}
 		if err := printLearning(cmd.OutOrStdout(), &q); err != nil {

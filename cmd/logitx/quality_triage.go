@@ -58,6 +58,7 @@ func printTriage(w io.Writer, q *wire.Quality, everySite bool) error {
 		return nil
 	}
 	fmt.Fprintf(w, "\nThe sites' triage models (%d scored) have a mean AUROC of %.3f. The lowest is that of %s, %.3f.\n", measured, sum/float64(measured), lowestSite, lowest)
+	printGains(w, q.Triage)
 	if fallen > 0 {
 		fmt.Fprintf(w, "Warning: %d of them are clearly worse in a class than an earlier one of their site. --triage lists them.\n", fallen)
 	}
@@ -65,13 +66,52 @@ func printTriage(w io.Writer, q *wire.Quality, everySite bool) error {
 		return nil
 	}
 	fmt.Fprintln(w)
-	return console.PrintTable(w, "TRIAGE MODEL OF,GENERATION,AUROC,BY CLASS,WORSE THAN BEFORE", q.Triage, func(t wire.TriageQuality) []any {
+	return console.PrintTable(w, "TRIAGE MODEL OF,GENERATION,AUROC,BY CLASS,GAIN OVER ALONE,NEW CLASSES,WORSE THAN BEFORE", q.Triage, func(t wire.TriageQuality) []any {
 		var byClass []string
 		for _, auroc := range t.ClassAUROCs {
 			byClass = append(byClass, formatFigure("%.2f", auroc))
 		}
-		return []any{t.Name, t.Generation, formatFigure("%.3f", t.ValidationAUROC), strings.Join(byClass, " "), strings.Join(fallenClasses(q, &t), "; ")}
+		return []any{
+			t.Name, t.Generation, formatFigure("%.3f", t.ValidationAUROC), strings.Join(byClass, " "),
+			formatFigure("%+.3f", t.GainOverAlone), newClasses(&t), strings.Join(fallenClasses(q, &t), "; "),
+		}
 	})
+}
+
+// printGains sums up what the sites gain over training alone.
+func printGains(w io.Writer, triage []wire.TriageQuality) {
+	var sum float64
+	var compared, losing int
+	for _, t := range triage {
+		if t.GainOverAlone == nil {
+			continue
+		}
+		sum += *t.GainOverAlone
+		compared++
+		if *t.GainOverAlone < -notableFall {
+			losing++
+		}
+	}
+	if compared > 0 {
+		fmt.Fprintf(w, "Their mean gain over training on a site's own cases alone is %+.3f (%d compared).\n", sum/float64(compared), compared)
+	}
+	if losing > 0 {
+		fmt.Fprintf(w, "Warning: %d of them are clearly worse than training alone. --triage lists them.\n", losing)
+	}
+}
+
+// newClasses counts those that a triage model knows, and that its site could not have learnt alone.
+func newClasses(t *wire.TriageQuality) string {
+	if t.AloneClassAUROCs == nil {
+		return "-"
+	}
+	count := 0
+	for class, alone := range t.AloneClassAUROCs {
+		if alone == nil && t.ClassAUROCs[class] != nil {
+			count++
+		}
+	}
+	return fmt.Sprint(count)
 }
 
 // fallenClasses describes the classes that a triage model has lost, or in which it is notably below its site's best.

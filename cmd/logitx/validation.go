@@ -25,6 +25,9 @@ import (
 // validationFlags say where the labels of a validation set are.
 type validationFlags struct {
 	file, manifest string
+	groupBy        []string
+	// groups are those that have been read from a table.
+	groups []wire.Grouping
 	// joined is the list of items in whose order a table's labels have been read.
 	joined *wire.ValidationManifest
 	// wasInUse says that a restore has undone the set. Its sites' models wait for these labels, so it is too late to refuse them.
@@ -36,6 +39,8 @@ func newValidationFlags(cmd *cobra.Command) *validationFlags {
 	cmd.Flags().StringVar(&v.file, "validation-labels", "", "the `FILE` of labels on which models are scored: a CSV table with a column \"file\" and one for each class, "+
 		"or a .npy array of 0s and 1s, items by classes, in the order in which sites predict them (for a single-label exchange, also a vector of class numbers)")
 	cmd.Flags().StringVar(&v.manifest, "manifest", "", "the `FOLDER` whose manifest lists the files that a table of --validation-labels names")
+	cmd.Flags().StringSliceVar(&v.groupBy, "groups", nil, "further `COLUMNS` of that table, by which \"exchange quality\" divides its figures, such as sex,unit; "+
+		"age:18:65 divides a column of numbers at 18 and 65")
 	return &v
 }
 
@@ -48,6 +53,9 @@ func (v *validationFlags) read(cmd *cobra.Command, set string, x wire.Settings) 
 		return v.readTable(cmd, set, x)
 	}
 	labels, err := readArray(v.file, x)
+	if err == nil && len(v.groupBy) > 0 {
+		return nil, fmt.Errorf("%s is an array, which has no columns for --groups\nNext: give the labels and the groups in one table, with --manifest", v.file)
+	}
 	if err != nil || v.wasInUse {
 		return labels, err
 	}
@@ -100,14 +108,26 @@ func (v *validationFlags) readTable(cmd *cobra.Command, set string, x wire.Setti
 	} else if err != nil {
 		return nil, err
 	}
-	all, ignored, err := labels.Set{Classes: x.Classes, SingleLabel: x.SingleLabel, Files: files}.ReadAll(v.file)
+	groupBy, err := labels.ParseGroupBy(v.groupBy)
 	if err != nil {
 		return nil, err
 	}
+	table, err := labels.Set{Classes: x.Classes, SingleLabel: x.SingleLabel, Files: files}.ReadAll(v.file, groupBy...)
+	if err != nil {
+		return nil, err
+	}
+	all := table.Labels
 	if err := manifest.CheckUnlabelled(v.manifest, set, x.Classes, all); err != nil && !v.wasInUse {
 		return nil, err
 	}
-	warnOfIgnoredColumns(cmd, ignored, x.Name)
+	warnOfIgnoredColumns(cmd, table.Ignored, x.Name)
+	if len(table.Ignored) > 0 && len(groupBy) == 0 {
+		cmd.PrintErrln("logitx: to see the results by such a column, repeat this command with --groups and its heading")
+	}
+	for _, g := range table.Groups {
+		cmd.PrintErrf("logitx: %s\n", labels.DescribeGroups(g))
+	}
+	v.groups = table.Groups
 	if blanks := bytes.Count(all, []byte{wire.NotLabelled}); blanks > 0 {
 		cmd.PrintErrf("logitx: %d of the %d labels are blank or have no row, and no model is scored on those\n", blanks, len(all))
 	}
@@ -176,7 +196,9 @@ func exchangeReplaceValidationCommand() *cobra.Command {
 sites the new items and the set's name beforehand. Repeating the same command is harmless.
 
 Published versions do not change. Each site keeps its calibration and its present weights until it is scored on the
-new set, or for at most the staleness bound. Predictions of the old set are refused, and that site's uploads still count.`,
+new set, or for at most the staleness bound. Predictions of the old set are refused, and that site's uploads still count.
+
+To add or correct the groups of the present set, give it again under its own name, with --groups. Nothing else changes.`,
 		Example: "  logitx exchange replace-validation xray --set 2027-spring --validation-labels spring.csv --manifest reference",
 	}
 	name := requiredFlag(cmd, "set", "a new `NAME`, by which the sites say that they have predicted this set's items")
@@ -192,7 +214,7 @@ new set, or for at most the staleness bound. Predictions of the old set are refu
 		if err != nil {
 			return err
 		}
-		x, err = c.ReplaceValidationSet(ctx, x.Name, wire.ValidationSet{Name: *name, Labels: labels, Classes: uint32(len(x.Classes))})
+		x, err = c.ReplaceValidationSet(ctx, x.Name, wire.ValidationSet{Name: *name, Labels: labels, Classes: uint32(len(x.Classes)), Groups: validation.groups})
 		if err != nil {
 			return err
 		}

@@ -247,12 +247,19 @@ func (s *State) create(n wire.NewExchange, nonce uint64) (string, *wire.Refusal)
 			return "", refusal
 		}
 	}
+	initial := &wire.ValidationSet{Name: wire.InitialValidationSet, Labels: n.ValidationLabels, Groups: n.ValidationGroups}
+	if refusal := s.checkGroups(initial, len(n.Classes)); refusal != nil {
+		return "", refusal
+	}
 	if e, unknown := s.Exchange(n.Name); unknown == nil {
 		// A restore has created it again, but cannot have had its labels.
 		if reflect.DeepEqual(e.Settings, n.Settings) && e.Awaited != nil && !e.HasValidationSet() && len(n.ValidationLabels) > 0 {
-			return e.replaceValidation(&wire.ValidationSet{Name: wire.InitialValidationSet, Labels: n.ValidationLabels})
+			return e.replaceValidation(initial)
 		}
 		if reflect.DeepEqual(e.Settings, n.Settings) && e.wasCreatedWith(n.ValidationLabels) {
+			if e.Validation.Name == initial.Name {
+				return e.regroup(initial.Groups), nil
+			}
 			return "", nil
 		}
 		refusal := wire.Refuse(wire.Exists, "exchange %s exists, with other settings", n.Name)
@@ -266,7 +273,7 @@ func (s *State) create(n wire.NewExchange, nonce uint64) (string, *wire.Refusal)
 	e.LastCalibration = lastCalibration // giveIdentity saves it
 	e.giveIdentity(nonce)               // before the set, whose mark needs the key
 	if len(n.ValidationLabels) > 0 {
-		e.setValidation(wire.InitialValidationSet, n.ValidationLabels, false, nil)
+		e.setValidation(initial, false, nil)
 	}
 	s.changes.Configs = append(s.changes.Configs, e.Config)
 	return fmt.Sprintf("created exchange %s: %d classes, %d shards of %d items", n.Name, len(n.Classes), n.Shards, n.ItemsPerShard), nil

@@ -149,7 +149,7 @@ func TestTheStateHashCoversEverySavedField(t *testing.T) {
 	wantAllDifferent(t, e.shards[2].receipt(1), hash)
 	latest := e.windows[len(e.windows)-1].Payloads
 	wantAllDifferent(t, &latest[len(latest)-1], hash)
-	e.setValidation("set", []byte{0, 1}, false, nil)
+	e.setValidation(&wire.ValidationSet{Name: "set", Labels: []byte{0, 1}}, false, nil)
 	wantAllDifferent(t, e.Validation, hash)
 	e.audit = &AuditSet{Items: []uint64{1}}
 	wantAllDifferent(t, e.audit, hash)

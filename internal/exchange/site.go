@@ -95,6 +95,8 @@ type Profile struct {
 	Freed    FreedOfSite `json:",omitzero"`
 	Findings Findings    `json:",omitzero"`
 	Triage   TriageScore `json:",omitzero"`
+	// Alone, from level 3, is the score of what the site learns from its own cases without the consensus.
+	Alone TriageScore `json:",omitzero"`
 }
 
 // Activity follows from a site's slots and its Freed, so it is not saved apart.

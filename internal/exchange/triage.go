@@ -29,12 +29,17 @@ type RecordTriage struct {
 	ValidationSerial uint32
 	Digest           wire.Digest
 	AUROCs           []AUROC
+	// IsAlone is for a site's Profile.Alone, and needs level 3.
+	IsAlone bool `json:",omitempty"`
 }
 
 // CheckTriage says whether a site's triage score is already that of these predictions and, if not, whether one may be
 // recorded now. A site has as many in a generation as it has scores for the models that it uploads.
 func (s *State) CheckTriage(c *RecordTriage) (recorded, wanted bool, refusal *wire.Refusal) {
 	if refusal := s.Require(wire.Level1, "scoring a triage model"); refusal != nil {
+		return false, false, refusal
+	}
+	if refusal := s.Require(wire.Level3, "scoring what a site learns alone"); refusal != nil && c.IsAlone {
 		return false, false, refusal
 	}
 	if refusal := s.Recognise(c.By); refusal != nil {
@@ -47,7 +52,7 @@ func (s *State) CheckTriage(c *RecordTriage) (recorded, wanted bool, refusal *wi
 	if c.By.Role == wire.RoleReader && len(e.otherStudents(c.By.ID)) >= maxStudents {
 		return false, false, wire.Refuse(wire.TooLarge, "exchange %s already has %d scored students; revoke one", e.Name, maxStudents).With("limit", maxStudents)
 	}
-	last := e.TriageScore(c.By)
+	last := e.ScoreBefore(c)
 	if last.ValidationSerial == c.ValidationSerial && last.Digest == c.Digest {
 		return true, false, nil
 	}
@@ -60,7 +65,7 @@ func (s *State) recordTriage(c *RecordTriage) *wire.Refusal {
 		return refusal
 	}
 	e := s.Exchanges[c.By.Exchange]
-	last := e.TriageScore(c.By)
+	last := e.ScoreBefore(c)
 	if c.After != last.Serial {
 		return nil
 	}
@@ -87,18 +92,41 @@ func (s *State) recordTriage(c *RecordTriage) *wire.Refusal {
 		e.noteLearners()
 		return nil
 	}
+	if c.IsAlone {
+		e.Sites[c.By.ID].Alone = score
+		e.saveSite(c.By.ID)
+		return nil
+	}
 	e.Sites[c.By.ID].Triage = score
 	e.saveSite(c.By.ID)
 	e.noteLearnersOnce()
 	return nil
 }
 
-// TriageScore is the last of a site or reader that has been recognised.
-func (e *Exchange) TriageScore(of Principal) TriageScore {
-	if of.Role == wire.RoleReader {
-		return e.studentScore(of.ID)
+// ScoreBefore gives the score that a command would replace. Its site or reader must have been recognised.
+func (e *Exchange) ScoreBefore(c *RecordTriage) TriageScore {
+	switch {
+	case c.By.Role == wire.RoleReader:
+		return e.studentScore(c.By.ID)
+	case c.IsAlone:
+		return e.Sites[c.By.ID].Alone
 	}
-	return e.Sites[of.ID].Triage
+	return e.Sites[c.By.ID].Triage
+}
+
+// gainOver is the mean over the classes that both scores have, or nil if there are none.
+func (s *TriageScore) gainOver(other *TriageScore) *float64 {
+	var sum, classes int
+	for class, auroc := range s.AUROCs {
+		if auroc != prediction.NoAUROC && other.AUROCs[class] != prediction.NoAUROC {
+			sum += int(auroc) - int(other.AUROCs[class])
+			classes++
+		}
+	}
+	if classes == 0 {
+		return nil
+	}
+	return new(float64(sum/classes) / prediction.PerfectAUROC)
 }
 
 func (s *TriageScore) describe(name string) wire.TriageQuality {
@@ -120,7 +148,12 @@ func (e *Exchange) AppendTriage(described []wire.TriageQuality, of Stretch) []wi
 	for id := range e.SitesIn(of) {
 		site := e.TestedSite(uint32(id))
 		if score := &site.Triage; score.Serial != 0 && score.ValidationSerial == serial {
-			described = append(described, score.describe(site.Name))
+			t := score.describe(site.Name)
+			if site.Alone.ValidationSerial == serial {
+				t.AloneClassAUROCs = prediction.Fractions(site.Alone.AUROCs)
+				t.GainOverAlone = score.gainOver(&site.Alone)
+			}
+			described = append(described, t)
 		}
 	}
 	return described

@@ -65,7 +65,7 @@ func TestAStudentIsScoredUnderASitesLimits(t *testing.T) {
 	e.saveReader(by.ID)
 	score := func(by Principal, auroc AUROC) {
 		s.Apply(Command{RecordTriage: &RecordTriage{
-			By: by, After: e.TriageScore(by).Serial, ValidationSerial: e.Validation.Serial, Digest: wire.Digest{byte(auroc / 100)}, AUROCs: []AUROC{auroc, prediction.NoAUROC},
+			By: by, After: e.ScoreBefore(&RecordTriage{By: by}).Serial, ValidationSerial: e.Validation.Serial, Digest: wire.Digest{byte(auroc / 100)}, AUROCs: []AUROC{auroc, prediction.NoAUROC},
 		}})
 	}
 	for _, auroc := range []AUROC{6000, 7000, 8000, 9000} {

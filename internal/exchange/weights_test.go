@@ -16,7 +16,7 @@ func TestAScoreVisitsNoOtherSite(t *testing.T) {
 	const sites, hospitals = 200, 14
 	s := New()
 	e := s.addExchange(Config{Settings: WithDefaults(wire.Settings{Name: "x", Classes: []string{"rare", "common"}, Shards: 1, ItemsPerShard: 1})})
-	e.setValidation("initial", []byte{0, 1, 0, 1}, false, nil)
+	e.setValidation(&wire.ValidationSet{Name: "initial", Labels: []byte{0, 1, 0, 1}}, false, nil)
 	for id := range sites {
 		kind := wire.Clinic
 		if id < hospitals {

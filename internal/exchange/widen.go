@@ -70,7 +70,7 @@ func (e *Exchange) widen(before int) {
 		site := e.TestedSite(id)
 		site.judgeLosses = nil
 		e.widenPredictions(id, before)
-		if len(site.Scores) == 0 && site.Triage.Serial == 0 {
+		if len(site.Scores) == 0 && site.Triage.Serial == 0 && site.Alone.Serial == 0 {
 			continue
 		}
 		site.Scores = slices.Clone(site.Scores) // Changes may share the old list
@@ -78,6 +78,7 @@ func (e *Exchange) widen(before int) {
 			site.Scores[i].widen(classes)
 		}
 		site.Triage.widen(classes)
+		site.Alone.widen(classes)
 		e.saveSite(id)
 	}
 	e.widenTrend(before)

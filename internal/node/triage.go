@@ -14,7 +14,9 @@ import (
 // The content may have several heads, one after another. The site is then told the best in each class, and the operator
 // sees the model that is made of those. The winners and the thresholds tell something of the labels, so they are given only once the ledger
 // has counted the request. They follow from the request alone, so any node gives a retry the same ones.
-func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, shape wire.Shape, heads int, content wire.Content) (wire.TriageAnswer, error) {
+//
+// With isAlone, the model is what a site learns from its own cases alone. It is recorded apart, and the site is told nothing of it.
+func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, shape wire.Shape, heads int, isAlone bool, content wire.Content) (wire.TriageAnswer, error) {
 	ctx, cancel := n.inContact()
 	defer cancel()
 	// As for any other score, requests that arrive together must not all find that the site has one left.
@@ -24,7 +26,7 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, sha
 	}
 	defer func() { <-siteTurns }()
 
-	record := &exchange.RecordTriage{By: c.Principal, ValidationSerial: set.Serial, Digest: content.Digest()}
+	record := &exchange.RecordTriage{By: c.Principal, ValidationSerial: set.Serial, Digest: content.Digest(), IsAlone: isAlone}
 	var answer wire.TriageAnswer
 	var wanted, isSoftmax bool
 	var sensitivityPercent uint32
@@ -36,9 +38,11 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, sha
 		}
 		e := s.Exchanges[c.Exchange]
 		isSoftmax = e.SingleLabel
-		sensitivityPercent = e.SensitivityPercent
+		if !isAlone {
+			sensitivityPercent = e.SensitivityPercent
+		}
 		if wanted {
-			record.After = e.TriageScore(c.Principal).Serial
+			record.After = e.ScoreBefore(record).Serial
 			if c.Role == wire.RoleSite { // a reader has no quota
 				refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
 			}

@@ -77,6 +77,8 @@ type NewExchange struct {
 	Settings
 	// ValidationLabels is class-major, a 0 or 1 for each class and validation item.
 	ValidationLabels []byte `json:"validation_labels,omitempty"`
+	// ValidationGroups needs level 3.
+	ValidationGroups []Grouping `json:"validation_groups,omitempty"`
 }
 
 // Exchange describes an exchange, with every default filled in.
@@ -156,6 +158,8 @@ type ValidationSet struct {
 	Labels []byte `json:"labels"`
 	// Classes, unless it is 0, is how many the labels are for. Two classes of 300 items would else pass for three of 200.
 	Classes uint32 `json:"classes,omitempty"`
+	// Groups needs level 3. If the exchange has this set already, they replace its groups.
+	Groups []Grouping `json:"groups,omitempty"`
 }
 
 // Pin names the manifest of an exchange's reference set.

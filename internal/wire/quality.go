@@ -32,6 +32,8 @@ type Quality struct {
 	Students []TriageQuality `json:"students,omitempty"`
 	// Learning is bounded as Trend is, and ends with the present figures. It is empty until one of those has been scored.
 	Learning []LearningPoint `json:"learning,omitempty"`
+	// Groupings has an entry for each grouping of the validation set.
+	Groupings []GroupingQuality `json:"groupings,omitempty"`
 }
 
 // ClassQuality is the quality of one class.
@@ -141,6 +143,8 @@ const (
 	WarnGroupsDisagree WarningKind = "groups_disagree"
 	// WarnGenerationHeld is for a generation that does not end, because too few sites have uploaded in it.
 	WarnGenerationHeld WarningKind = "generation_held"
+	// WarnGroupBehind is for a group of validation items in which the consensus is worse than in the others.
+	WarnGroupBehind WarningKind = "group_behind"
 )
 
 // SiteWarningKinds lists every kind of warning about a site.
@@ -148,7 +152,8 @@ func SiteWarningKinds() []WarningKind {
 	return []WarningKind{WarnDisagrees, WarnWildValues, WarnTooGood, WarnNoSkill, WarnOffset, WarnFarFromOthers, WarnCannotBeJudged}
 }
 
-// ExchangeWarningKinds lists every kind of warning about an exchange.
+// ExchangeWarningKinds lists every kind of warning about an exchange that follows from the ledger.
+// WarnGroupBehind is not among them, since it is measured only on request.
 func ExchangeWarningKinds() []WarningKind {
 	return []WarningKind{WarnFell, WarnBehindBestSite, WarnClassBehind, WarnClassYielded, WarnClassUncalibrated, WarnLabelsFitNobody, WarnAuditFitsNobody, WarnGroupsDisagree, WarnGenerationHeld}
 }

@@ -11,6 +11,10 @@ type TriageQuality struct {
 	ClassAUROCs []*float64 `json:"class_aurocs"`
 	// BestClassAUROCs has the highest that any of the site's triage models has had on this validation set.
 	BestClassAUROCs []*float64 `json:"best_class_aurocs"`
+	// AloneClassAUROCs is of what the site learns from its own cases alone. It is absent if the site has not had that scored.
+	AloneClassAUROCs []*float64 `json:"alone_class_aurocs,omitempty"`
+	// GainOverAlone is the mean by which ClassAUROCs is above it, over the classes that both have.
+	GainOverAlone *float64 `json:"gain_over_alone,omitempty"`
 }
 
 // MaxHeads is how many heads one triage score may compare. With "none", that makes two bits for each class.

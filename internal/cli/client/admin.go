@@ -74,6 +74,21 @@ func (c *Client) Quality(ctx context.Context, exchange string) (wire.Quality, er
 	return call[wire.Quality](ctx, c, http.MethodGet, ExchangePath(exchange)+"/quality", nil)
 }
 
+// Contributions says what the consensus would lose without each hospital and each region.
+func (c *Client) Contributions(ctx context.Context, exchange string) ([]wire.LeftOut, error) {
+	all := []wire.LeftOut{}
+	for after := ""; ; {
+		page, err := call[wire.Contributions](ctx, c, http.MethodGet, ExchangePath(exchange)+"/quality/contributions?after="+url.QueryEscape(after), nil)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, page.Contributions...)
+		if after = page.Next; after == "" {
+			return all, nil
+		}
+	}
+}
+
 // Readers lists an exchange's readers.
 func (c *Client) Readers(ctx context.Context, exchange string) ([]wire.Reader, error) {
 	list, err := call[wire.Readers](ctx, c, http.MethodGet, ExchangePath(exchange)+"/readers", nil)

@@ -39,6 +39,7 @@ type Set struct {
 	OnRow func(item uint64)
 
 	needsEveryClass bool
+	groups          []*groupColumn
 }
 
 // Read gives the labels that a table has. It also gives the headings that it has passed over.
@@ -61,8 +62,12 @@ func (s Set) Read(file string) (labels wire.AuditChange, ignored []string, err e
 			t.Fault(0, "no column is headed %q; if that class has no labels, give it an empty one", name)
 		}
 	}
+	taken := append(slices.Clone(columns), key)
+	for _, g := range s.groups {
+		taken = append(taken, g.find(t))
+	}
 	for column, heading := range t.Headings {
-		if column != key && !slices.Contains(columns, column) {
+		if !slices.Contains(taken, column) {
 			ignored = append(ignored, heading)
 		}
 	}
@@ -83,6 +88,9 @@ func (s Set) Read(file string) (labels wire.AuditChange, ignored []string, err e
 		if s.OnRow != nil {
 			s.OnRow(item)
 		}
+		for _, g := range s.groups {
+			g.read(t, row, item)
+		}
 		for class, earlier := range byItem[item] {
 			if earlier != wire.NotLabelled && cells[class] != wire.NotLabelled && earlier != cells[class] {
 				t.Fault(row.Line, "an earlier line gives %.80q another label for %s", row.Cell(key), s.Classes[class])
@@ -93,6 +101,9 @@ func (s Set) Read(file string) (labels wire.AuditChange, ignored []string, err e
 	}
 	if len(byItem) == 0 && t.Err() == nil {
 		t.Fault(0, "it has no label under any of the headings %s", strings.Join(s.Classes, ", "))
+	}
+	for _, g := range s.groups {
+		g.check(t)
 	}
 	labels.Items = slices.Sorted(maps.Keys(byItem))
 	for class := range s.Classes {
@@ -186,18 +197,33 @@ func plainPath(name string) string {
 	return path.Clean(norm.NFC.String(strings.ReplaceAll(name, `\`, "/")))
 }
 
-// ReadAll is Read with a label, or wire.NotLabelled, for every class and file. They are class-major.
-func (s Set) ReadAll(file string) (labels []byte, ignored []string, err error) {
+// A ValidationTable is what a table says of every file of a set.
+type ValidationTable struct {
+	// Labels is class-major, with a label or wire.NotLabelled for every class and file.
+	Labels []byte
+	Groups []wire.Grouping
+	// Ignored has the headings that were passed over.
+	Ignored []string
+}
+
+// ReadAll is Read for a validation set. It also reads the groups of the labelled items from some further columns.
+func (s Set) ReadAll(file string, groupBy ...GroupBy) (ValidationTable, error) {
 	s.needsEveryClass = true
+	for _, by := range groupBy {
+		s.groups = append(s.groups, newGroupColumn(by))
+	}
 	known, ignored, err := s.Read(file)
 	if err != nil {
-		return nil, nil, err
+		return ValidationTable{}, err
 	}
-	labels = bytes.Repeat([]byte{wire.NotLabelled}, len(s.Classes)*len(s.Files))
+	all := ValidationTable{Labels: bytes.Repeat([]byte{wire.NotLabelled}, len(s.Classes)*len(s.Files)), Ignored: ignored}
 	for class := range s.Classes {
 		for i, item := range known.Items {
-			labels[class*len(s.Files)+int(item)] = known.Labels[class*len(known.Items)+i]
+			all.Labels[class*len(s.Files)+int(item)] = known.Labels[class*len(known.Items)+i]
 		}
 	}
-	return labels, ignored, nil
+	for _, g := range s.groups {
+		all.Groups = append(all.Groups, g.grouping(len(s.Files)))
+	}
+	return all, nil
 }

@@ -36,3 +36,11 @@ func Fold(name string) string {
 
 // denial matches the punctuation that turns a finding into its absence, as in "TB-" and "!TB". Fold leaves that out.
 var denial = regexp.MustCompile(`^\pP*[\p{Pd}!]|\p{Pd}\pP*$`)
+
+// Key is the same for two cells that say the same. It is Fold, except that "TB-" is not "TB".
+func Key(cell string) string {
+	if denial.MatchString(cell) {
+		return Fold(cell) + "-"
+	}
+	return Fold(cell)
+}

@@ -223,16 +223,23 @@ func (t *Table) Text(row Row, column int) string {
 // formattedDigit matches 0 and 1 as spreadsheets and NumPy write them, such as "1,00" and "1.000e+00".
 var formattedDigit = regexp.MustCompile(`^([01])([.,]0*)?(e[+-]?0+)?$`)
 
+// IsBlank says whether a cell is empty, or has one of the marks that people and programs put for a missing value.
+func IsBlank(cell string) bool {
+	return slices.Contains([]string{"", "na", "n/a", "#n/a", "nan", "null", "?"}, strings.ToLower(cell))
+}
+
 // Label reads a cell that says whether an item is of a class. An empty cell is not known, and anything unclear is a fault.
 func (t *Table) Label(row Row, column int) (present, known bool) {
-	switch cell := row.Cell(column); formattedDigit.ReplaceAllString(strings.ToLower(cell), "$1") {
+	cell := row.Cell(column)
+	if IsBlank(cell) {
+		return false, false
+	}
+	switch formattedDigit.ReplaceAllString(strings.ToLower(cell), "$1") {
 	case "1", "yes", "y", "true":
 		return true, true
 	case "0", "no", "n", "false":
 		return false, true
-	case "", "na", "n/a", "#n/a", "nan", "null", "?":
-	default:
-		t.Fault(row.Line, "%.40q under %q is not 1, 0, yes or no; leave the cell empty if the label is not known", cell, t.Headings[column])
 	}
+	t.Fault(row.Line, "%.40q under %q is not 1, 0, yes or no; leave the cell empty if the label is not known", cell, t.Headings[column])
 	return false, false
 }

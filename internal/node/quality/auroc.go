@@ -6,6 +6,7 @@
 package quality
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
@@ -60,10 +61,14 @@ func talliedAUROC(tally *scoring.Tally) prediction.AUROC {
 	return encodeAUROC(r.auroc())
 }
 
-// labelsAUROC is the AUROC of one class of the consensus, whose labels are little-endian 16-bit numbers.
+// labelsAUROC is the AUROC of one class of the consensus.
 func labelsAUROC(labels, consensus []byte) prediction.AUROC {
 	const distinctLabels = 1 << 16
-	return encodeAUROC(aurocOf(labels, distinctLabels, func(item int) int { return int(consensus[2*item]) | int(consensus[2*item+1])<<8 }))
+	return encodeAUROC(aurocOf(labels, distinctLabels, func(item int) int { return int(labelOf(consensus, item)) }))
+}
+
+func labelOf(consensus []byte, item int) uint16 {
+	return binary.LittleEndian.Uint16(consensus[2*item:])
 }
 
 // errorsOf says by how many standard errors an AUROC is above that of a guess.

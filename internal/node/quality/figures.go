@@ -201,37 +201,12 @@ func (f *figuresWatch) measure(config *exchange.Config, labels []byte, cards []e
 	}
 }
 
-// consensusAUROCs applies the rule to the validation predictions, as if they were the uploads of one shard.
-// Sites whose predictions were thinned are left out.
+// consensusAUROCs measures the consensus of some sites' validation predictions in each class.
 func consensusAUROCs(config *exchange.Config, rule wire.Rule, truth matrix, cards []exchange.Scorecard) []prediction.AUROC {
 	aurocs := slices.Repeat([]prediction.AUROC{prediction.NoAUROC}, truth.classes)
-	var newest uint32
-	for _, card := range cards {
-		newest = max(newest, card.Listed.Generation)
-	}
-	var uploads []blend.Upload
-	var values [][]byte
-	for _, card := range cards {
-		l := &card.Listed
-		// A score can outlast its model's uploads. No version could list both that model and the newest.
-		if len(card.Predictions.Values) == len(truth.values) && l.Generation+*config.StalenessBound >= newest {
-			uploads = append(uploads, blend.Upload{
-				Generation: l.Generation, Pool: l.Pool, Group: l.Group, Calibration: card.Calibration, Positives: l.Positives, Quality: l.Quality,
-			})
-			values = append(values, card.Predictions.Values)
-		}
-	}
-	if len(uploads) == 0 {
-		return aurocs
-	}
-	explained, err := blend.Explain(wire.Shape{Classes: truth.classes, Items: truth.items()}, *config.HalfLife, rule, uploads, values)
-	if err != nil {
-		return aurocs // the operator sees that there is no figure, which is better than a wrong one
-	}
-	consensus := matrix{explained.Labels.Exact, truth.classes}
-	for class, present := range explained.Labels.Present {
-		if present != 0 {
-			aurocs[class] = labelsAUROC(truth.row(class), consensus.row(class))
+	for class, labels := range consensusOf(config, rule, truth, cards) {
+		if labels != nil {
+			aurocs[class] = labelsAUROC(truth.row(class), labels)
 		}
 	}
 	return aurocs

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node"
+	"github.com/lanternway/logitx/internal/node/quality"
 	"github.com/lanternway/logitx/internal/server/dashboard/overview"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -54,11 +56,20 @@ func (a *API) coverage(w http.ResponseWriter, _ *http.Request, c node.Caller) er
 	return reply(w, coverage, err)
 }
 
-func (a *API) quality(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+func (a *API) quality(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	groupings, err := a.node.QualityByGroup(r.Context(), c)
+	if err != nil {
+		return err
+	}
 	triage := []wire.TriageQuality{}
-	q, _, err := a.readQuality(c, func(e *exchange.Exchange, s exchange.Stretch) { triage = e.AppendTriage(triage, s) })
+	q, _, err := a.readQuality(c, groupings, func(e *exchange.Exchange, s exchange.Stretch) { triage = e.AppendTriage(triage, s) })
 	q.Triage = triage
 	return reply(w, q, err)
+}
+
+func (a *API) contributions(w http.ResponseWriter, r *http.Request, c node.Caller) error {
+	page, err := a.node.Contributions(r.Context(), c, r.URL.Query().Get("after"))
+	return reply(w, page, err)
 }
 
 func (a *API) overview(w http.ResponseWriter, r *http.Request, c node.Caller) error {
@@ -66,8 +77,13 @@ func (a *API) overview(w http.ResponseWriter, r *http.Request, c node.Caller) er
 	if err != nil {
 		return err
 	}
+	// The dashboard is needed most when a node has no time for reads, so it then goes without the groups.
+	groupings, err := a.node.QualityByGroup(r.Context(), c)
+	if refusal, ok := errors.AsType[*wire.Refusal](err); err != nil && (!ok || refusal.Reason != wire.Overloaded) {
+		return err
+	}
 	var from overview.Sources
-	from.Quality, from.Coverage, err = a.readQuality(c, func(e *exchange.Exchange, s exchange.Stretch) {
+	from.Quality, from.Coverage, err = a.readQuality(c, groupings, func(e *exchange.Exchange, s exchange.Stretch) {
 		from.GenerationPeriod, from.StalenessBound = time.Duration(e.GenerationPeriod), *e.StalenessBound
 		from.Sites = appendSites(from.Sites, e, s)
 	})
@@ -82,7 +98,7 @@ func (a *API) overview(w http.ResponseWriter, r *http.Request, c node.Caller) er
 }
 
 // readQuality also calls f for each stretch of the sites.
-func (a *API) readQuality(c node.Caller, f func(*exchange.Exchange, exchange.Stretch)) (q wire.Quality, coverage wire.Coverage, err error) {
+func (a *API) readQuality(c node.Caller, groupings []wire.GroupingQuality, f func(*exchange.Exchange, exchange.Stretch)) (q wire.Quality, coverage wire.Coverage, err error) {
 	if coverage, err = a.node.Coverage(c); err != nil {
 		return q, coverage, err
 	}
@@ -96,6 +112,8 @@ func (a *API) readQuality(c node.Caller, f func(*exchange.Exchange, exchange.Str
 			return nil
 		})
 	}
+	q.Groupings = groupings
+	quality.WarnOfGaps(&q)
 	q.Shortage = coverage.Shortage
 	q.Warnings = append(slices.Clip(q.Warnings), coverage.Shortage.Warnings...)
 	return q, coverage, err

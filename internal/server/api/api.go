@@ -90,6 +90,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/revisions/{revision}/receipts", site, a.revisionReceipts},
 		{"PUT " + x + "/revisions/{revision}/validation", site, a.scoreModel},
 		{"PUT " + x + "/triage", []wire.Role{wire.RoleSite, wire.RoleReader}, a.scoreTriage},
+		{"PUT " + x + "/triage/alone", []wire.Role{wire.RoleSite}, a.scoreAlone},
 		{"PUT " + x + "/sites/{name}/token", nil, a.join}, // the handler demands an invitation's secret
 
 		{statusRoute, users, a.status},
@@ -126,6 +127,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/audit/check-rows", admin, a.drawCheckRows},
 		{"GET " + x + "/coverage", viewers, a.coverage},
 		{"GET " + x + "/quality", viewers, a.quality},
+		{"GET " + x + "/quality/contributions", viewers, a.contributions},
 		{"GET " + x + "/overview", viewers, a.overview},
 		{"GET " + x + "/sites", viewers, a.sites},
 		{"POST " + x + "/sites", admin, a.enrol(wire.RoleSite)},

@@ -45,6 +45,7 @@ func Make(from *Sources, q Query) wire.Overview {
 		Totals: totalsOf(sites), Regions: []wire.Region{},
 	}
 	o.Quality.Sites, o.Quality.Triage = []wire.SiteQuality{}, nil
+	o.Quality.Groupings = nil // its warnings remain
 	o.Coverage.Contributions = map[string]wire.Contribution{}
 
 	regions := regionsOf(sites)

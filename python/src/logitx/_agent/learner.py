@@ -62,6 +62,8 @@ class Lesson:
     from_cases: Mapping[str, Head]
     """A rival of `triage` in the contest, which has nothing from the consensus, and its twin, which is `kept`."""
     cases: int
+    triage_alone: Head
+    """The recipe of `alone`, fitted to all the cases. It is what `triage` would be with no consensus."""
 
 
 @dataclass(frozen=True)
@@ -167,6 +169,7 @@ def learn(
     fitter = Fitter(features, labels, consensus, single_label=single_label)
     triage = fitter.fit(best[0], worths(best[1]))
     from_cases = {"kept": alone[_USUAL_DECAY], "triage": fitter.fit(_USUAL_DECAY, np.zeros(len(judged)))}
+    triage_alone = from_cases["triage"] if decay == _USUAL_DECAY else fitter.fit(decay, np.zeros(len(judged)))
     from_consensus = consensus.known & (worths(best[1]) > 0)
     known = has_cases | from_consensus
     borrowed = from_consensus & (wanted | untaught)
@@ -179,7 +182,7 @@ def learn(
     heads = recipes[best], shared, triage, alone[decay]
     classes = has_cases, judged, borrowed, known
     return Lesson(
-        *heads, best[1], positives, *classes, trial, from_consensus, is_trusted, from_cases, len(labels)
+        *heads, best[1], positives, *classes, trial, from_consensus, is_trusted, from_cases, len(labels), triage_alone
     ), judge
 
 

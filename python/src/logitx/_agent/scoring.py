@@ -53,7 +53,7 @@ def score(context: Context, outputs: Outputs, validation: Validation, table: Tab
         else:
             given = np.full((len(table.rows), len(x.classes)), np.nan)
             given[:, [x.classes.index(name) for name in model.classes]] = table.rows
-            is_scored = _answer_to(context, validation, *_encoded(context, given, table))["scored"]
+            is_scored = _answer_to(context, validation, *encoded(context, given, table))["scored"]
     except RefusedError as error:
         log.info("%s: the triage model was not scored: %s", x.name, error)
     except (UnreachableError, UnansweredError) as error:
@@ -81,7 +81,7 @@ def _score_triage(
         triage = export.present(models.file, outputs.network, x, context.top.threads)
         if triage is None:
             raise UnansweredError(f"{models.file} has just been deleted")
-        codes, values = _encoded(context, _triage_logits(context, triage, outputs, validation, table), table)
+        codes, values = encoded(context, _triage_logits(context, triage, outputs, validation, table), table)
         answer = _answer_to(context, validation, codes, values)
         if not answer["scored"]:
             return False
@@ -94,10 +94,10 @@ def _score_triage(
 def _answer_to(context: Context, validation: Validation, codes: bytes, values: Values) -> Any:
     if _key_of_values(context, validation, values) == context.contested:
         return context.contest_answer
-    if not _may_send(context):
+    if not may_send(context):
         raise UnansweredError(_FORBIDDEN)
     context.contested = ""
-    return _send(context, validation, codes, values)
+    return send(context, validation, codes, values)
 
 
 def _lacks_thresholds(context: Context, validation: Validation) -> bool:
@@ -132,11 +132,11 @@ def compare(
     record, classes = context.record, len(context.exchange.classes)
     if not context.online:
         raise UnansweredError("the coordinator could not be reached")
-    encoded = [_encoded(context, head.logits(table.rows), table) for head in heads]
+    entered = [encoded(context, head.logits(table.rows), table) for head in heads]
     flags = np.tile(_WITH_OFFSET * terms.has_cases, (len(heads), 1))
     flags[0] += _WITH_LEAD * terms.is_held
-    codes = ((1 + flags) * [list(known) for known, _ in encoded]).astype(np.uint8).tobytes()
-    values = np.stack([of for _, of in encoded])
+    codes = ((1 + flags) * [list(known) for known, _ in entered]).astype(np.uint8).tobytes()
+    values = np.stack([of for _, of in entered])
     # From here on the operator may see a model that never comes into use, and so must be shown the real one again.
     scored, record.scored, context.contested = record.scored, "", ""
     record.lesson.pop(_OFFERED, None)
@@ -160,7 +160,7 @@ def compare(
     return winners
 
 
-def _encoded(context: Context, given: Doubles, table: Table) -> tuple[bytes, Values]:
+def encoded(context: Context, given: Doubles, table: Table) -> tuple[bytes, Values]:
     """Gives a code of 1 for each class that the model knows, and its values."""
     x = context.exchange
     # A softmax has a number for every class, and patients meet those too.
@@ -177,7 +177,7 @@ def _encoded(context: Context, given: Doubles, table: Table) -> tuple[bytes, Val
     return codes, layout.values("", None, probabilities, items=None, stride=1, unreadable=table.unreadable)
 
 
-def _may_send(context: Context) -> bool:
+def may_send(context: Context) -> bool:
     present = context.top.present(context.settings)
     return present is not None and present.is_scored
 
@@ -185,9 +185,9 @@ def _may_send(context: Context) -> bool:
 def _send_until_answered(context: Context, validation: Validation, codes: bytes, values: Values) -> Any:
     """Every node gives the same request the same answer, and counts it once."""
     deadline, failures = time.monotonic() + _CONTEST_S, 0
-    while _may_send(context):
+    while may_send(context):
         try:
-            return _send(context, validation, codes, values)
+            return send(context, validation, codes, values)
         except UnreachableError as error:
             failures += 1
             wait_s = error.wait_s + backoff_s(failures, _LONGEST_BACKOFF_S, random.random())
@@ -197,12 +197,12 @@ def _send_until_answered(context: Context, validation: Validation, codes: bytes,
     raise UnansweredError(_FORBIDDEN)
 
 
-def _send(context: Context, validation: Validation, codes: bytes, values: Values) -> Any:
+def send(context: Context, validation: Validation, codes: bytes, values: Values, path: str = "/triage") -> Any:
     frame = frames.frame(len(codes), 0, 1, context.generation, frames.with_checksum(codes, frames.pack(values, 1)))
     heads = len(codes) // len(context.exchange.classes)
     params = {"set": validation.name, "mark": str(context.described.get("validation_mark", 0))}
     params |= {"heads": str(heads)} if heads > 1 else {}
-    return context.client._link.put("/triage", frame, params, made_for={}).json()
+    return context.client._link.put(path, frame, params, made_for={}).json()
 
 
 def _triage_logits(
