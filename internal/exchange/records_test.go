@@ -28,7 +28,7 @@ var leftOut = map[string][]string{
 	},
 	"a restore ends it": {"Meta.Admin", "Meta.LogBackup", "Profile.Invitation"},
 	"the sites bring it back": {
-		"Profile.Scores", "Profile.FormerLosses", "Profile.LastScoredIn", "Profile.ScoredCount", "Profile.Plan", "Profile.Models", "Profile.ClaimedGeneration", "Profile.Triage",
+		"Profile.Scores", "Profile.FormerLosses", "Profile.LastScoredIn", "Profile.ScoredCount", "Profile.Plan", "Profile.Models", "Profile.ClaimedGeneration", "Profile.Triage", "Profile.Alone",
 	},
 	"it is worked out again": {"Progress.Protected", "Progress.DoubtedAudit", "Profile.Findings"},
 	"it is carried in another form, which TestRestoresWithAListAndTheSitesUploadsGiveBackTheLostCluster tries": {
