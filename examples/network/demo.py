@@ -1,4 +1,7 @@
-"""The whole network in small: two exchanges on three nodes, through an outage, the leader's death and a liar."""
+"""The whole network in small: two exchanges on three nodes, through an outage, the leader's death and a liar.
+
+At the end a new clinic joins, and scores its first patient.
+"""
 
 from __future__ import annotations
 
@@ -12,7 +15,7 @@ from pathlib import Path
 import logitx
 import numpy as np
 
-from . import machine
+from . import machine, newcomer
 from .baselines import Baselines
 from .cluster import Cluster, local_cluster
 from .learners import CONSENSUS, STUDENT
@@ -66,6 +69,8 @@ def demo(scenarios: Sequence[Scenario], picture: Path) -> bool:
         tallies = [_tally(run) for run in runs]
         judged = [cluster.quality(scenario.name).get("learning", [{}])[-1] for scenario in scenarios]
         outcomes = list(map(outcome, runs, baselines))
+        print("A new clinic is joining.", flush=True)
+        patient = newcomer.first_patient(cluster, scenarios[0], runs[0].folder)
 
     _print_table(runs, outcomes)
     for scenario, point in zip(scenarios, judged, strict=True):
@@ -83,6 +88,7 @@ def demo(scenarios: Sequence[Scenario], picture: Path) -> bool:
         _print_lies(run)
     plot(runs, outcomes, KILL_AT * scenarios[0].ticks / TICKS, picture)
     print(f"\nThe plot is in {picture}")
+    print(f"\n{newcomer.describe(patient)}")
     counted_once = all(t.receipts and not t.lost and not t.doubled for t in tallies)
     answered = not any(any(run.pending.values()) for run in runs)
     return counted_once and answered and not any(map(_unnamed_liars, runs))

@@ -15,6 +15,7 @@ from .cluster import BINARY, Cluster
 from .scenario import ITEMS_PER_SHARD, Scenario
 from .task import FEATURES, Array, Task
 
+PROGRAM = Path(sys.executable).with_name("logitx-site")
 EXPORT = "student.onnx"
 _WIDTH = 256
 
@@ -50,8 +51,7 @@ def prepare(cluster: Cluster, scenario: Scenario, task: Task, folder: Path) -> N
 
 def start(folder: Path) -> subprocess.Popen[bytes]:
     with (folder / "student.log").open("wb") as log:
-        program = Path(sys.executable).with_name("logitx-site")
-        return subprocess.Popen([program, "run"], cwd=folder, stdout=log, stderr=log)
+        return subprocess.Popen([PROGRAM, "run"], cwd=folder, stdout=log, stderr=log)
 
 
 def logits(folder: Path, features: Array) -> Array:

@@ -1,10 +1,12 @@
 """The simulated network. How much it learns in a given time depends on the machine, so that is left to the study."""
 
+import re
 from dataclasses import replace
 from pathlib import Path
 
 import logitx
 import numpy as np
+import pytest
 from sklearn.metrics import roc_auc_score
 
 from network.cluster import Cluster
@@ -15,10 +17,11 @@ from network.scenario import SHAPES
 from network.task import Task, macro_auroc, sigmoid
 
 
-def test_demo_in_small(tmp_path: Path) -> None:
+def test_demo_in_small(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
     small = [replace(s, hospitals=2, clinics=5, shards=4, ticks=12, tick_s=1, outage=(3, 6)) for s in SCENARIOS]
     assert demo(small, tmp_path / "demo.png")
     assert (tmp_path / "demo.png").read_bytes().startswith(b"\x89PNG")
+    assert re.search(r"^effusion +0\.\d{3} +(yes|no) +(yes|no)$", capsys.readouterr().out, re.MULTILINE)
 
 
 def test_tally_sees_lost_and_doubled_receipts(cluster: Cluster) -> None:
