@@ -16,7 +16,7 @@ func scoreWithEveryField() *RecordScore {
 		ScoreRequest: ScoreRequest{
 			By:               Principal{Role: wire.RoleSite, Name: "clinic-7", Exchange: 1, ID: 70_000, Serial: 3},
 			ValidationSerial: 4, Revision: 1 << 52, Generation: 6, Digest: wire.Digest{7, 31: 8},
-			For: wire.MadeFor{Identity: 1 << 50, Reference: 10, Fixed: true}, Renews: true,
+			For: wire.MadeFor{Identity: 1 << 47, Reference: 10, Fixed: true}, Renews: true,
 		},
 		Declined: 11, Scale: []uint8{2, 200}, Offset: []int8{-128, 127}, Losses: []uint32{0, 1<<32 - 1}, Blind: []uint16{1}, Doubted: []uint16{0, 300},
 		Predictions: &prediction.Predictions{Revision: 5, Positives: []byte{1, 2}, Values: []byte{3, 4}, AUROCs: []prediction.AUROC{5, 6}},
