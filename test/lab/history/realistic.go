@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/lanternway/logitx/internal/base/memory"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -66,7 +67,9 @@ func (h *Header) signalStream(shard uint32) stream {
 
 func nextCentre(s *stream) int { return highestCentre - int(s.next()%centres) }
 
-func nextRun(s *stream, table []byte) []byte { return table[s.next()%runPlaces:][:runItems] }
+func nextRun(s *stream, table []byte) *[runItems]byte {
+	return (*[runItems]byte)(table[s.next()%runPlaces:])
+}
 
 // predict fills class-major values with what a model says of a shard.
 func (h *Header) predict(values []byte, shape wire.Shape, u Upload) {
@@ -77,27 +80,34 @@ func (h *Header) predict(values []byte, shape wire.Shape, u Upload) {
 	signalOf := h.signalStream(u.Shard)
 	noiseOf := h.streamOf(u)
 	items := shape.Items
+	// The runs are seldom in the processor's own cache, so it is asked for the next three beforehand.
+	signalAhead, noiseAhead := signalOf, noiseOf
+	prefetchRuns := func() {
+		memory.Prefetch(nextRun(&signalAhead, tables.signal)[:])
+		memory.Prefetch(nextRun(&noiseAhead, noise)[:])
+		memory.Prefetch(nextRun(&noiseAhead, noise)[:])
+	}
+	prefetchRuns()
 	for c := range shape.Classes {
 		shift := int(shiftOf.next()%(2*maxShift+1)) - maxShift
 		lowest := nextCentre(&centreOf) + shift - signalBias - 2*noiseBias
 		for row := values[c*items:][:items]; len(row) > 0; row = row[min(len(row), runItems):] {
+			prefetchRuns()
 			addRuns(row[:min(len(row), runItems)], lowest, nextRun(&signalOf, tables.signal), nextRun(&noiseOf, noise), nextRun(&noiseOf, noise))
 		}
 	}
 }
 
 // addRuns sets each value to lowest plus the numbers of three runs.
-func addRuns(values []byte, lowest int, a, b, c []byte) {
+func addRuns(values []byte, lowest int, a, b, c *[runItems]byte) {
 	// The sums are made 128 too high, which keeps them unsigned. Flipping each top bit takes that off again.
 	const eachByte, topBits = 0x0101010101010101, 0x8080808080808080
 	base := uint64(lowest+128) * eachByte
-	i := 0
-	for ; i+8 <= len(values); i += 8 {
-		le.PutUint64(values[i:], (base+le.Uint64(a[i:])+le.Uint64(b[i:])+le.Uint64(c[i:]))^topBits)
+	var sums [runItems]byte
+	for i := 0; i <= runItems-8 && i < len(values); i += 8 {
+		le.PutUint64(sums[i:], (base+le.Uint64(a[i:])+le.Uint64(b[i:])+le.Uint64(c[i:]))^topBits)
 	}
-	for ; i < len(values); i++ {
-		values[i] = byte(lowest) + a[i] + b[i] + c[i]
-	}
+	copy(values, sums[:])
 }
 
 // ValidationShape is that of a model's predictions for the validation set.
@@ -126,7 +136,7 @@ func (h *Header) ValidationLabels() []byte {
 		centre := nextCentre(&centreOf)
 		for i := range h.ValidationItems {
 			if i%runItems == 0 {
-				signal = nextRun(&signalOf, normals().signal)
+				signal = nextRun(&signalOf, normals().signal)[:]
 			}
 			logit := float64(centre+int(signal[i%runItems])-signalBias) / 8
 			var label byte

@@ -59,6 +59,17 @@ func (s *site) sendScored() {
 	}
 }
 
+// Every site has a model scored as the clock starts. A handshake takes the generator a millisecond, so from this many sites
+// on, those alone would make it late.
+const fewestToConnectForScores = 1000
+
+// connectForScores asks the site's node for the generation, as a site does before it trains. Its score then finds that connection open.
+func (s *site) connectForScores(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, untimedStepTimeout/2)
+	defer cancel()
+	_, _ = s.askGeneration(ctx, s.client.Route(s.home, client.NoNode)) // the record has the outcome
+}
+
 // scoreModels has one model after another scored, until ctx ends.
 func (s *site) scoreModels(ctx context.Context) {
 	q := &s.scoring

@@ -159,6 +159,9 @@ func (s *site) goOnline(ctx context.Context, connected func()) (hangUp func()) {
 			l.fail(fmt.Errorf("%s: %w", s.client.Credentials().Name, err))
 		}
 	}
+	if connected != nil && g.scoreBytes > 0 && l.siteCount() >= fewestToConnectForScores {
+		s.connectForScores(ctx)
+	}
 	work.Go(func() { send(s.uploader.Run, connected) })
 	if g.scoreBytes > 0 {
 		work.Go(func() { s.scoreModels(ctx) })

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// parseAnswer decodes one line of a stream. Nearly all are receipts in one spelling, which is read
+// parseAnswer decodes one line of a stream. Nearly all are receipts in two spellings, which are read
 // by hand because encoding/json would take 7% of a busy client's time.
 func parseAnswer(line []byte) (*wire.Answer, error) {
 	var both struct {
@@ -21,7 +21,13 @@ func parseAnswer(line []byte) (*wire.Answer, error) {
 		Revision: s.number(`,"revision":`, wire.MaxRevision), Receipt: &both.receipt,
 	}
 	both.receipt.ID, both.receipt.Version = string(s.text(`,"receipt":{"id":"`)), s.number(`","version":`, wire.MaxRevision)
-	if digest := s.text(`,"digest":"`); !s.ok || string(s.rest) != "\"}}\n" || both.receipt.Digest.UnmarshalText(digest) != nil {
+	digest, end := s.text(`,"digest":"`), "\"}}\n"
+	if string(s.rest) != end {
+		both.answer.Window = int(s.number(`"},"window":`, math.MaxInt32))
+		both.answer.GatherMs = int(s.number(`,"gather_ms":`, math.MaxInt32))
+		end = "}\n"
+	}
+	if !s.ok || string(s.rest) != end || both.receipt.Digest.UnmarshalText(digest) != nil {
 		both.answer = wire.Answer{}
 		return &both.answer, json.Unmarshal(line, &both.answer)
 	}

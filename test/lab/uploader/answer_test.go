@@ -12,6 +12,7 @@ import (
 func FuzzParseAnswerAgreesWithJSON(f *testing.F) {
 	for _, a := range []wire.Answer{
 		{Index: 0, Shard: 12, Revision: 3, Receipt: &wire.Receipt{ID: "xray:12:345:clinic-7", Version: 345, Digest: wire.HashToken("")}},
+		{Index: 5, Shard: 1, Revision: 3, Receipt: &wire.Receipt{ID: "xray:1:2:clinic-7", Version: 2}, Window: 40, GatherMs: 100},
 		{Index: 70, Revision: 1 << 60, Receipt: &wire.Receipt{ID: `a"<b`, Version: 1}},
 		{Index: 1, Shard: 13, Revision: 3, Refusal: wire.Refuse(wire.Stale, "old")},
 	} {
