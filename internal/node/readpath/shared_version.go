@@ -68,6 +68,9 @@ func (v *sharedVersion) mayHelpWith(later uint64) bool {
 	return later-v.number <= 2*uint64(v.receipts)
 }
 
+// sumsCostAsPayloads is about what it takes to fetch sums from memory, copy them and test them.
+const sumsCostAsPayloads = 32
+
 // isNear says whether the version's sums would save at least a quarter of the work of blending a list.
 // The answer affects only costs, so it can trust the version numbers.
 func (v *sharedVersion) isNear(uploads []blend.Upload) bool {
@@ -78,5 +81,6 @@ func (v *sharedVersion) isNear(uploads []blend.Upload) bool {
 		}
 	}
 	gone := v.receipts - (len(uploads) - fresh) // negative only for a list from before v
-	return v.number != 0 && 4*(fresh+max(gone, -gone)) <= 3*len(uploads)
+	saved := len(uploads) - fresh - max(gone, -gone)
+	return v.number != 0 && saved >= max(len(uploads)/4, sumsCostAsPayloads)
 }
