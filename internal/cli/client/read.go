@@ -96,7 +96,7 @@ func (c *Client) fetchVersion(ctx context.Context, node int, exchange string, q 
 		r.Header.Set(wire.AdminTokenHeader, q.AdminToken)
 	}
 	began := time.Now()
-	resp, done, err := c.sendRead(r)
+	resp, done, err := c.SendHedged(r)
 	defer done()
 	if err != nil {
 		return nil, err

@@ -132,7 +132,8 @@ func exchangeBytes(ctx context.Context, c *client.Client, node int, method, path
 	}
 	request.Header.Set(header, value)
 	request.Header.Set(wire.PulseHeader, "1")
-	response, err := c.Send(request)
+	response, done, err := c.SendHedged(request)
+	defer done()
 	if err != nil {
 		return nil, err
 	}
