@@ -16,6 +16,8 @@ const (
 	leastSlowDisk  = 200 * time.Millisecond
 	// starvedAfter is a longer mean wait for a processor than that of a node which is only busy.
 	starvedAfter = 10 * time.Millisecond
+	// Among starved nodes each is late by a few periods of its quota in turn. Their averages take a second to show it.
+	leastAmongStarved = slowFactor * 100 * time.Millisecond
 	// longestPerMeanWait is about how much longer a node's pauses are than its mean wait for a processor.
 	// One that is stopped for half of the time waits a quarter of a pause on average.
 	longestPerMeanWait = 4
@@ -84,6 +86,8 @@ type Link struct {
 	leads  bool
 	theirs row
 	stores bool
+	// heardAgo is the age of theirs and Theirs.
+	heardAgo time.Duration
 	// roundTrip is that of a small probe which meets no queue.
 	roundTrip time.Duration
 	// small and large are how much longer such probes take than the distance explains.
@@ -110,6 +114,8 @@ type Judge struct {
 	// These are moving means over the rounds with nothing against this node: of the peers' backlog to it, and of its receipts' time.
 	usualBacklog, usualReceipts time.Duration
 	why                         Cause
+	// lateFor is the time since the round in which delayEvidence began.
+	lateFor time.Duration
 	// withoutProbes is for how long Sample.LeadsWithoutProbes has held.
 	withoutProbes time.Duration
 	// neededStarvation is that of any node which every receipt needs.
@@ -141,7 +147,7 @@ func (j *Judge) Round(s Sample) Cause {
 	j.averages.Disk += (min(s.Disk, 3*leastSlowDisk) - j.averages.Disk) / diskRounds
 	save := s.ofMajority(s.Store, func(l Link) time.Duration { return l.backlog })
 	j.averages.Save += (min(save, time.Second) - j.averages.Save) / diskRounds
-	j.averages.Processor += (min(s.processorDelay()+s.RunQueue, 2*RoundEvery) - j.averages.Processor) / diskRounds
+	j.averages.Processor = withProcessorWait(j.averages.Processor, s.processorDelay()+s.RunQueue)
 
 	usualDelay := s.ofMajority(j.averages.Delay, func(l Link) time.Duration { return l.averages().Delay })
 	usualDisk := s.ofMajority(j.averages.Disk, func(l Link) time.Duration { return l.averages().Disk })
@@ -151,6 +157,9 @@ func (j *Judge) Round(s Sample) Cause {
 	// counts only if it exceeds the queue in which receipts were waiting before it began.
 	usualQueue := j.usualReceipts - lateAfter/2
 	j.delayLimit = max(leastSlowDelay, slowFactor*usualDelay, usualSave, usualQueue)
+	if s.othersAreStarvedToo(j.averages.Processor) {
+		j.delayLimit = max(j.delayLimit, leastAmongStarved)
+	}
 	diskLimit := max(leastSlowDisk, slowFactor*usualDisk)
 
 	// A node's delay falls once its clients have left, and would rise again when they came back. But its peers go on sending
@@ -164,6 +173,10 @@ func (j *Judge) Round(s Sample) Cause {
 		delay, cause = lost, LargeLost
 	}
 	late := delay > max(j.delayLimit, slowFactor*delayWithout)
+	j.lateFor += s.Elapsed
+	if j.delayEvidence == 0 {
+		j.lateFor = 0
+	}
 	j.delayEvidence = weigh(j.delayEvidence, late || stillBehind && delayWithout != unknown, s.Elapsed)
 	j.diskEvidence = weigh(j.diskEvidence, j.averages.Disk > diskLimit, s.Elapsed)
 	switch {
@@ -172,13 +185,20 @@ func (j *Judge) Round(s Sample) Cause {
 		j.usualBacklog += (min(backlog, time.Second) - j.usualBacklog) / backlogRounds
 		j.usualReceipts += (min(s.Receipts, tooLateAfter) - j.usualReceipts) / backlogRounds
 	case j.why != "":
-	case j.delayEvidence >= enoughForDelay:
+	// What has stopped this node may have stopped the others too, so their word from before that counts for nothing.
+	case j.delayEvidence >= enoughForDelay && (cause != SlowProcessor || s.heardFromOthersWithin(j.lateFor)):
 		j.why = cause
 		j.delayEvidence = mostEvidence
 	case j.diskEvidence >= enoughForDisk:
 		j.why = SlowDisk
 	}
 	return j.why
+}
+
+// withProcessorWait adds one round's to a moving mean.
+func withProcessorWait(mean, wait time.Duration) time.Duration {
+	const rounds = 8
+	return mean + (min(wait, 2*RoundEvery)-mean)/rounds
 }
 
 func weigh(evidence time.Duration, overLimit bool, elapsed time.Duration) time.Duration {
@@ -256,6 +276,16 @@ func (j *Judge) linkIsSlow(l Link) bool {
 func (s Sample) needsStarved(own row) bool {
 	needed := s.ofMajority(own.Processor, func(l Link) time.Duration { return l.Theirs.Processor })
 	return needed != unknown && needed > starvedAfter
+}
+
+// othersAreStarvedToo says whether a majority without this node waits for processors, and for not much less time than it does.
+func (s Sample) othersAreStarvedToo(own time.Duration) bool {
+	theirs := s.ofMajority(unknown, func(l Link) time.Duration { return l.Theirs.Processor })
+	return theirs != unknown && theirs > max(starvedAfter, own/(slowFactor-1))
+}
+
+func (s Sample) heardFromOthersWithin(d time.Duration) bool {
+	return s.ofMajority(unknown, func(l Link) time.Duration { return l.heardAgo }) <= d
 }
 
 // A starvation outlasts its signs by as long as they have lasted, up to the length of a failover. Starved nodes fall idle

@@ -41,8 +41,9 @@ type Peer struct {
 
 	mu           sync.Mutex
 	small, large series
-	// theirs is the peer's own row, as of the last answer to a small probe.
-	theirs row
+	// theirs is the peer's own row, as of the last answer to a small probe, which came at theirsAt.
+	theirs   row
+	theirsAt time.Time
 	// askedAt is when its last small probe of this node came, and askedAfter how long after the one before.
 	askedAt    time.Time
 	askedAfter time.Duration
@@ -119,7 +120,8 @@ func (p *Peer) link(now time.Time) Link {
 	theirs.Backlog = max(theirs.Backlog-distance, 0)
 	return Link{
 		Answers: p.small.answers, Theirs: p.theirs.Averages, theirs: theirs, stores: p.Stores(), roundTrip: p.small.least(),
-		small: max(trip-distance, 0), large: max(largeTrip-distance, 0), backlog: max(pushWait-trip, 0),
+		heardAgo: now.Sub(p.theirsAt),
+		small:    max(trip-distance, 0), large: max(largeTrip-distance, 0), backlog: max(pushWait-trip, 0),
 	}
 }
 

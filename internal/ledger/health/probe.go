@@ -163,6 +163,7 @@ func (pr prober) ask(conn net.Conn, question, answer []byte) error {
 	pr.series.answered(now, now.Sub(began))
 	if pr.padding == 0 {
 		pr.peer.theirs = theirs
+		pr.peer.theirsAt = now
 	}
 	return nil
 }
@@ -178,7 +179,7 @@ func (t *Table) serveProbes(from string, conn net.Conn) {
 		if binary.LittleEndian.Uint16(size) == 0 {
 			asker.noteQuestion(time.Now())
 		}
-		own := t.verdict.Load().own
+		own := t.verdict.Load().ownNow()
 		own.Backlog = asker.Pushes.Wait()
 		answer, _ = binary.Append(answer[:0], binary.LittleEndian, own) // a row has a fixed size
 		rowBytes := len(answer)

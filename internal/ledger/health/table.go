@@ -88,7 +88,9 @@ type Table struct {
 
 // verdict is the outcome of one round.
 type verdict struct {
+	// own is the row as of the time at.
 	own row
+	at  time.Time
 	// awaitsRepair is true while no receipt can be given until a node has caught up.
 	awaitsRepair bool
 	// why is empty unless the node is slow, as it has been from slowSince.
@@ -99,6 +101,15 @@ type verdict struct {
 	starved      bool
 	slowLinks    []string
 	roundTrip    time.Duration
+}
+
+// ownNow includes a wait for a processor that no round has measured yet. After a stop, a probe may be answered first.
+func (v *verdict) ownNow() row {
+	own := v.own
+	if wait := time.Since(v.at) - RoundEvery; !v.at.IsZero() && wait > own.Processor {
+		own.Processor = withProcessorWait(own.Processor, wait)
+	}
+	return own
 }
 
 // New answers the peers' probes from now on.
@@ -220,7 +231,7 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	}
 	sample.LeadsWithoutProbes = leads && sample.linkDelay() == unknown && t.cfg.OthersCouldElect()
 	before := t.verdict.Load()
-	v := &verdict{why: judge.Round(sample), slowSince: before.slowSince}
+	v := &verdict{at: now, why: judge.Round(sample), slowSince: before.slowSince}
 	// A long write shows in the peers' pushes only later, when it must still explain them.
 	recentStore := max(sample.Store, min(before.own.Store, StalledAfter)*7/8)
 	v.own = row{
