@@ -70,3 +70,25 @@ func TestNobodyRefusesJustBeforeANewLeadersFirstCommit(t *testing.T) {
 		}
 	})
 }
+
+// The followers run once in 100 ms, so they skip every second tick, and the failover takes over timing.NoContactByClock.
+func TestStarvedNodesDoNotRefuseJustBeforeANewLeadersFirstCommit(t *testing.T) {
+	eachSeed(t, 3, ms, func(w *world, leader *node, others []*node) {
+		leader.kill()
+		for _, n := range others {
+			n.syncTime = 150 * ms
+		}
+		for range 45 {
+			for _, n := range others {
+				n.process.paused = true
+			}
+			w.run(100 * ms)
+			for _, n := range others {
+				n.process.resume()
+			}
+			if w.runUntil(ms/10, func() bool { return !others[0].ready() || !others[1].ready() }) {
+				w.fail("refused", "although a leader had been elected")
+			}
+		}
+	})
+}

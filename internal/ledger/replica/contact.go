@@ -102,6 +102,14 @@ func (r *Replica) inContact() bool {
 	return (silence < noContactTicks || elected) && silence+r.contact.missed < overdueTicks
 }
 
+// forgiveMissedTicks is for a node that has just learnt of a new leader, and so has not been cut off until now.
+// Among starved nodes a failover uses up the time by the clock, and they would refuse just before the first commit.
+func (r *Replica) forgiveMissedTicks() {
+	if r.inContact() {
+		r.contact.missed = 0
+	}
+}
+
 func (r *Replica) behind() bool {
 	c := &r.contact
 	unsettled := r.settling.Settled < r.settling.replayed
