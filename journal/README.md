@@ -33,6 +33,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Recovering from full disks](recovering-from-full-disks.md): Nothing that makes room may need room that uploads can take.
 - [Slow nodes](slow-nodes.md): Each node judges its own health from one table, and its verdict is only advice.
 - [A failover, a return, and late probes](failover.md): An election waits for no timer, and reads give way only to a queue that no pause explains.
+- [Starved nodes](starved-nodes.md): A node under a small quota begins little, and clients keep their connections when it is late.
 - [Who leads](who-leads.md): One comparison of the voters' fitness replaces a rule for each stall.
 - [Refusing](refusing.md): A cut-off node leaves refused bodies unread, so that they do not crowd out its refusals.
 - [Waking up](waking-up.md): Clients' handshakes take turns on half of the cores.

@@ -94,7 +94,8 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration, deadline t
 	latest := entry.(*latestCensus)
 	latest.Lock()
 	defer latest.Unlock()
-	if time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) && latest.storedChecksum == latest.checksum() {
+	isYoung := time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) || n.Scheduler.Postpones(latest.taken)
+	if isYoung && latest.storedChecksum == latest.checksum() {
 		return latest.coverage, true
 	}
 	if latest.counted == nil {

@@ -23,6 +23,7 @@ type poll[Q, A any] struct {
 	n       *Node
 	service string
 	own     func(Q) A
+	kept    *keptConns
 }
 
 type polled[A any] struct {
@@ -32,14 +33,16 @@ type polled[A any] struct {
 
 func newPoll[Q, A any](n *Node, service string, own func(Q) A) poll[Q, A] {
 	answerPolls(n.Network, n.Panics, service, own)
-	return poll[Q, A]{n, service, own}
+	return poll[Q, A]{n, service, own, new(keptConns)}
 }
 
 func answerPolls[Q, A any](network *peer.Network, catcher *panics.Catcher, service string, own func(Q) A) {
 	network.Handle(service, func(_ string, c net.Conn) {
-		var q Q
-		if c.SetDeadline(time.Now().Add(pollTimeout)) == nil && json.NewDecoder(c).Decode(&q) == nil {
-			_ = catcher.Try(pollJob, func() error { return json.NewEncoder(c).Encode(own(q)) }) // the asker reports a failure
+		for questions := json.NewDecoder(c); c.SetDeadline(time.Now().Add(2*keptFor)) == nil; {
+			var q Q
+			if questions.Decode(&q) != nil || catcher.Try(pollJob, func() error { return json.NewEncoder(c).Encode(own(q)) }) != nil {
+				return // the asker reports a failure
+			}
 		}
 	})
 }
@@ -61,6 +64,9 @@ func (p poll[Q, A]) ask(ctx context.Context, m ledger.Member, q Q) (answer A, er
 		err = p.n.Panics.Run(pollJob, func() { answer = p.own(q) })
 		return answer, err
 	}
+	if p.n.Scheduler.Starved() {
+		return p.askSparingly(ctx, m, q)
+	}
 	return askPeer[A](ctx, p.n.Network, m, p.service, q)
 }
 
@@ -71,6 +77,10 @@ func askPeer[A any](ctx context.Context, network *peer.Network, m ledger.Member,
 		return answer, err
 	}
 	defer c.Close()
+	return askOn[A](ctx, c, q)
+}
+
+func askOn[A any](ctx context.Context, c net.Conn, q any) (answer A, err error) {
 	deadline, _ := ctx.Deadline()
 	_ = c.SetDeadline(deadline)
 	if err = json.NewEncoder(c).Encode(q); err == nil {

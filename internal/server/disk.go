@@ -72,7 +72,7 @@ type damageReport struct {
 }
 
 // run measures in the background, because a status must not wait for the disk.
-func (d *damageReport) run(ctx context.Context) {
+func (d *damageReport) run(ctx context.Context, postpones func(doneAt time.Time) bool) {
 	for {
 		if bytes, err := integrity.SetAsideBytes(d.fs, d.dataDir); err == nil {
 			d.setAsideBytes.Store(bytes)
@@ -82,7 +82,9 @@ func (d *damageReport) run(ctx context.Context) {
 		} else if !integrity.IsShortage(err) {
 			d.fileTrouble.Store(new(err.Error()))
 		}
-		if !pace.Sleep(ctx, setAsidePoll) {
+		for doneAt := time.Now(); pace.Sleep(ctx, setAsidePoll) && postpones(doneAt); {
+		}
+		if ctx.Err() != nil {
 			return
 		}
 	}

@@ -24,6 +24,19 @@ const (
 // garbage whatever the heap, up to a doubling, or thousands of sites would keep the collector running without a break.
 const goroutineBytes = 64 << 10
 
+// A collection of even the smallest heap takes a starved node all that it gets in half a second. There it waits for this
+// much garbage, as far as the heap then stays within heapBytes.
+var starvedGarbageBytes = min(96<<20, memory.Total()/16)
+
+func garbagePercent(liveBytes int64, goroutines int, starved bool) int64 {
+	fits := 100*heapBytes/liveBytes - 100
+	percent := max(min(max(fits, minPercent), maxPercent), min(100*goroutineBytes*int64(goroutines)/liveBytes, 100))
+	if starved {
+		return max(percent, min(100*starvedGarbageBytes/liveBytes, fits))
+	}
+	return percent
+}
+
 // PrepareHeap is for a process that is about to become a node, and does nothing else yet. A node of the full size fills
 // heapBytes anyway, so huge pages cost it no memory. An operator who limits the heap gets small pages.
 func PrepareHeap() {
@@ -34,7 +47,7 @@ func PrepareHeap() {
 
 // limitGarbage runs until ctx ends, unless the operator has set GOGC or GOMEMLIMIT. Nearly all of the heap has no pointers,
 // so collecting often is cheap, and doubling it is not. A fixed limit would instead bring a larger state to a crawl.
-func limitGarbage(ctx context.Context) {
+func limitGarbage(ctx context.Context, starved func() bool) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -47,8 +60,7 @@ func limitGarbage(ctx context.Context) {
 	for tick := time.Tick(adjustEvery); ctx.Err() == nil; <-tick {
 		metrics.Read(samples)
 		live, overhead := max(sample(0), 1), sample(1)-sample(2)-sample(3)-sample(4)
-		p := min(max(100*heapBytes/live-100, minPercent), maxPercent)
-		if p = max(p, min(100*goroutineBytes*int64(runtime.NumGoroutine())/live, 100)); p != percent {
+		if p := garbagePercent(live, runtime.NumGoroutine(), starved()); p != percent {
 			percent = p
 			debug.SetGCPercent(int(p))
 		}

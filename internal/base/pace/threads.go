@@ -15,10 +15,18 @@ const (
 	allThreadsFrom = 0.75
 )
 
-const lookEvery = 250 * time.Millisecond
+const (
+	// A sleep of wakeEvery that lasts stoppedAfter shows that the process has been stopped.
+	wakeEvery, stoppedAfter = 50 * time.Millisecond, 80 * time.Millisecond
+	// strainedFor is longer than a process runs at a time under a small quota.
+	strainedFor = 25 * time.Millisecond
+	// A look must span a stop. The first ones come quickly, since all the work that is taken on meanwhile stays to be done.
+	// On one thread they are seldom, since each costs a tenth of what the process may get in a period.
+	lookEvery, lookEveryOnOne = 90 * time.Millisecond, time.Second
+)
 
 // looksToReport are more than follow one pause, after which an idle process briefly looks like one under a quota.
-const looksToReport = 6
+const looksToReport = 4
 
 // Threads runs the process on one thread for as long as a quota holds it to a fraction of a core. The zero value is ready.
 //
@@ -26,6 +34,8 @@ const looksToReport = 6
 // period, and a receipt has about ten such steps. One thread is still running when those come back.
 type Threads struct {
 	one atomic.Bool
+	// dueAt is when the process counts as having been stopped unless Run has woken by then, and resumedAt when Run last found so.
+	dueAt, resumedAt atomic.Pointer[time.Time]
 	// last is zero unless the process was starved at the last look.
 	last processorTimes
 	// looksOnOne counts the looks in a row that have left it on one thread.
@@ -34,6 +44,15 @@ type Threads struct {
 
 // One says whether the process is under such a quota.
 func (t *Threads) One() bool { return t.one.Load() }
+
+// Strained is One, and is also true for a moment after the process has been stopped. A quota takes a few periods to show.
+// All the work that has arrived during the first stop would begin meanwhile, and might take seconds to pay off.
+func (t *Threads) Strained() bool { return t.One() || t.hasJustResumed(time.Now()) }
+
+func (t *Threads) hasJustResumed(now time.Time) bool {
+	due, resumed := t.dueAt.Load(), t.resumedAt.Load()
+	return due != nil && now.After(*due) || resumed != nil && now.Sub(*resumed) < strainedFor
+}
 
 // Run returns once ctx has ended. starved says whether the process keeps waiting for a processor.
 func (t *Threads) Run(ctx context.Context, starved func() bool, log *slog.Logger) {
@@ -45,9 +64,12 @@ func (t *Threads) Run(ctx context.Context, starved func() bool, log *slog.Logger
 			runtime.GOMAXPROCS(all)
 		}
 	}
-	Every(ctx, lookEvery, func() {
+	defer t.dueAt.Store(nil)
+	for t.fallAsleep(time.Now()); Sleep(ctx, wakeEvery); t.fallAsleep(time.Now()) {
 		before := t.One()
-		t.look(starved(), readProcessorTimes)
+		if !t.wake(time.Now(), starved(), readProcessorTimes) {
+			continue
+		}
 		switch {
 		case t.One() && !before:
 			runtime.GOMAXPROCS(1)
@@ -55,10 +77,25 @@ func (t *Threads) Run(ctx context.Context, starved func() bool, log *slog.Logger
 			useAll()
 		}
 		t.report(log)
-	})
+	}
 	if t.One() {
 		useAll()
 	}
+}
+
+func (t *Threads) fallAsleep(now time.Time) { t.dueAt.Store(new(now.Add(stoppedAfter))) }
+
+// wake makes a look if one is due.
+func (t *Threads) wake(now time.Time, starved bool, read func() processorTimes) (looked bool) {
+	if now.After(*t.dueAt.Load()) {
+		t.resumedAt.Store(&now)
+		starved = true
+	}
+	if since := now.Sub(t.last.at); starved && (since < lookEvery || t.One() && since < lookEveryOnOne) {
+		return false
+	}
+	t.look(starved, read)
+	return true
 }
 
 // report tells the operator only of what has lasted.

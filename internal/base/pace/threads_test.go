@@ -54,3 +54,32 @@ func TestOnlyAQuotaThatLastsIsLogged(t *testing.T) {
 		}
 	}
 }
+
+// The table of health has yet to say anything.
+func TestAQuotaShowsAtTheSecondStopAndStrainsFromTheFirst(t *testing.T) {
+	var threads Threads
+	totals := processorTimes{at: time.Unix(1, 0), idleKnown: true}
+	sleep := func(lasts, uses time.Duration) (strainedOnWaking bool) {
+		threads.fallAsleep(totals.at)
+		totals.at = totals.at.Add(lasts)
+		totals.used += uses
+		totals.idle += 7 * lasts
+		strainedOnWaking = threads.hasJustResumed(totals.at) // a request may run before Run does
+		threads.wake(totals.at, false, func() processorTimes { return totals })
+		threads.fallAsleep(totals.at)
+		return strainedOnWaking
+	}
+	const ms = time.Millisecond
+	if sleep(wakeEvery, 30*ms) || threads.hasJustResumed(totals.at) {
+		t.Error("a process that was not stopped is strained")
+	}
+	if !sleep(100*ms, 5*ms) || !threads.hasJustResumed(totals.at.Add(15*ms)) || threads.One() {
+		t.Errorf("one stop must strain, and no more; one thread is %v", threads.One())
+	}
+	if threads.hasJustResumed(totals.at.Add(wakeEvery)) {
+		t.Error("one stop strains for long")
+	}
+	if sleep(100*ms, 5*ms); !threads.One() {
+		t.Error("the second stop has not shown the quota")
+	}
+}

@@ -53,9 +53,11 @@ var ErrOverloaded = errors.New("more work is waiting than can be done soon")
 
 // Scheduler is safe for concurrent use.
 type Scheduler struct {
-	// Starved, if it is set before the first permit, says that receipts are late while a quota holds the process to a fraction of a core.
-	// Its cores look idle, and yet whatever runs on them is taken from the receipts.
+	// Starved says that a quota holds the process to a fraction of a core. Its cores look idle, and yet whatever runs on
+	// them is taken from the receipts. It may be replaced before the first permit.
 	Starved func() bool
+	// Strained is Starved, or says that the process has just been stopped, and so may prove to be. It may be replaced likewise.
+	Strained func() bool
 
 	processors   processors
 	cores        int
@@ -99,6 +101,8 @@ func New(receiptsLate func() bool) *Scheduler {
 
 func newScheduler(p processors, cores int, receiptsLate func() bool) *Scheduler {
 	s := &Scheduler{processors: p, cores: cores, receiptsLate: receiptsLate, longestRead: window}
+	s.Starved = func() bool { return false }
+	s.Strained = s.Starved
 	for i := range classes {
 		s.classes[i] = class{
 			background: i >= Repair, queue: NewQueue[*Permit](int64(tick), int64(tick)),
@@ -339,7 +343,7 @@ func (s *Scheduler) limit(c *class) int {
 
 // keepsToShare is true while a class may not have the cores that look idle. Repairs always may, since receipts have too few copies meanwhile.
 func (s *Scheduler) keepsToShare(c *class) bool {
-	return c != &s.classes[Receipts] && c != &s.classes[Repair] && s.Starved != nil && s.Starved()
+	return c != &s.classes[Receipts] && c != &s.classes[Repair] && s.Starved() && s.receiptsLate()
 }
 
 // ceiling is how many permits a class may have even if they cost no processor time.

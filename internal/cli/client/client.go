@@ -82,6 +82,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 	}
 	if credentials.Role == wire.RoleReader { // no receipt waits for its handshakes
 		transport.DialContext = pacedDial(options.Dial)
+		tlsConfig.NextProtos = []string{"http/1.1", wire.ReaderProtocol}
 	}
 	c := &Client{
 		credentials: credentials, hedgeAfter: cmp.Or(options.HedgeAfter, time.Second),

@@ -2,11 +2,15 @@ package guard
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"time"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 var errHungUp = errors.New("the caller has hung up")
@@ -14,6 +18,14 @@ var errHungUp = errors.New("the caller has hung up")
 // overloadedRest is about six times what a handshake takes. Sites that wait for an overloaded node dial another,
 // and their handshakes would otherwise take the time that their uploads need, so that they went on waiting and dialling.
 const overloadedRest = 3 * time.Millisecond
+
+// Rations may hold up handshakes while the process is short of processor time. An error ends the handshake.
+type Rations interface {
+	// AwaitReader is for a hello with wire.ReaderProtocol, before it has a turn.
+	AwaitReader(context.Context) error
+	// AwaitHandshake is for any handshake that has its turn.
+	AwaitHandshake(context.Context) error
+}
 
 // PaceHandshakes returns a copy of config under which only so many handshakes are worked out at once. It serves
 // connections that a Port has accepted.
@@ -27,6 +39,11 @@ func PaceHandshakes(config *tls.Config, atOnce int) *tls.Config {
 	// If that reply leaves work to do, the handshake has a further turn whenever it is not waiting for its caller.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		c := Of(hello.Conn)
+		if rations := c.port.Rations; rations != nil && slices.Contains(hello.SupportedProtos, wire.ReaderProtocol) {
+			if err := rations.AwaitReader(hello.Context()); err != nil {
+				return nil, err
+			}
+		}
 		turns := ofStrangers
 		if c.vouched.Load() {
 			turns = ofRecognized
@@ -35,7 +52,11 @@ func PaceHandshakes(config *tls.Config, atOnce int) *tls.Config {
 		if err := c.awaitTurn(turns); err != nil {
 			return nil, err
 		}
-		if hungUp(c.Conn) {
+		left := hungUp(c.Conn)
+		if rations := c.port.Rations; rations != nil && !left {
+			left = rations.AwaitHandshake(hello.Context()) != nil || hungUp(c.Conn)
+		}
+		if left {
 			// No work was done, so no rest is due. Callers could give up faster than rests pass, and then
 			// the line would grow until every caller had left before its turn.
 			if turns := c.turns.Swap(nil); turns != nil {

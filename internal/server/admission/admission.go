@@ -106,7 +106,8 @@ func (s *Stream) BeginsAgain(uploads int) { s.again = int64(min(uploads, wire.Ma
 func (s *Stream) Take(bytes int) Place {
 	shares := int64(1)
 	// The first goes to the head of the line in any case, since its site has used nothing here lately.
-	if nth := s.taken.Add(1); 1 < nth && nth <= s.again {
+	// But on a starved node that line stands still while the uploads of others go again.
+	if nth := s.taken.Add(1); (nth > 1 || s.gate.room.starved()) && nth <= s.again {
 		shares = againShares
 	}
 	return s.gate.room.take(&s.shared.user, int64(bytes), shares)

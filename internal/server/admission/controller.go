@@ -52,6 +52,8 @@ type controller struct {
 	crowdingAt time.Time
 	// clusterCrowding is the mean of that over the nodes.
 	clusterCrowding float64
+	// starved is as of the last upload.
+	starved bool
 }
 
 func newController(minBytes, maxBytes int64) controller {
@@ -93,6 +95,7 @@ func (c *controller) saved(s Save, now time.Time, meanAge time.Duration, waiting
 	unqueued := tripsPerReceipt*s.RoundTrip + syncsPerReceipt*s.Sync
 	c.target = min(unqueued+c.aim(s, now, waitingBytes), longestTarget)
 	c.floorBytes = floorOf(s, waitingBytes)
+	c.allowForStarvation()
 	if waitingBytes == 0 {
 		return
 	}

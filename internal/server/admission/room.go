@@ -43,6 +43,8 @@ type room struct {
 	leastWindow atomic.Int32
 	// latestLimitBytes is the limit as of the last answer, for those who do not hold mu.
 	latestLimitBytes atomic.Int64
+	// starved says that a quota holds the process to a fraction of a core.
+	starved func() bool
 }
 
 // A user is one site's part of the room. All but its windows are guarded by room.mu.
@@ -106,6 +108,7 @@ func (a *ages) mean(now time.Time) time.Duration {
 func newRoom(limits Limits) *room {
 	return &room{
 		controller: newController(limits.MinBytes, limits.MaxBytes),
+		starved:    func() bool { return false },
 		ages:       ages{epoch: time.Now()},
 		line:       sched.NewQueue[waiter](exchangeBurstBytes, siteBurstBytes),
 	}
@@ -124,6 +127,7 @@ func (r *room) take(site *user, bytes, shares int64) Place {
 	if site.bytes == 0 {
 		r.users++
 	}
+	r.controller.noteStarved(r.starved())
 	site.bytes += bytes
 	site.waited /= 2
 	if now.Sub(site.latelyAt) > timing.Resume {
@@ -220,6 +224,7 @@ func (r *room) overdraw(site *user, c claim) bool {
 	}
 	switch {
 	case site.bytes <= shareBytes && r.usedBytes < 2*r.limitBytes():
+	case r.controller.starved && c.shares > 1 && r.usedBytes < c.shares*r.limitBytes(): // there a turn costs a second, and a larger batch little
 	case (c.bytes <= siteBurstBytes || r.usedBytes < r.limitBytes()*5/4) && r.line.IsOwed(site.caller):
 		r.line.Charge(site.caller, c.cost())
 	default:

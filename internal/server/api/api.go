@@ -31,6 +31,7 @@ type API struct {
 	exports *admission.Exports
 	turns   admission.Turns
 	logins  *guard.Logins
+	rations rations
 	log     *slog.Logger
 	mux     *http.ServeMux
 	// contents has a *sync.Pool of upload buffers for each size.
@@ -50,8 +51,9 @@ type route struct {
 }
 
 const (
-	statusRoute  = "GET /v1/status"
-	uploadsRoute = "POST /v1/exchanges/{exchange}/uploads"
+	statusRoute     = "GET /v1/status"
+	generationRoute = "GET /v1/exchanges/{exchange}/generation"
+	uploadsRoute    = "POST /v1/exchanges/{exchange}/uploads"
 )
 
 func (a *API) routes() []route {
@@ -66,7 +68,7 @@ func (a *API) routes() []route {
 	backups := []wire.Role{wire.RoleAdmin, wire.RoleBackup}
 	return []route{
 		{"GET " + x, describers, a.exchange},
-		{"GET " + x + "/generation", describers, a.generation},
+		{generationRoute, describers, a.generation},
 		{"GET " + x + "/manifest", describers, a.manifest},
 		{"GET " + x + "/placement", readers, a.placement},
 		{"GET " + x + "/shards", readers, a.shards},
@@ -149,6 +151,8 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.Spills = admission.NewSpills(n.Payloads.SpareBytes)
 	// The narrowest link carries every node's least limit well within the target. The most is a bound on memory.
 	a.gate = admission.New(admission.Limits{MinBytes: 128 << 10, MaxBytes: 64 << 20, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
+	a.gate.WatchStarvation(n.Scheduler.Starved)
+	a.rations = newRations(n.Scheduler.Strained)
 	n.SteerAdmission(func(s node.Save) { a.gate.Saved(admission.Save(s)) }, a.gate.Crowding)
 	n.LimitPassedReads(a.reserveForPeer)
 	a.pulse.confirm = func() error {
@@ -235,6 +239,11 @@ func (a *API) handle(rt route, w http.ResponseWriter, r *http.Request, c node.Ca
 	defer answer.memory.Release()
 	answer.request = r.Context()
 	answer.isRead = r.Method == http.MethodGet && c.Of != ""
+	if answer.isRead && c.Role != wire.RoleAdmin && rt.pattern != generationRoute {
+		if err := a.awaitReadRation(r.Context(), c); err != nil {
+			return err
+		}
+	}
 	// Uploads have the gate, and nobody may keep an administrator waiting, not even a thief with the same token.
 	if c.Role != "" && c.Role != wire.RoleAdmin && rt.pattern != uploadsRoute {
 		var socket admission.Socket
