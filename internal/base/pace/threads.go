@@ -34,8 +34,9 @@ const looksToReport = 4
 // period, and a receipt has about ten such steps. One thread is still running when those come back.
 type Threads struct {
 	one atomic.Bool
-	// dueAt is when the process counts as having been stopped unless Run has woken by then, and resumedAt when Run last found so.
-	dueAt, resumedAt atomic.Pointer[time.Time]
+	// asleep is as of when Run last fell asleep, and resumedAt is when it last woke from a stop.
+	asleep    atomic.Pointer[processorTimes]
+	resumedAt atomic.Pointer[time.Time]
 	// last is zero unless the process was starved at the last look.
 	last processorTimes
 	// looksOnOne counts the looks in a row that have left it on one thread.
@@ -47,11 +48,21 @@ func (t *Threads) One() bool { return t.one.Load() }
 
 // Strained is One, and is also true for a moment after the process has been stopped. A quota takes a few periods to show.
 // All the work that has arrived during the first stop would begin meanwhile, and might take seconds to pay off.
-func (t *Threads) Strained() bool { return t.One() || t.hasJustResumed(time.Now()) }
+func (t *Threads) Strained() bool { return t.One() || t.hasJustResumed(time.Now(), usedTime) }
 
-func (t *Threads) hasJustResumed(now time.Time) bool {
-	due, resumed := t.dueAt.Load(), t.resumedAt.Load()
-	return due != nil && now.After(*due) || resumed != nil && now.Sub(*resumed) < strainedFor
+func (t *Threads) hasJustResumed(now time.Time, used func() time.Duration) bool {
+	resumed := t.resumedAt.Load()
+	return resumed != nil && now.Sub(*resumed) < strainedFor || t.wasStopped(now, used)
+}
+
+// wasStopped says whether Run is overdue, and not because the process is busy.
+func (t *Threads) wasStopped(now time.Time, used func() time.Duration) bool {
+	asleep := t.asleep.Load()
+	if asleep == nil {
+		return false
+	}
+	slept := now.Sub(asleep.at)
+	return slept > stoppedAfter && (used()-asleep.used).Seconds() < oneThreadBelow*slept.Seconds()
 }
 
 // Run returns once ctx has ended. starved says whether the process keeps waiting for a processor.
@@ -64,10 +75,10 @@ func (t *Threads) Run(ctx context.Context, starved func() bool, log *slog.Logger
 			runtime.GOMAXPROCS(all)
 		}
 	}
-	defer t.dueAt.Store(nil)
-	for t.fallAsleep(time.Now()); Sleep(ctx, wakeEvery); t.fallAsleep(time.Now()) {
+	defer t.asleep.Store(nil)
+	for t.fallAsleep(time.Now(), usedTime()); Sleep(ctx, wakeEvery); t.fallAsleep(time.Now(), usedTime()) {
 		before := t.One()
-		if !t.wake(time.Now(), starved(), readProcessorTimes) {
+		if !t.wake(time.Now(), starved(), usedTime, readProcessorTimes) {
 			continue
 		}
 		switch {
@@ -83,11 +94,13 @@ func (t *Threads) Run(ctx context.Context, starved func() bool, log *slog.Logger
 	}
 }
 
-func (t *Threads) fallAsleep(now time.Time) { t.dueAt.Store(new(now.Add(stoppedAfter))) }
+func (t *Threads) fallAsleep(now time.Time, used time.Duration) {
+	t.asleep.Store(&processorTimes{at: now, used: used})
+}
 
 // wake makes a look if one is due.
-func (t *Threads) wake(now time.Time, starved bool, read func() processorTimes) (looked bool) {
-	if now.After(*t.dueAt.Load()) {
+func (t *Threads) wake(now time.Time, starved bool, used func() time.Duration, read func() processorTimes) (looked bool) {
+	if t.wasStopped(now, used) {
 		t.resumedAt.Store(&now)
 		starved = true
 	}

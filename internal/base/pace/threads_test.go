@@ -59,24 +59,28 @@ func TestOnlyAQuotaThatLastsIsLogged(t *testing.T) {
 func TestAQuotaShowsAtTheSecondStopAndStrainsFromTheFirst(t *testing.T) {
 	var threads Threads
 	totals := processorTimes{at: time.Unix(1, 0), idleKnown: true}
+	used := func() time.Duration { return totals.used }
 	sleep := func(lasts, uses time.Duration) (strainedOnWaking bool) {
-		threads.fallAsleep(totals.at)
+		threads.fallAsleep(totals.at, totals.used)
 		totals.at = totals.at.Add(lasts)
 		totals.used += uses
 		totals.idle += 7 * lasts
-		strainedOnWaking = threads.hasJustResumed(totals.at) // a request may run before Run does
-		threads.wake(totals.at, false, func() processorTimes { return totals })
-		threads.fallAsleep(totals.at)
+		strainedOnWaking = threads.hasJustResumed(totals.at, used) // a request may run before Run does
+		threads.wake(totals.at, false, used, func() processorTimes { return totals })
+		threads.fallAsleep(totals.at, totals.used)
 		return strainedOnWaking
 	}
 	const ms = time.Millisecond
-	if sleep(wakeEvery, 30*ms) || threads.hasJustResumed(totals.at) {
+	if sleep(wakeEvery, 30*ms) || threads.hasJustResumed(totals.at, used) {
 		t.Error("a process that was not stopped is strained")
 	}
-	if !sleep(100*ms, 5*ms) || !threads.hasJustResumed(totals.at.Add(15*ms)) || threads.One() {
+	if sleep(200*ms, 300*ms) || threads.hasJustResumed(totals.at, used) {
+		t.Error("a process that is late because it is busy is strained")
+	}
+	if !sleep(100*ms, 5*ms) || !threads.hasJustResumed(totals.at.Add(15*ms), used) || threads.One() {
 		t.Errorf("one stop must strain, and no more; one thread is %v", threads.One())
 	}
-	if threads.hasJustResumed(totals.at.Add(wakeEvery)) {
+	if threads.hasJustResumed(totals.at.Add(wakeEvery), used) {
 		t.Error("one stop strains for long")
 	}
 	if sleep(100*ms, 5*ms); !threads.One() {
