@@ -2,29 +2,41 @@ package health
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
-// A quota begins, and the node is stopped for 300 ms at a time. All the averages are still low.
-func TestANodeThatIsStarvedIsSlowOnlyIfTheOthersAreNot(t *testing.T) {
-	for name, test := range map[string]struct {
-		peers func(*Link)
-		want  Cause
-	}{
-		"they are well":                  {func(*Link) {}, SlowProcessor},
-		"they are a little busy":         {func(l *Link) { l.Theirs.Processor = 8 * ms }, SlowProcessor},
-		"they have been stopped once":    {func(l *Link) { l.Theirs.Processor = withProcessorWait(0, 250*ms) }, ""},
-		"they have not been heard since": {func(l *Link) { l.heardAgo = 600 * ms }, ""},
-	} {
-		stopped := changed(beside(ms, ms), func(s *Sample) { s.Elapsed = 300 * ms })
-		if got := after(new(Judge), forEachLink(stopped, test.peers), 600*ms); got != test.want {
-			t.Errorf("%s: got %q, want %q", name, got, test.want)
+func TestStarvedNodesThatAFaultLeavesIdleDoNotTakeItForANarrowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := tableBeside(row{}, 2e6)
+		var judge Judge
+		congestedBeside := func(processor, length time.Duration) (congested bool) {
+			table.Peer("node2").theirs = row{Averages: Averages{Processor: processor}, ReceiptsLate: true, Backlog: 300 * ms}
+			for range length / RoundEvery {
+				table.round(&judge, []roster.Address{{Name: "node2"}}, time.Now(), RoundEvery)
+				congested = congested || table.Congested()
+			}
+			return congested
 		}
-	}
+		if congestedBeside(50*ms, 2*time.Second) || congestedBeside(0, 1500*ms) {
+			t.Error("the link is congested")
+		}
+		if !congestedBeside(0, time.Second) {
+			t.Error("a starvation that is long over still hides a narrow link")
+		}
+	})
 }
 
-func TestAProbeThatIsAnsweredBeforeTheNextRoundTellsOfAStop(t *testing.T) {
-	if got := (&verdict{at: time.Now().Add(-200 * ms)}).ownNow().Processor; got <= starvedAfter {
-		t.Errorf("the node says that it waits %v for a processor", got)
+func TestAFollowerDoesNotBlameItselfWhileTheLeadersOwnReceiptsHaveStopped(t *testing.T) {
+	for receipts, want := range map[time.Duration]Cause{20 * ms: LargeLost, 1300 * ms: ""} {
+		s := beside(ms, ms)
+		s.Links[0].leads = true
+		s.Links[0].large = time.Second
+		s.Links[0].theirs.Receipts = receipts
+		if got := after(new(Judge), s, time.Second); got != want {
+			t.Errorf("while the leader's receipts take %v: got %q, want %q", receipts, got, want)
+		}
 	}
 }
