@@ -36,7 +36,7 @@ func (c Cut) Encode(account sched.Caller, participant *wire.Participant, index u
 		triedHere = err != relay.ErrDeclined
 		return err
 	}
-	to := c.path.routeFor(shardKey{c.config.ID, v.Shard}, len(v.List))
+	to := c.path.routeFor(c.keyOf(v), len(v.List))
 	to.request = relay.Request{Account: account, For: participant, Head: relay.Head{
 		Index: index, Incarnation: c.incarnation, Exchange: c.config.ID, Shard: v.Shard, Number: v.Number, Labels: wire.ExactLabels, List: true,
 	}}
@@ -56,12 +56,16 @@ func (c Cut) Encode(account sched.Caller, participant *wire.Participant, index u
 	return encoded, err
 }
 
+func (c Cut) keyOf(v *exchange.Version) cacheKey {
+	key := c.key
+	key.shard = v.Shard
+	return key
+}
+
 func (c Cut) encodeHere(r *reader, participant *wire.Participant, v *exchange.Version, copied checksum.Sum) ([]byte, error) {
 	memory := readings.Get().(*reading)
 	defer readings.Put(memory)
-	key := c.key
-	key.shard = v.Shard
-	labels, err := r.labelsOfCopy(key, memory.jobOf(c.config, v))
+	labels, err := r.labelsOfCopy(c.keyOf(v), memory.jobOf(c.config, v))
 	if err != nil {
 		return nil, err
 	}

@@ -85,7 +85,7 @@ func (r *reader) stepTo(view View, s *sighting, memory *reading) (*sharedVersion
 		return nil, err
 	}
 	next.labels = labels
-	r.cache.store(s.near, next.withChecksums(), from.sums)
+	r.cache.store(s.near, next.withChecksums(), r.shrink(v.Shard, from.sums, from.version))
 	return next, nil
 }
 

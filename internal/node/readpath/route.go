@@ -32,7 +32,9 @@ type route struct {
 }
 
 // mayPass says whether this node's reads of a shard's labels may be for a peer to answer. It spares the others a look at the state.
-func (p *Path) mayPass(shard uint32) bool { return p.cold.on.Load() || p.copies.Owner(shard) != nil }
+func (p *Path) mayPass(shard uint32) bool {
+	return p.cold.on.Load() || !p.cache.hasRoomForSums() || p.copies.Owner(shard) != nil
+}
 
 // routeOf also reserves the memory for a peer's answer.
 func (p *Path) routeOf(view View, q Query, participant func() *wire.Participant) (to route, err error) {
@@ -42,19 +44,21 @@ func (p *Path) routeOf(view View, q Query, participant func() *wire.Participant)
 	var config *exchange.Config
 	var receipts int
 	var incarnation uint32
+	var key cacheKey
 	hasBase := false
 	err = view(func(e *exchange.Exchange) error {
 		if e.CheckShard(q.Shard) != nil || p.hasAnswer(e, q) {
 			return nil
 		}
 		config, receipts, incarnation = &e.Config, e.MostReceipts(q.Shard, false), e.Incarnation()
+		key = newestKey(e, q.Shard, forLabels)
 		hasBase = q.AsChanges && e.CommonBase(q.Shard, q.Since) != 0
 		return nil
 	})
 	if err != nil || config == nil {
 		return to, err
 	}
-	to = p.routeFor(shardKey{config.ID, q.Shard}, receipts)
+	to = p.routeFor(key, receipts)
 	to.request = relay.Request{Account: q.Account, For: participant(), Head: relay.Head{
 		Index: q.Index, Incarnation: incarnation, Exchange: config.ID,
 		Shard: q.Shard, Number: q.Number, Since: q.Since, Labels: q.Labels, List: q.List, AsChanges: q.AsChanges,
@@ -81,24 +85,44 @@ func (p *Path) hasAnswer(e *exchange.Exchange, q Query) bool {
 	return v != nil && v.number == newest && v.labels != nil
 }
 
-// routeFor orders the owners of a shard whose list has so many receipts.
-func (p *Path) routeFor(key shardKey, receipts int) route {
+// routeFor orders the owners of a shard whose list has so many receipts. The key is that of its newest labels.
+func (p *Path) routeFor(key cacheKey, receipts int) route {
 	to := route{divided: p.divides(receipts)}
 	nearest := p.copies.Owner(key.shard)
-	if nearest == nil && (!to.divided || p.sparesLink(key)) {
+	if nearest == nil && p.blendsItself(key, receipts, to.divided) {
 		return to
 	}
 	to.owners = p.copies.Blenders(key.shard)
-	if nearest == nil || to.divided && len(to.owners) > 0 {
+	if nearest == nil {
+		if !to.divided && len(to.owners) > 0 && to.owners[0] != nil { // no other stand-in has anything that this node lacks
+			to.owners = append(to.owners[:1], nil)
+		}
 		return to
 	}
 	isOwner := slices.Contains(to.owners, nil)
+	// The nearest owner may have no sums of a long list.
+	if len(to.owners) > 0 && (to.divided || !isOwner && receipts >= p.lists.Followed) {
+		return to
+	}
 	others := slices.DeleteFunc(to.owners, func(m *ledger.Member) bool { return m == nil || m.Name == nearest.Name })
 	to.owners = slices.Insert(others, 0, nearest)
 	if isOwner { // it has fallen behind, and has to fetch only what it lacks
 		to.owners = append(to.owners, nil)
 	}
 	return to
+}
+
+// blendsItself says whether a node that has a shard's payloads should blend them, whichever node is the shard's blender.
+// Once the sums of all its shards no longer fit, the owners divide those on a warm store too. Each upload is then added once,
+// and not at each owner and for each read. That is worth a round trip, unless the node has sums that are in good use.
+func (p *Path) blendsItself(key cacheKey, receipts int, divided bool) bool {
+	switch {
+	case divided:
+		return p.sparesLink(shardKey{key.exchange, key.shard})
+	case receipts < min(fewestSummed, p.lists.Followed) || p.cache.hasRoomForSums() || p.host.LinkIsLimited():
+		return true
+	}
+	return p.cache.hasSums(key) && (receipts >= p.lists.Followed || isReadOften(p.cache.peek(key)))
 }
 
 // sparesLink says whether to blend a divided shard here, rather than have each answer cross the link. A node begins that when
