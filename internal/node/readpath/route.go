@@ -33,7 +33,7 @@ type route struct {
 
 // mayPass says whether this node's reads of a shard's labels may be for a peer to answer. It spares the others a look at the state.
 func (p *Path) mayPass(shard uint32) bool {
-	return p.cold.on.Load() || !p.cache.hasRoomForSums() || p.copies.Owner(shard) != nil
+	return p.cold.on.Load() || p.cache.isOutgrown() || p.copies.Owner(shard) != nil
 }
 
 // routeOf also reserves the memory for a peer's answer.
@@ -96,6 +96,7 @@ func (p *Path) routeFor(key cacheKey, receipts int) route {
 	if nearest == nil {
 		if !to.divided && len(to.owners) > 0 && to.owners[0] != nil { // no other stand-in has anything that this node lacks
 			to.owners = append(to.owners[:1], nil)
+			p.cache.stopFollowing(key) // its sums would only take the room of this node's own shards
 		}
 		return to
 	}
@@ -119,7 +120,7 @@ func (p *Path) blendsItself(key cacheKey, receipts int, divided bool) bool {
 	switch {
 	case divided:
 		return p.sparesLink(shardKey{key.exchange, key.shard})
-	case receipts < min(fewestSummed, p.lists.Followed) || p.cache.hasRoomForSums() || p.host.LinkIsLimited():
+	case receipts < min(fewestSummed, p.lists.Followed) || !p.cache.isOutgrown() || p.host.LinkIsLimited():
 		return true
 	}
 	return p.cache.hasSums(key) && (receipts >= p.lists.Followed || isReadOften(p.cache.peek(key)))

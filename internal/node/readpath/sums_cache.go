@@ -1,6 +1,10 @@
 package readpath
 
-import "github.com/lanternway/logitx/internal/consensus/blend"
+import (
+	"time"
+
+	"github.com/lanternway/logitx/internal/consensus/blend"
+)
 
 // followedBytes has room for the lists and sums of about 45 shards of 20,000 sites.
 const followedBytes = 448 << 20
@@ -11,6 +15,8 @@ const followedBytes = 448 << 20
 type sumsCache struct {
 	recency
 	mostBytes int64
+	// fullAt is when it last had no room.
+	fullAt time.Time
 }
 
 // isFollowed needs the caches' lock. It stays true while the holder of the turn has the sums.
@@ -28,6 +34,9 @@ func (c *sumsCache) keep(s *cachedShard, sums *blend.Twins) {
 	if bytes != 0 {
 		s.sums = sums
 		s.inSums = c.add(s, bytes)
+	}
+	if !c.hasRoom() {
+		c.fullAt = time.Now()
 	}
 	c.evictDownTo(c.mostBytes)
 }
