@@ -22,7 +22,9 @@ type Queue[T any] struct {
 	// byCaller keeps idle callers too, or one with a single request at a time would never pay. Enrolment bounds it.
 	byCaller    map[Caller]*flow
 	callerBurst int64
-	length      int
+	// mostCallerDebt is 0 for no limit.
+	mostCallerDebt int64
+	length         int
 }
 
 // NewQueue is told how much of its share an exchange, and a caller, can save up while it has nothing waiting.
@@ -96,6 +98,18 @@ func (q *Queue[T]) Charge(c Caller, cost int64) {
 	q.exchanges.charge(f.exchange, cost)
 }
 
+// LimitDebts forgives what an exchange, or a caller, has used beyond its share, but for so much and its last charge.
+// It takes time for each that waits.
+//
+// A resource can shrink a hundredfold. A debt that was a moment's share would then keep its caller waiting for a minute.
+func (q *Queue[T]) LimitDebts(ofExchange, ofCaller int64) {
+	q.mostCallerDebt = ofCaller
+	q.exchanges.limitDebts(ofExchange)
+	for _, e := range q.byExchange {
+		e.callers.limitDebts(ofCaller)
+	}
+}
+
 // First is the caller's next value, if it has one waiting.
 func (q *Queue[T]) First(c Caller) (value T, ok bool) {
 	f := q.byCaller[c]
@@ -124,7 +138,7 @@ func (q *Queue[T]) flowOf(c Caller) *flow {
 	f := q.byCaller[c]
 	if f == nil {
 		if q.byExchange[c.Exchange] == nil {
-			q.byExchange[c.Exchange] = &flow{index: absent, callers: &level{burst: q.callerBurst}}
+			q.byExchange[c.Exchange] = &flow{index: absent, callers: &level{burst: q.callerBurst, mostDebt: q.mostCallerDebt}}
 		}
 		f = &flow{index: absent, exchange: q.byExchange[c.Exchange]}
 		q.byCaller[c] = f
@@ -134,7 +148,7 @@ func (q *Queue[T]) flowOf(c Caller) *flow {
 
 // A flow is the account of an exchange or of a caller.
 type flow struct {
-	used int64
+	used, lastCost int64
 	// arrival orders flows that have used the same.
 	arrival uint64
 	// index is its place in its level's heap.
@@ -154,13 +168,30 @@ const absent = -1
 type level struct {
 	waiting []*flow
 	// par is what a flow has used that has always had its share. It never falls.
-	par      int64
-	burst    int64
+	par   int64
+	burst int64
+	// mostDebt is 0 for no limit.
+	mostDebt int64
 	arrivals uint64
 }
 
 // start is what a flow counts as having used when it comes back.
-func (l *level) start(f *flow) int64 { return max(f.used, l.par-l.burst) }
+func (l *level) start(f *flow) int64 { return max(l.forgiven(f), l.par-l.burst) }
+
+func (l *level) forgiven(f *flow) int64 {
+	if l.mostDebt == 0 {
+		return f.used
+	}
+	return min(f.used, l.par+l.mostDebt+f.lastCost)
+}
+
+func (l *level) limitDebts(most int64) {
+	l.mostDebt = most
+	for _, f := range l.waiting {
+		f.used = l.forgiven(f)
+	}
+	heap.Init(l)
+}
 
 func (l *level) precedesAll(f *flow) bool { return l.start(f) < l.waiting[0].used }
 
@@ -174,10 +205,13 @@ func (l *level) join(f *flow) {
 func (l *level) charge(f *flow, cost int64) {
 	if f.index == absent {
 		f.used = l.start(f) + cost
-		return
+	} else {
+		f.used += cost
+		heap.Fix(l, f.index)
 	}
-	f.used += cost
-	heap.Fix(l, f.index)
+	if cost > 0 {
+		f.lastCost = cost
+	}
 }
 
 // next is the flow to serve.

@@ -248,3 +248,39 @@ func TestARepeatCostsItsSiteNoWholeTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatASiteTookOfAHighLimitDoesNotStarveItUnderALowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newNodeGate()
+		(&model{bytesPerS: 200e6, latency: 50 * time.Millisecond}).flood(g, 1, 2*time.Second)
+
+		// The site is called from the line alone, and so is charged for all that it then takes.
+		_, _, limitBytes := g.Load()
+		blocker, _ := g.Open(Holder{ID: 1001})
+		blocking := blocker.Take(2 * int(limitBytes))
+		time.AfterFunc(time.Millisecond, func() { blocker.Free(blocking, 0) })
+		site, _ := g.Open(Holder{ID: 1000})
+		places := make([]Place, limitBytes/uploadBytes/2)
+		for i := range places {
+			places[i] = site.Take(uploadBytes)
+		}
+		time.Sleep(5 * time.Second)
+		g.Saved(Save{Congested: true})
+		for _, place := range places {
+			site.Free(place, 0)
+		}
+
+		slow := &model{bytesPerS: 2e6, latency: 50 * time.Millisecond}
+		var running sync.WaitGroup
+		defer running.Wait()
+		running.Go(func() { slow.flood(g, 10, time.Minute) })
+		time.Sleep(2 * time.Second)
+		began := time.Now()
+		for range 3 {
+			slow.answer(site, site.Take(uploadBytes))
+		}
+		if took := time.Since(began); took > 3*time.Second {
+			t.Errorf("three uploads took %v", took)
+		}
+	})
+}

@@ -38,7 +38,9 @@ type room struct {
 	line         *sched.Queue[waiter]
 	called       int64
 	waitingBytes int64
-	ages         ages
+	// debtShareBytes is about a site's even share. The line's debts are limited by it.
+	debtShareBytes int64
+	ages           ages
 	// leastWindow is half of a site's even share at an average node.
 	leastWindow atomic.Int32
 	// latestLimitBytes is the limit as of the last answer, for those who do not hold mu.
@@ -152,6 +154,7 @@ func (r *room) take(site *user, bytes, shares int64) Place {
 // divide what is free. Otherwise the first to get a processor would take it all.
 func (r *room) wait(site *user, c claim) {
 	w := waiter{claim: c, admitted: make(chan struct{})}
+	r.limitDebts()
 	r.line.Push(site.caller, w, false)
 	r.waitingBytes += c.bytes
 	r.mu.Unlock()
@@ -162,6 +165,15 @@ func (r *room) wait(site *user, c claim) {
 	}
 	site.turnBytes = (r.limitBytes() - r.usedBytes) * c.shares / r.called
 	r.called -= c.shares
+}
+
+// limitDebts keeps what a site took while the limit was high from costing it many turns once it is low. The caller holds r.mu.
+func (r *room) limitDebts() {
+	shareBytes := max(r.limitBytes()/r.users, 1)
+	if 2*shareBytes < r.debtShareBytes || shareBytes > 2*r.debtShareBytes {
+		r.debtShareBytes = shareBytes
+		r.line.LimitDebts(2*r.limitBytes(), 2*shareBytes)
+	}
 }
 
 // windowOf is how many uploads of this size a site should have unanswered. It is more than the site holds, so that the line
