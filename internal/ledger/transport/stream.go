@@ -21,16 +21,20 @@ const (
 
 // Stream sends a header and a body of any length on a connection of their own. It returns
 // nil once the other end has taken all of it without an error. ctx must end before Close is called.
+// One read of the body may still be under way when it returns.
 func (t *Transport) Stream(ctx context.Context, to roster.Address, header []byte, body io.Reader) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body = newTrickle(ctx, body)
 	c, _, err := t.dial(route{to, streamLane}, streamTimeout)
 	if err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, func() { _ = c.Close() })()
+	context.AfterFunc(ctx, func() { _ = c.Close() })
 	answer := make(chan error, 1)
 	go func() {
 		answer <- awaitDone(c, streamTimeout)
-		_ = c.Close()
+		cancel()
 	}()
 	if err = writeFrame(c, header); err == nil {
 		err = writeChunks(c, body)
