@@ -98,7 +98,7 @@ func (q *Queue[T]) Charge(c Caller, cost int64) {
 	q.exchanges.charge(f.exchange, cost)
 }
 
-// LimitDebts forgives what an exchange, or a caller, has used beyond its share, but for so much and its last charge.
+// LimitDebts forgives what an exchange, or a caller, has used beyond its share, but for so much or its last charge.
 // It takes time for each that waits.
 //
 // A resource can shrink a hundredfold. A debt that was a moment's share would then keep its caller waiting for a minute.
@@ -182,7 +182,7 @@ func (l *level) forgiven(f *flow) int64 {
 	if l.mostDebt == 0 {
 		return f.used
 	}
-	return min(f.used, l.par+l.mostDebt+f.lastCost)
+	return min(f.used, l.par+max(l.mostDebt, f.lastCost))
 }
 
 func (l *level) limitDebts(most int64) {

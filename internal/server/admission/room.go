@@ -172,7 +172,7 @@ func (r *room) limitDebts() {
 	shareBytes := max(r.limitBytes()/r.users, 1)
 	if 2*shareBytes < r.debtShareBytes || shareBytes > 2*r.debtShareBytes {
 		r.debtShareBytes = shareBytes
-		r.line.LimitDebts(2*r.limitBytes(), 2*shareBytes)
+		r.line.LimitDebts(r.limitBytes(), shareBytes)
 	}
 }
 
