@@ -30,6 +30,9 @@ var lanes = []*lane{
 	// Slow syncs use up its slack, so it comes first, while no other lane has writes on their way to the disk.
 	{name: "quiet-disk", cores: 7, alone: true, noRace: true, tests: regexp.MustCompile(` TestANodeReturnsInTimeBesideAStarvedOne`)},
 
+	// Under the race detector, six nodes in zones and their sites keep over four quick cores busy. With fewer they never work off their load.
+	{name: "changes", cores: 20, tests: regexp.MustCompile(`^test/lab/torture TestExchangesChangeWhileNodesFailUnderLoad`)},
+
 	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
 
 	{name: "lint", cores: 2, target: "lint"},
