@@ -27,6 +27,9 @@ A request copies pointers to the sites' predictions under the state's lock, 1,02
 One consensus reads 18 MB of predictions, so 14 ms is about five times what the memory needs. A running sum could subtract one contributor in place of adding up all others. At 0.4 s for a report that is asked for by hand, that was not worth its code.
 A page has 32 contributors, so that a country's hundreds of hospitals cannot outlast a request.
 
+A node on two cores of a busy machine then took 352 uploads a second from 634 scored sites, in four runs of 20 s in turn. In two of them `exchange quality --sites` ran again and again with no pause, and took 0.5 to 0.7 s each time.
+No upload was missed. The slowest 1% of the receipts took 132 and 62 ms without the reports, and 159 and 142 ms with them, since a report then kept one of the two cores busy.
+
 ## The interval
 
 Groups are small and AUROCs are high, which is where the usual interval of two of DeLong's standard errors fails: ten cases that happen to be ranked perfectly give it no width.
