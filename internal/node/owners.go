@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/health"
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/internal/ledger/timing"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	// maxDetachedBytes bounds the refused uploads that one group of owners is still being given. The batch
 	// that passes the bound is the last, so an upload of any size can have its turn.
 	maxDetachedBytes = 2 << 20
+	// longestPause leaves most of the time that admission allows an upload to its save and its commit.
+	longestPause = timing.QueueAim / 4
 )
 
 // An ownerGroup is the shards whose payloads are counted on the same nodes. A cluster without zones has one.
@@ -114,6 +117,12 @@ func (gs *ownerGroups) split(members *ledger.Membership, uploads []*Upload) map[
 		dealt[g] = append(dealt[g], u)
 	}
 	return dealt
+}
+
+// pause is how long uploads gather, given how long they would without zones. A node has a smaller part of the uploads
+// the more nodes there are, and cuts it into more batches. Each batch costs its owners and the ledger the same whatever its size.
+func (gs *ownerGroups) pause(withoutZones time.Duration) time.Duration {
+	return max(withoutZones, min(withoutZones*time.Duration(len(gs.byPartitions)), longestPause))
 }
 
 func (gs *ownerGroups) regroup(members *ledger.Membership) {

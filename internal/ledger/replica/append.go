@@ -22,7 +22,12 @@ type sentEntries struct {
 //
 // No timer is needed in case the first copy was lost. The follower then rejects the append that follows it.
 func (r *Replica) sendAppend(m *pb.Message) {
-	sent := &r.peer(r.nameOf(m.GetTo())).sent
+	to := r.nameOf(m.GetTo())
+	send := r.send
+	if r.isZonesLearner(m.GetTo()) {
+		send = func(m *pb.Message) { r.gather(to, m) }
+	}
+	sent := &r.peer(to).sent
 	after := m.GetIndex()
 	through := after + uint64(len(m.GetEntries()))
 	switch {
@@ -37,11 +42,11 @@ func (r *Replica) sendAppend(m *pb.Message) {
 		sent.repeatedAfter = after
 		sent.repeatedAt = r.now
 		// Raft heeds only an answer about the entry that it has asked about.
-		r.send(&pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit})
+		send(&pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit})
 		m = skipThrough(m, min(through, sent.through))
 		sent.through = max(through, sent.through)
 	}
-	r.send(m)
+	send(m)
 }
 
 // takeRejection forgets what was sent, if Raft goes back or the peer lacks the last of it.

@@ -53,6 +53,20 @@ func (m *Membership) Zones() (zones []string) {
 	return zones
 }
 
+// NodesPerZone is the mean, rounded down. It is 1 without zones.
+func (m *Membership) NodesPerZone() int {
+	zones := 0
+	for i := range m.Members {
+		if m.Members[i].Keeps.Has(0) { // true of one member in each zone
+			zones++
+		}
+	}
+	if zones == 0 {
+		return 1
+	}
+	return len(m.Members) / zones
+}
+
 // HeldBy is what the node of that name is to hold, be it a member or not.
 func (m *Membership) HeldBy(name string) Partitions {
 	if !m.Zoned() {
