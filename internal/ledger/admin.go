@@ -69,6 +69,12 @@ func (l *Ledger) Change(ctx context.Context, change Change) error {
 	}
 }
 
+// Reassign has partitions move within their zones, so that these are due to the members. It does nothing unless this node
+// leads, and the membership is still that of the epoch. It needs level 3.
+func (l *Ledger) Reassign(epoch uint64, due map[string]Partitions) {
+	l.step(func(r *replica.Replica) { r.Reassign(epoch, due) })
+}
+
 // SetSeeds replaces Config.Seeds by the nodes that the node's file names now, and will name at its next start.
 func (l *Ledger) SetSeeds(seeds []Member) {
 	l.step(func(r *replica.Replica) { r.SetSeeds(addressesOf(seeds)) })

@@ -21,11 +21,13 @@ type statusQuestion struct {
 type statusAnswer struct {
 	wire.NodeStatus
 	TokenEnded bool `json:"token_ended,omitempty"`
+	// HeadroomBytes is how many more payloads the node could store.
+	HeadroomBytes int64 `json:"headroom_bytes,omitempty"`
 }
 
 func (n *Node) answerStatus(q statusQuestion) statusAnswer {
 	ended := q.Token != nil && n.knowsEnded(*q.Token)
-	return statusAnswer{NodeStatus: n.OwnStatus(), TokenEnded: ended}
+	return statusAnswer{NodeStatus: n.OwnStatus(), TokenEnded: ended, HeadroomBytes: 2 * n.Payloads.SpareBytes()}
 }
 
 // knowsEnded is false for a token that this node has merely not heard of yet.

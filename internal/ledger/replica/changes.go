@@ -94,7 +94,20 @@ func (r *Replica) promote(member roster.Member) *roster.Membership {
 	return next
 }
 
-// nextMove carries on what adding a machine to a zone, or removing one, has begun.
+// reassignment is what the host wants to be due to each member, if the epoch is still the one that it has looked at.
+type reassignment struct {
+	epoch uint64
+	due   map[string]roster.Partitions
+}
+
+// Reassign has a leader begin to move partitions within their zones. It is dropped if the membership or the lead changes first.
+func (r *Replica) Reassign(epoch uint64, due map[string]roster.Partitions) {
+	if r.leads() {
+		r.leading.reassignment = reassignment{epoch, due}
+	}
+}
+
+// nextMove carries on what a reassignment, or adding a machine to a zone or removing one, has begun.
 func (r *Replica) nextMove() *roster.Membership {
 	m := r.membership
 	for _, member := range m.Members {
@@ -102,6 +115,11 @@ func (r *Replica) nextMove() *roster.Membership {
 			if next, _ = r.allow(next, member.Name, r.now-quorumTicks, m.At.Index); next != nil {
 				return next
 			}
+		}
+	}
+	if wanted := r.leading.reassignment; wanted.epoch == m.Epoch {
+		if next := m.Reassign(wanted.due); next != nil {
+			return next
 		}
 	}
 	return m.Move(r.current)

@@ -18,7 +18,8 @@ type leading struct {
 	// missedSinceOffer counts the ticks that the host has skipped since then.
 	missedSinceOffer int64
 	// beating is set while the heartbeats that time calls for go out.
-	beating bool
+	beating      bool
+	reassignment reassignment
 }
 
 func (r *Replica) tickLeader() {

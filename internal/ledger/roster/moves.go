@@ -16,6 +16,30 @@ import (
 //
 // No step waits for the old member, so a dead one is removed in the same way.
 
+// Reassign returns the membership in which these partitions are due to the members, by name. It is nil if that changes nothing,
+// or if some partition would not be due to exactly one member that stays in each zone.
+func (m *Membership) Reassign(due map[string]Partitions) *Membership {
+	next := m.next()
+	for _, zone := range m.Zones() {
+		free := Everything
+		for _, member := range next.in(zone) {
+			member.Due = due[member.Name]
+			if !member.Due.Without(free).IsZero() || member.Leaving && !member.Due.IsZero() {
+				return nil
+			}
+			member.Holds = member.Holds.Or(member.Due)
+			free = free.Without(member.Due)
+		}
+		if !free.IsZero() {
+			return nil
+		}
+	}
+	if slices.Equal(next.Members, m.Members) {
+		return nil
+	}
+	return next
+}
+
 // Move returns the membership after every step that can be taken now, or nil if there is none.
 // current says whether a member is healthy, and misses nothing that it holds from before m.
 func (m *Membership) Move(current func(Member) bool) *Membership {
@@ -43,7 +67,7 @@ func (m *Membership) Move(current func(Member) bool) *Membership {
 }
 
 // MayVote says whether a member that has no vote is to get one once it has caught up. In a zone that is so for
-// the heir of its voter, once that voter has nothing left to hand over, and if an override has left it none.
+// the heir of its voter, for a member with a share once that voter has nothing left to hand over, and if an override has left it none.
 // Only one zone at a time has two seats, and only while every other has its voter.
 func (m *Membership) MayVote(member Member) bool {
 	if member.Zone == "" || member.Heir || member.Leaving {
@@ -53,14 +77,15 @@ func (m *Membership) MayVote(member Member) bool {
 	if len(seats) == 0 {
 		return true
 	}
-	return len(seats) == 1 && seats[0].spent() && m.Seats() == len(m.Zones()) && (seats[0].Heir || len(m.Voters()) == m.Seats())
+	isVacant := len(seats) == 1 && seats[0].spent() && !member.spent()
+	return isVacant && m.Seats() == len(m.Zones()) && (seats[0].Heir || len(m.Voters()) == m.Seats())
 }
 
 // MovingVote gives the two voters of a zone whose vote is passing from one to the other. Such a membership is joint,
 // in Raft's sense: every decision needs a majority with the one, and a majority with the other. The other zones are both.
 func (m *Membership) MovingVote() (from, to Member, moving bool) {
 	for i := range m.Members {
-		if from := &m.Members[i]; from.Voter && from.Leaving {
+		if from := &m.Members[i]; from.Voter && from.spent() {
 			if to, ok := m.find(func(other Member) bool { return other.Voter && other.Zone == from.Zone && other.Name != from.Name }); ok {
 				return *from, to, true
 			}
@@ -88,19 +113,35 @@ func (m *Membership) IsQuorum(selected func(*Member) bool) bool {
 	return majorityWithout(from.Replica) && (!moving || majorityWithout(to.Replica))
 }
 
-// Dismiss returns the membership without a leaving member, or nil while that is still needed.
+// Dismiss returns the membership without a member that has handed everything over, or nil while that is still needed.
+//
+// One that is not leaving loses only its seat, because its zone has made up for it. It stays as a new machine with the old
+// certificate. So no replica id ever goes from having a vote to having none, and the fence treats it as one that was removed and added again.
 func (m *Membership) Dismiss(member Member) *Membership {
 	succeeded := func(other *Member) bool { return other.Voter && other.Name != member.Name }
-	if !member.spent() || member.seated() && !slices.ContainsFunc(m.in(member.Zone), succeeded) {
+	isDismissed := member.Leaving
+	if member.seated() {
+		isDismissed = slices.ContainsFunc(m.in(member.Zone), succeeded)
+	}
+	if !member.spent() || !isDismissed {
 		return nil
 	}
 	next := m.next()
-	next.drop(member.Name)
+	if member.Leaving {
+		next.drop(member.Name)
+		return next
+	}
+	next.Members[slices.Index(m.Members, member)] = Member{
+		Name: member.Name, Peer: member.Peer, Public: member.Public, Zone: member.Zone,
+		Replica: next.newReplica(0), WrittenOff: member.WrittenOff,
+	}
 	return next
 }
 
 func (m *Member) seated() bool { return m.Voter || m.Heir }
-func (m *Member) spent() bool  { return m.Leaving && m.Holds.IsZero() }
+
+// spent is true of a member of a zone that holds nothing: it is leaving, or has been out for long.
+func (m *Member) spent() bool { return m.Zone != "" && m.Holds.IsZero() }
 
 // checkZone says what is wrong, as to zones, with a change to the member at i.
 func (c Change) checkZone(m *Membership, i int) error {

@@ -1,0 +1,315 @@
+// Package balance decides when partitions move between the nodes of a zone with no operator. It has no clock and does no I/O.
+//
+// A plan only says to whom each partition is due. The ledger then moves it in the same three steps as for a new node, so
+// a wrong plan can cost time and copying, but no payload. A majority of the zones hides a slow or dead owner from the first
+// moment. A move is for what lasts: it restores the zone's copy, and the capacity that the next failure will need.
+package balance
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// RoundEvery is how often a Planner is to be given an Observation.
+const RoundEvery = 5 * time.Second
+
+const (
+	// A trouble must last for as long as copying a node's share would take at copiedBytesPerS, within these bounds.
+	// So a restart moves nothing, and waiting never costs much more than a needless move would.
+	leastPatience, mostPatience = time.Minute, 15 * time.Minute
+	copiedBytesPerS             = 10 << 20
+	// Each time that a node is relieved, it must stay well for twice as long to get work back, up to mostDoublings times.
+	// A node that has been well for forgivenAfter starts afresh.
+	mostDoublings = 6
+	forgivenAfter = 24 * time.Hour
+	// A node that is well with half of its share has shown little, so it waits probationFactor times as long as one that was dead.
+	probationFactor = 5
+	// mostHalvings leaves a slow node a quarter of its share.
+	mostHalvings = 2
+
+	// Below busyPerS uploads a second no node is hot, and a few sites would decide which partitions seem to be.
+	busyPerS = 1000
+	// rateRounds is about how far back the rates of uploads look.
+	rateRounds = 12
+	// A zone is uneven if a node's load is off its share by more than tolerance. A move must cut that by leastGain.
+	tolerance, leastGain = 0.2, 0.1
+	// fullestDisk is how much of the room for payloads a node may fill by taking partitions. The rest is for growth.
+	fullestDisk = 2.0 / 3
+)
+
+// Condition is how a member is doing.
+type Condition int
+
+// The conditions. Only a node that is Well is given partitions.
+const (
+	// Absent is a node that does not answer, or that can store nothing.
+	Absent Condition = iota
+	// Recovering is a node that is catching up, and needs no help with that.
+	Recovering
+	// Strained is a node that serves, but is much slower than the others or falls behind with its payloads.
+	Strained
+	Well
+)
+
+// Node is what a member says of itself.
+type Node struct {
+	Condition
+	// PayloadBytes are on its disk, and HeadroomBytes is how many more it could take.
+	PayloadBytes, HeadroomBytes int64
+}
+
+// PerPartition has a number for each partition.
+type PerPartition [roster.PartitionCount]float64
+
+func (n *PerPartition) sum(of roster.Partitions) (sum float64) {
+	for partition := range of.All() {
+		sum += n[partition]
+	}
+	return sum
+}
+
+// Observation is how a cluster with zones stands.
+type Observation struct {
+	Membership *roster.Membership
+	// Nodes are in the order of the members.
+	Nodes []Node
+	// Uploads counts from any beginning. Sizes are in any unit, in proportion to the bytes of the payloads.
+	Uploads, Sizes PerPartition
+}
+
+// Plan is a change of what is due to the members.
+type Plan struct {
+	// Due has every member, by name.
+	Due map[string]roster.Partitions
+	// Reasons has a phrase for each zone that changes.
+	Reasons []string
+}
+
+// Planner remembers what has lasted. The zero value is ready, and moves nothing before it has watched for a while.
+type Planner struct {
+	members map[string]*history
+	// unevenFor is by zone.
+	unevenFor map[string]time.Duration
+	// uploads are those of the last round, or nil. perS is their moving rate.
+	uploads *PerPartition
+	perS    PerPartition
+}
+
+// history is that of one member.
+type history struct {
+	// absentFor and strainedFor fall while the trouble is away, so one that comes and goes counts only if it is mostly there.
+	absentFor, strainedFor time.Duration
+	wellFor                time.Duration
+	// halvings of its share are in force, and reliefs counts the times that work was taken from it.
+	halvings, reliefs int
+}
+
+func weigh(evidence time.Duration, shows bool, most time.Duration) time.Duration {
+	if shows {
+		return min(evidence+RoundEvery, most)
+	}
+	return max(evidence-RoundEvery, 0)
+}
+
+// hasProvedItself says whether the member has been well for so long, and longer if it has needed relief before.
+func (h *history) hasProvedItself(base time.Duration) bool {
+	return h.wellFor >= base<<min(max(h.reliefs-1, 0), mostDoublings)
+}
+
+// Round takes an observation, and returns a plan or nil.
+func (p *Planner) Round(o Observation) *Plan {
+	if p.members == nil {
+		p.members, p.unevenFor = map[string]*history{}, map[string]time.Duration{}
+	}
+	maps.DeleteFunc(p.members, func(name string, _ *history) bool {
+		_, listed := o.Membership.Named(name)
+		return !listed
+	})
+	p.measure(o.Uploads)
+	l := newLayout(o)
+	var reasons []string
+	for _, name := range o.Membership.Zones() {
+		z := p.watch(l, name)
+		if reason := z.decide(); reason != "" {
+			reasons = append(reasons, fmt.Sprintf("in zone %s, %s", name, reason))
+		}
+	}
+	if len(reasons) == 0 {
+		return nil
+	}
+	plan := &Plan{Due: map[string]roster.Partitions{}, Reasons: reasons}
+	for _, s := range l.seats {
+		plan.Due[s.Name] = s.Due
+	}
+	return plan
+}
+
+func (p *Planner) measure(uploads PerPartition) {
+	if p.uploads != nil {
+		for i := range uploads {
+			perS := max(uploads[i]-p.uploads[i], 0) / RoundEvery.Seconds() // the count falls when an exchange is deleted
+			p.perS[i] += (perS - p.perS[i]) / rateRounds
+		}
+	}
+	p.uploads = &uploads
+}
+
+// costs gives each partition's part of the work. Holding one costs something even if it gets no uploads.
+func (p *Planner) costs(l *layout) (costs PerPartition, busy bool) {
+	const evenPart = 0.2
+	of := &l.bytes
+	if busy = p.perS.sum(roster.Everything) >= busyPerS; busy {
+		of = &p.perS
+	}
+	total := of.sum(roster.Everything)
+	if total == 0 {
+		return evenCosts, busy
+	}
+	for i := range costs {
+		costs[i] = evenPart*evenCosts[i] + (1-evenPart)*of[i]/total
+	}
+	return costs, busy
+}
+
+// A zone is the members of one that are not leaving, in one round.
+type zone struct {
+	*layout
+	members  []*seat
+	patience time.Duration
+	costs    PerPartition
+	// calm says that nothing is moving, and that every member with a share serves.
+	calm, uneven bool
+}
+
+// watch brings the histories of a zone's members up to date.
+func (p *Planner) watch(l *layout, name string) *zone {
+	z := &zone{layout: l, calm: true}
+	for _, s := range l.seats {
+		if s.Zone != name {
+			continue
+		}
+		z.calm = z.calm && s.Settled() && (s.Due.IsZero() || s.Condition >= Strained)
+		if !s.Leaving {
+			z.members = append(z.members, s)
+		}
+	}
+	// By their partitions and not their names, so that zones which are alike and have a like load stay alike.
+	slices.SortStableFunc(z.members, func(a, b *seat) int { return slices.Compare(a.Due[:], b.Due[:]) })
+	copyingS := l.bytes.sum(roster.Everything) / float64(max(len(z.members), 1)) / copiedBytesPerS
+	z.patience = max(time.Duration(min(copyingS, mostPatience.Seconds()))*time.Second, leastPatience)
+
+	// While a whole zone is down or busy nothing counts, or else the first node to return would get everything.
+	anyIsWell := slices.ContainsFunc(z.members, func(s *seat) bool { return s.Condition == Well })
+	for _, s := range z.members {
+		if p.members[s.Name] == nil {
+			p.members[s.Name] = new(history)
+		}
+		s.history = p.members[s.Name]
+		s.absentFor = weigh(s.absentFor, s.Condition == Absent && anyIsWell, z.patience)
+		s.strainedFor = weigh(s.strainedFor, s.Condition == Strained && anyIsWell && z.calm, z.patience)
+		switch s.Condition {
+		case Well:
+			s.wellFor += RoundEvery
+		case Strained: // a busy machine has such moments
+			s.wellFor /= 2
+		default:
+			s.wellFor = 0
+		}
+		if s.wellFor >= forgivenAfter {
+			s.reliefs = 0
+		}
+	}
+	var busy bool
+	z.costs, busy = p.costs(l)
+	p.unevenFor[name] = weigh(p.unevenFor[name], busy && z.calm && unevenness(z.working(), &z.costs) > tolerance, z.patience)
+	z.uneven = p.unevenFor[name] >= z.patience
+	return z
+}
+
+// working are the members that have a share, and serve.
+func (z *zone) working() []*seat {
+	return slices.DeleteFunc(slices.Clone(z.members), func(s *seat) bool { return s.Due.IsZero() || s.Condition < Strained })
+}
+
+// decide changes what is due to the members and says why, or returns "".
+func (z *zone) decide() (reason string) {
+	for _, s := range z.members {
+		if s.absentFor >= z.patience && z.evacuate(s) {
+			s.reliefs++
+			return fmt.Sprintf("%s has been out for %v", s.Name, z.patience)
+		}
+	}
+	if !z.calm {
+		return ""
+	}
+	for _, s := range z.members {
+		switch {
+		case s.Due.IsZero():
+			if s.Condition == Well && s.hasProvedItself(z.patience) && z.share(append(z.working(), s)) {
+				return s.Name + " is back"
+			}
+		case s.strainedFor >= z.patience && s.halvings < mostHalvings:
+			if z.halve(s, 1) {
+				s.reliefs++
+				return fmt.Sprintf("%s has been slow for %v", s.Name, z.patience)
+			}
+		case s.halvings > 0 && s.Condition == Well && s.hasProvedItself(probationFactor*z.patience):
+			if z.halve(s, -1) {
+				return s.Name + " is no longer slow"
+			}
+		}
+	}
+	if z.uneven && z.levelIfWorthwhile() {
+		return "the uploads are uneven"
+	}
+	return ""
+}
+
+// halve changes a member's share by so many halvings, if anything can move.
+func (z *zone) halve(s *seat, times int) bool {
+	before := s.Due.Len()
+	undo := z.checkpoint()
+	s.halvings += times
+	if z.share(z.working()); (before-s.Due.Len())*times <= 0 {
+		s.halvings -= times
+		undo()
+		return false
+	}
+	s.strainedFor, s.wellFor = 0, 0
+	return true
+}
+
+// share divides the partitions of some members among them. It goes by their number unless that leaves the load uneven,
+// since zones then come to be alike again, and a batch of uploads goes to few groups of owners.
+func (z *zone) share(among []*seat) (moved bool) {
+	undo := z.checkpoint()
+	if moved = z.level(among, &evenCosts); unevenness(among, &z.costs) <= tolerance {
+		return moved
+	}
+	undo()
+	return z.level(among, &z.costs)
+}
+
+// levelIfWorthwhile leaves a zone alone whose load one partition, or a lack of room, keeps uneven.
+func (z *zone) levelIfWorthwhile() bool {
+	working, undo := z.working(), z.checkpoint()
+	before := unevenness(working, &z.costs)
+	if z.share(working); unevenness(working, &z.costs) > before-leastGain {
+		undo()
+		return false
+	}
+	return true
+}
+
+// evacuate gives a member's partitions to the others, as far as they have room.
+func (z *zone) evacuate(from *seat) (moved bool) {
+	// A member that has just returned has no share, and may be the only one that is left.
+	for z.moveOne(from, z.members, &evenCosts, func(float64) bool { return true }) {
+		moved = true
+	}
+	return moved
+}

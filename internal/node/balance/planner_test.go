@@ -1,0 +1,274 @@
+package balance
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/logitx/internal/ledger/roster"
+)
+
+// cluster has three zones. node1, node4 and so on are in the first. Its moves end at once, unless their taker is out.
+type cluster struct {
+	*testing.T
+	planner Planner
+	m       *roster.Membership
+	// conditions and diskBytes are by name. A node that they lack is well, and has a large disk.
+	conditions     map[string]Condition
+	diskBytes      map[string]int64
+	partitionBytes int64
+	perS, uploads  PerPartition
+	plans          int
+}
+
+func newCluster(t *testing.T, nodes int) *cluster {
+	var founders []roster.Member
+	for i := range nodes {
+		name := fmt.Sprint("node", i+1)
+		founders = append(founders, roster.Member{Name: name, Peer: name, Zone: string(rune('a' + i%3))})
+	}
+	return &cluster{T: t, m: roster.Found(founders), conditions: map[string]Condition{}, diskBytes: map[string]int64{}, partitionBytes: 1 << 20}
+}
+
+func (c *cluster) condition(name string) Condition {
+	if condition, ok := c.conditions[name]; ok {
+		return condition
+	}
+	return Well
+}
+
+func (c *cluster) run(d time.Duration) {
+	c.Helper()
+	for range d / RoundEvery {
+		o := Observation{Membership: c.m}
+		for i := range c.uploads {
+			c.uploads[i] += c.perS[i] * RoundEvery.Seconds()
+			o.Sizes[i] = 1
+		}
+		o.Uploads = c.uploads
+		for _, member := range c.m.Members {
+			n := Node{Condition: c.condition(member.Name), PayloadBytes: int64(member.Holds.Len()) * c.partitionBytes, HeadroomBytes: 1 << 50}
+			if size, ok := c.diskBytes[member.Name]; ok {
+				n.HeadroomBytes = size - n.PayloadBytes
+			}
+			o.Nodes = append(o.Nodes, n)
+		}
+		if plan := c.planner.Round(o); plan != nil {
+			c.plans++
+			if c.m = c.m.Reassign(plan.Due); c.m == nil {
+				c.Fatalf("the ledger would drop the plan %+v", plan)
+			}
+		}
+		for next := c.m; next != nil; next = c.m.Move(func(m roster.Member) bool { return c.condition(m.Name) >= Strained }) {
+			c.m = next
+		}
+	}
+}
+
+// expect takes the numbers of partitions that the nodes of the first zone keep.
+func (c *cluster) expect(when string, want ...int) {
+	c.Helper()
+	var got []int
+	for i := range want {
+		member, _ := c.m.Named(fmt.Sprint("node", 3*i+1))
+		got = append(got, member.Keeps.Len())
+	}
+	if !slices.Equal(got, want) {
+		c.Fatalf("%s, the first zone's shares are %v, want %v", when, got, want)
+	}
+}
+
+// groups counts the different sets of owners.
+func (c *cluster) groups() int {
+	owners := map[string]bool{}
+	for partition := range roster.Everything.All() {
+		var names string
+		for _, member := range c.m.Members {
+			if member.Keeps.Has(partition) {
+				names += member.Name
+			}
+		}
+		owners[names] = true
+	}
+	return len(owners)
+}
+
+func (c *cluster) busiest() (perS float64) {
+	for _, member := range c.m.Members {
+		perS = max(perS, c.perS.sum(member.Keeps))
+	}
+	return perS
+}
+
+func (c *cluster) spread(perS float64) {
+	for i := range c.perS {
+		c.perS[i] = perS / roster.PartitionCount
+	}
+}
+
+func TestAZoneMakesUpForADeadNodeAndGivesItTheSamePartitionsBack(t *testing.T) {
+	c := newCluster(t, 15)
+	before := slices.Clone(c.m.Members)
+	c.conditions["node4"] = Absent
+	c.run(leastPatience - RoundEvery)
+	c.expect("during a restart", 48, 48, 48, 48, 48)
+	c.run(RoundEvery)
+	c.expect("after that", 60, 0, 60, 60, 60)
+	c.conditions["node4"] = Recovering
+	c.run(time.Hour)
+	c.expect("while it catches up", 60, 0, 60, 60, 60)
+	c.conditions["node4"] = Well
+	c.run(time.Hour)
+	if !slices.Equal(c.m.Members, before) || c.plans != 2 {
+		t.Errorf("after %d plans there are %d groups of owners: %+v", c.plans, c.groups(), c.m.Members)
+	}
+}
+
+func TestMoreDataMakesForMorePatience(t *testing.T) {
+	c := newCluster(t, 9)
+	c.partitionBytes = 1 << 30
+	c.conditions["node4"] = Absent
+	c.run(mostPatience - RoundEvery)
+	c.expect("during a long reboot", 80, 80, 80)
+	c.run(RoundEvery)
+	c.expect("after that", 120, 0, 120)
+}
+
+func TestTheFirstNodeOfAZoneToReturnDoesNotGetEverything(t *testing.T) {
+	c := newCluster(t, 9)
+	c.conditions = map[string]Condition{"node1": Absent, "node4": Absent, "node7": Absent}
+	c.run(time.Hour)
+	c.conditions["node4"] = Well
+	c.run(leastPatience / 2)
+	clear(c.conditions)
+	if c.run(time.Hour); c.plans > 0 {
+		t.Errorf("%d plans", c.plans)
+	}
+}
+
+func TestNoDiskIsFilledByAMove(t *testing.T) {
+	c := newCluster(t, 9)
+	c.diskBytes = map[string]int64{"node1": 100 * c.partitionBytes, "node7": 151 * c.partitionBytes}
+	c.conditions["node4"] = Absent
+	c.run(time.Hour)
+	c.expect("with one disk at four fifths and one at a half", 80, 60, 100)
+	delete(c.diskBytes, "node1")
+	c.run(RoundEvery)
+	c.expect("once the first has been enlarged", 140, 0, 100)
+}
+
+func TestWhatIsOnItsWayToANodeThatDiesGoesElsewhere(t *testing.T) {
+	c := newCluster(t, 9)
+	due := map[string]roster.Partitions{}
+	for _, member := range c.m.Members {
+		due[member.Name] = member.Due
+	}
+	due["node4"], due["node7"] = due["node4"].Or(due["node7"]), roster.Partitions{}
+	c.m = c.m.Reassign(due)
+	c.conditions["node4"] = Absent
+	c.run(leastPatience)
+	c.expect("in the end", 120, 0, 120)
+}
+
+func TestASlowNodeKeepsAQuarterAndGetsTheRestBackInSteps(t *testing.T) {
+	c := newCluster(t, 9)
+	c.spread(30_000)
+	c.conditions["node4"] = Strained
+	c.run(leastPatience)
+	c.expect("at first", 96, 48, 96)
+	c.run(time.Hour)
+	if member, _ := c.m.Named("node4"); member.Keeps.Len() < 26 || member.Keeps.Len() > 27 || c.plans != 2 {
+		t.Fatalf("after %d plans it keeps %d partitions", c.plans, member.Keeps.Len())
+	}
+	clear(c.conditions)
+	c.run(time.Hour)
+	c.expect("once it is well", 80, 80, 80)
+	if c.groups() != 3 {
+		t.Errorf("%d groups of owners", c.groups())
+	}
+}
+
+func TestANodeThatIsSlowOnlyWithItsWholeShareIsSeldomTriedAgain(t *testing.T) {
+	c := newCluster(t, 9)
+	c.spread(30_000)
+	for range 24 * time.Hour / RoundEvery {
+		clear(c.conditions)
+		if member, _ := c.m.Named("node4"); member.Keeps.Len() > 60 {
+			c.conditions["node4"] = Strained
+		}
+		c.run(RoundEvery)
+	}
+	if c.plans > 20 {
+		t.Errorf("%d plans in a day", c.plans)
+	}
+}
+
+func TestNothingMovesForTroublesThatPassOrThatAllShare(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, round := range map[string]func(c *cluster){
+		"moments of slowness": func(c *cluster) { c.conditions["node4"] = []Condition{Well, Well, Well, Well, Strained}[random.IntN(5)] },
+		"all are slow": func(c *cluster) {
+			for _, member := range c.m.Members {
+				c.conditions[member.Name] = Strained
+			}
+		},
+		"a hot shard on a quiet day": func(c *cluster) { c.perS = PerPartition{7: busyPerS - 1} },
+		"rates that vary at random": func(c *cluster) {
+			for i := range c.perS {
+				c.perS[i] = 100 * random.ExpFloat64()
+			}
+		},
+	} {
+		c := newCluster(t, 9)
+		for range time.Hour / RoundEvery {
+			round(c)
+			c.run(RoundEvery)
+		}
+		if c.plans > 0 {
+			t.Errorf("%s: %d plans", name, c.plans)
+		}
+	}
+}
+
+func TestTheOwnersOfAHotShardGiveUpTheirOthersAlikeInEachZone(t *testing.T) {
+	for _, hotPerS := range []float64{5000, 15_000, 100_000} {
+		c := newCluster(t, 15)
+		c.spread(45_000)
+		c.perS[7] += hotPerS
+		c.run(time.Hour)
+		least := max((45_000+hotPerS)/5, c.perS[7])
+		if c.busiest() > 1.1*least || c.plans > 2 || c.groups() != 5 {
+			t.Errorf("with a shard at %v a second, the busiest node gets %v after %d plans, and there are %d groups of owners",
+				hotPerS, c.busiest(), c.plans, c.groups())
+		}
+		plans := c.plans
+		c.perS = PerPartition{}
+		if c.run(time.Hour); c.plans > plans {
+			t.Errorf("with a shard at %v a second, the night has moved partitions", hotPerS)
+		}
+	}
+}
+
+func TestEveryZoneEndsEvenWhateverHasHappened(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		c := newCluster(t, 6+random.IntN(10))
+		for range 20 {
+			c.conditions[c.m.Members[random.IntN(len(c.m.Members))].Name] = min(Condition(random.IntN(6)), Well)
+			c.spread(20_000)
+			c.perS[random.IntN(roster.PartitionCount)] += 10_000 * random.Float64()
+			c.run(time.Duration(random.IntN(300)) * time.Second)
+		}
+		clear(c.conditions)
+		c.spread(20_000)
+		c.run(6 * time.Hour)
+		for _, member := range c.m.Members {
+			mates := slices.DeleteFunc(slices.Clone(c.m.Members), func(m roster.Member) bool { return m.Zone != member.Zone })
+			if ratio := float64(member.Keeps.Len()*len(mates)) / roster.PartitionCount; ratio < 0.79 || ratio > 1.21 {
+				t.Errorf("seed %d: %s, one of %d, keeps %d partitions", seed, member.Name, len(mates), member.Keeps.Len())
+			}
+		}
+	}
+}
