@@ -63,6 +63,14 @@ func TestAZoneMakesUpForItsVoterAndKeepsItAsAMember(t *testing.T) {
 	if len(w.m.Retired) > 0 || len(w.m.Gone) > 0 || len(w.m.Former) > 0 {
 		t.Errorf("node1 could not come back with its certificate: %+v", w.m)
 	}
+
+	// It may still be dead, so another's removal gives it nothing. A machine that takes its place has a share at once.
+	if removed, _ := after(t, w.m, Change{Verb: Remove, Node: node7}).Named("node1"); !removed.Holds.IsZero() {
+		t.Errorf("after a removal it is %+v", removed)
+	}
+	if replaced, _ := after(t, w.m, Change{Verb: Replace, Node: Member{Name: "node1", Peer: "new:1"}}).Named("node1"); replaced.Due.Len() != 80 {
+		t.Errorf("after its replacement it is %+v", replaced)
+	}
 }
 
 func TestAReassignmentMustGiveEachPartitionToOneMemberThatStays(t *testing.T) {

@@ -91,7 +91,8 @@ type Plan struct {
 
 // Planner remembers what has lasted. The zero value is ready, and moves nothing before it has watched for a while.
 type Planner struct {
-	members map[string]*history
+	// members is by replica id, so that a new machine does not inherit the troubles of the old one.
+	members map[uint64]*history
 	// unevenFor is by zone.
 	unevenFor map[string]time.Duration
 	// uploads are those of the last round, or nil. perS is their moving rate.
@@ -108,9 +109,10 @@ type history struct {
 	halvings, reliefs int
 }
 
-func weigh(evidence time.Duration, shows bool, most time.Duration) time.Duration {
+// weigh takes a round. The first round that shows a trouble may come at its very beginning, so evidence must exceed the patience.
+func weigh(evidence time.Duration, shows bool, patience time.Duration) time.Duration {
 	if shows {
-		return min(evidence+RoundEvery, most)
+		return min(evidence+RoundEvery, patience+RoundEvery)
 	}
 	return max(evidence-RoundEvery, 0)
 }
@@ -123,10 +125,10 @@ func (h *history) hasProvedItself(base time.Duration) bool {
 // Round takes an observation, and returns a plan or nil.
 func (p *Planner) Round(o Observation) *Plan {
 	if p.members == nil {
-		p.members, p.unevenFor = map[string]*history{}, map[string]time.Duration{}
+		p.members, p.unevenFor = map[uint64]*history{}, map[string]time.Duration{}
 	}
-	maps.DeleteFunc(p.members, func(name string, _ *history) bool {
-		_, listed := o.Membership.Named(name)
+	maps.DeleteFunc(p.members, func(replica uint64, _ *history) bool {
+		_, listed := o.Membership.Replica(replica)
 		return !listed
 	})
 	p.measure(o.Uploads)
@@ -205,10 +207,10 @@ func (p *Planner) watch(l *layout, name string) *zone {
 	// While a whole zone is down or busy nothing counts, or else the first node to return would get everything.
 	anyIsWell := slices.ContainsFunc(z.members, func(s *seat) bool { return s.Condition == Well })
 	for _, s := range z.members {
-		if p.members[s.Name] == nil {
-			p.members[s.Name] = new(history)
+		if p.members[s.Replica] == nil {
+			p.members[s.Replica] = new(history)
 		}
-		s.history = p.members[s.Name]
+		s.history = p.members[s.Replica]
 		s.absentFor = weigh(s.absentFor, s.Condition == Absent && anyIsWell, z.patience)
 		s.strainedFor = weigh(s.strainedFor, s.Condition == Strained && anyIsWell && z.calm, z.patience)
 		switch s.Condition {
@@ -226,7 +228,7 @@ func (p *Planner) watch(l *layout, name string) *zone {
 	var busy bool
 	z.costs, busy = p.costs(l)
 	p.unevenFor[name] = weigh(p.unevenFor[name], busy && z.calm && unevenness(z.working(), &z.costs) > tolerance, z.patience)
-	z.uneven = p.unevenFor[name] >= z.patience
+	z.uneven = p.unevenFor[name] > z.patience
 	return z
 }
 
@@ -238,7 +240,7 @@ func (z *zone) working() []*seat {
 // decide changes what is due to the members and says why, or returns "".
 func (z *zone) decide() (reason string) {
 	for _, s := range z.members {
-		if s.absentFor >= z.patience && z.evacuate(s) {
+		if s.absentFor > z.patience && z.evacuate(s) {
 			s.reliefs++
 			return fmt.Sprintf("%s has been out for %v", s.Name, z.patience)
 		}
@@ -252,7 +254,7 @@ func (z *zone) decide() (reason string) {
 			if s.Condition == Well && s.hasProvedItself(z.patience) && z.share(append(z.working(), s)) {
 				return s.Name + " is back"
 			}
-		case s.strainedFor >= z.patience && s.halvings < mostHalvings:
+		case s.strainedFor > z.patience && s.halvings < mostHalvings:
 			if z.halve(s, 1) {
 				s.reliefs++
 				return fmt.Sprintf("%s has been slow for %v", s.Name, z.patience)

@@ -112,7 +112,7 @@ func TestAZoneMakesUpForADeadNodeAndGivesItTheSamePartitionsBack(t *testing.T) {
 	c := newCluster(t, 15)
 	before := slices.Clone(c.m.Members)
 	c.conditions["node4"] = Absent
-	c.run(leastPatience - RoundEvery)
+	c.run(leastPatience)
 	c.expect("during a restart", 48, 48, 48, 48, 48)
 	c.run(RoundEvery)
 	c.expect("after that", 60, 0, 60, 60, 60)
@@ -130,7 +130,7 @@ func TestMoreDataMakesForMorePatience(t *testing.T) {
 	c := newCluster(t, 9)
 	c.partitionBytes = 1 << 30
 	c.conditions["node4"] = Absent
-	c.run(mostPatience - RoundEvery)
+	c.run(mostPatience)
 	c.expect("during a long reboot", 80, 80, 80)
 	c.run(RoundEvery)
 	c.expect("after that", 120, 0, 120)
@@ -168,7 +168,7 @@ func TestWhatIsOnItsWayToANodeThatDiesGoesElsewhere(t *testing.T) {
 	due["node4"], due["node7"] = due["node4"].Or(due["node7"]), roster.Partitions{}
 	c.m = c.m.Reassign(due)
 	c.conditions["node4"] = Absent
-	c.run(leastPatience)
+	c.run(leastPatience + RoundEvery)
 	c.expect("in the end", 120, 0, 120)
 }
 
@@ -176,7 +176,7 @@ func TestASlowNodeKeepsAQuarterAndGetsTheRestBackInSteps(t *testing.T) {
 	c := newCluster(t, 9)
 	c.spread(30_000)
 	c.conditions["node4"] = Strained
-	c.run(leastPatience)
+	c.run(leastPatience + RoundEvery)
 	c.expect("at first", 96, 48, 96)
 	c.run(time.Hour)
 	if member, _ := c.m.Named("node4"); member.Keeps.Len() < 26 || member.Keeps.Len() > 27 || c.plans != 2 {

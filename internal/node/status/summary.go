@@ -33,7 +33,17 @@ func summarise(s *wire.Status, membership *ledger.Membership) {
 		s.Tolerates = a.tolerance()
 		s.Survives = min(s.Tolerates.Stops, s.Tolerates.DiskLosses)
 	}
-	s.Summary = slices.Concat([]string{a.headline(s)}, a.troubles, a.rebootWarning(s), trustNotes(s.Nodes), setAsideNotes(s.Nodes))
+	s.Summary = slices.Concat([]string{a.headline(s)}, a.troubles, a.relievedNotes(), a.rebootWarning(s), trustNotes(s.Nodes), setAsideNotes(s.Nodes))
+}
+
+// relievedNotes explains the members without a share. That is no problem, since their zones are whole without them.
+func (a *assessment) relievedNotes() (notes []string) {
+	for _, m := range a.membership.Members {
+		if m.Zone != "" && m.Holds.IsZero() && !m.Leaving {
+			notes = append(notes, fmt.Sprintf("%s was out for long, so the rest of zone %s has taken over its shards. It gets a share again once it has been sound for a while.", m.Name, m.Zone))
+		}
+	}
+	return notes
 }
 
 // leaderOf names the node that leads in the highest term, if any does.

@@ -1,0 +1,3 @@
+# Balancing zones
+
+## The problem
