@@ -15,8 +15,12 @@ import (
 )
 
 const (
-	// shareActivityEvery is about how much of a node's activity dies with it.
+	// shareActivityEvery is about how much of a node's activity dies with it, unless thousands of sites are calling.
 	shareActivityEvery = time.Second
+	// Each answer has every site that has called since the last. So that a site does not cost every node something each
+	// second, a node takes in contactsPerS of those, and shares less often if there are more, down to shareAtLeastEvery.
+	contactsPerS      = 2000
+	shareAtLeastEvery = 20 * time.Second
 	// activityPeers is how many nodes are asked each time. Each passes on what it knows of the others,
 	// so a large cluster needs no more connections than a small one.
 	activityPeers = 2
@@ -26,30 +30,51 @@ const (
 func (n *Node) shareActivity(ctx context.Context) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
+	// A peer that does not answer must not delay the next tick, which would then look like a pause of this node.
+	asking.Go(func() {
+		for began, contacts := time.Now(), 0; ; began = time.Now() {
+			peers := n.otherMembers()
+			rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+			_ = n.Panics.Run("the sharing of activity", func() {
+				if most, anyAnswered := n.learnActivity(ctx, peers[:min(len(peers), activityPeers)], true); anyAnswered {
+					contacts = most
+				}
+			})
+			if !pace.Sleep(ctx, sharingPause(contacts)-time.Since(began)) {
+				return
+			}
+		}
+	})
 	for {
 		n.Recent.Tick(n.Ledger.Ready() == nil)
-		peers := n.otherMembers()
-		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-		// A peer that does not answer must not delay the next tick, which would then look like a pause of this node.
-		asking.Go(func() {
-			_ = n.Panics.Run("the sharing of activity", func() { n.learnActivity(ctx, peers[:min(len(peers), activityPeers)], true) })
-		})
-		if !pace.Sleep(ctx, shareActivityEvery) {
+		if !pace.Sleep(ctx, time.Second) {
 			return
 		}
 	}
+}
+
+func sharingPause(contacts int) time.Duration {
+	return min(max(time.Duration(contacts)*time.Second/contactsPerS, shareActivityEvery), shareAtLeastEvery)
 }
 
 func (n *Node) otherMembers() []ledger.Member {
 	return slices.DeleteFunc(slices.Clone(n.Ledger.Status().Members), func(m ledger.Member) bool { return m.Name == n.Self.Name })
 }
 
-func (n *Node) learnActivity(ctx context.Context, peers []ledger.Member, relay bool) {
+// learnActivity also counts the sites in the longest answer.
+func (n *Node) learnActivity(ctx context.Context, peers []ledger.Member, relay bool) (mostContacts int, anyAnswered bool) {
 	for _, a := range n.activities.askAll(ctx, peers, n.Recent.Ask(relay)) {
-		if a.err == nil {
-			n.Recent.Learn(a.answer)
+		if a.err != nil {
+			continue
 		}
+		n.Recent.Learn(a.answer)
+		contacts := 0
+		for _, news := range a.answer {
+			contacts += len(news.Contacts)
+		}
+		mostContacts, anyAnswered = max(mostContacts, contacts), true
 	}
+	return mostContacts, anyAnswered
 }
 
 // Activity adds up the recent activity of every node, at one of activity.Steps. That includes nodes which no longer answer.

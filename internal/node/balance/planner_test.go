@@ -208,7 +208,9 @@ func TestANodeThatIsSlowOnlyWithItsWholeShareIsSeldomTriedAgain(t *testing.T) {
 func TestNothingMovesForTroublesThatPassOrThatAllShare(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for name, round := range map[string]func(c *cluster){
-		"moments of slowness": func(c *cluster) { c.conditions["node4"] = []Condition{Well, Well, Well, Well, Strained}[random.IntN(5)] },
+		"moments of slowness": func(c *cluster) {
+			c.conditions["node4"] = []Condition{Well, Well, Well, Well, Strained}[random.IntN(5)]
+		},
 		"all are slow": func(c *cluster) {
 			for _, member := range c.m.Members {
 				c.conditions[member.Name] = Strained
