@@ -64,6 +64,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Read path](read-path.md): Reads test payloads by CRC, and add them up where they lie in locked memory.
 - [One-way reads](one-way-reads.md): A read takes the list, obtains the payloads, and blends them.
 - [One job for each package](one-job-for-each-package.md): Wording, kept predictions and the lab's uploader have packages of their own.
+- [Passing reads](passing-reads.md): A node that should not blend a shard sends the query to an owner, and relays the answer.
 - [Reading changes](reading-changes.md): A node and its readers both handle only the receipts that came and went.
 - [Crowds](crowds.md): Checksums and other work that still grew with a list now go by its blocks and changes.
 - [Store larger than memory](store-larger-than-memory.md): The nodes divide the sums, and a storm is slowed to what the disks can seek.
@@ -78,6 +79,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Blind audit](blind-audit.md): Where no vote can tell an expert from a liar, a few secret labels do.
 - [Where calibrations live](where-calibrations-live.md): A calibration is stored once, and receipts name it by an id.
 - [Protecting validation labels](protecting-validation-labels.md): A site gets three scores in a generation, and is told only its weights.
+- [Results by group](results-by-group.md): Groups are stored with the validation labels, and their AUROCs and what each hospital adds are measured on request.
 - [Quality](quality.md): A site is warned of if its uploads are much further from its peers' than its validation predictions are.
 - [Scheduling](scheduling.md): Each site is advised a stable set of shards, towards eight hospitals on each.
 - [Nightly training](nightly-training.md): The default staleness bound stays at eight hours, and the agent learns every two.

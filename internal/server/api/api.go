@@ -90,6 +90,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/revisions/{revision}/receipts", site, a.revisionReceipts},
 		{"PUT " + x + "/revisions/{revision}/validation", site, a.scoreModel},
 		{"PUT " + x + "/triage", []wire.Role{wire.RoleSite, wire.RoleReader}, a.scoreTriage},
+		{"PUT " + x + "/triage/alone", []wire.Role{wire.RoleSite}, a.scoreAlone},
 		{"PUT " + x + "/sites/{name}/token", nil, a.join}, // the handler demands an invitation's secret
 
 		{statusRoute, users, a.status},
@@ -126,6 +127,7 @@ func (a *API) routes() []route {
 		{"GET " + x + "/audit/check-rows", admin, a.drawCheckRows},
 		{"GET " + x + "/coverage", viewers, a.coverage},
 		{"GET " + x + "/quality", viewers, a.quality},
+		{"GET " + x + "/quality/contributions", viewers, a.contributions},
 		{"GET " + x + "/overview", viewers, a.overview},
 		{"GET " + x + "/sites", viewers, a.sites},
 		{"POST " + x + "/sites", admin, a.enrol(wire.RoleSite)},
@@ -148,6 +150,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	// The narrowest link carries every node's least limit well within the target. The most is a bound on memory.
 	a.gate = admission.New(admission.Limits{MinBytes: 128 << 10, MaxBytes: 64 << 20, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
 	n.SteerAdmission(func(s node.Save) { a.gate.Saved(admission.Save(s)) }, a.gate.Crowding)
+	n.LimitPassedReads(a.reserveForPeer)
 	a.pulse.confirm = func() error {
 		_, err := n.Barrier()
 		return err
