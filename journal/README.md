@@ -12,6 +12,8 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Generations](generations.md): Staleness is measured on the ledger's own clock, and not by versions or wall clocks.
 - [Who holds a generation](who-holds-a-generation.md): A generation waits for the sites that it would age, and not for all that are enrolled.
 - [Zones](zones.md): Larger clusters divide the payloads, and keep one ledger.
+- [Balancing zones](balancing-zones.md): A zone makes up for a dead, slow or hot node by itself.
+- [The cost of more nodes](cost-of-more-nodes.md): Nodes without a vote get the log in larger steps, and sync it seldom.
 - [One ledger](one-ledger.md): One Raft group is enough for the national target.
 - [State layout](state-layout.md): The archive is kept in volumes, so that new rows never fall among old ones.
 - [State at national size](state-at-national-size.md): An expiry and a start share the processors, and rows are read as they are saved.

@@ -100,5 +100,4 @@ Each step was looked for in profiles of fifteen 8-core VMs. Every set of VMs was
 ## Left as it is
 - The Raft host changes one voter at a time, so a vote moves through four voters, two of them in one zone. Joint consensus would close that
   window of two commits, but the fence's argument would have to be made again.
-- Nothing moves by itself when a node dies. A move copies gigabytes, and most deaths are restarts.
-- Slices are even in number, not in load: one very hot shard still falls on one node of each zone.
+- One very hot shard still falls on one node of each zone. [Partitions now move by themselves](balancing-zones.md) from a dead, slow or hot node.

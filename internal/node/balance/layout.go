@@ -113,6 +113,9 @@ func (l *layout) level(among []*seat, costs *PerPartition) (moved bool) {
 	}
 }
 
+// stride visits every partition, and spreads those that come first evenly. So an exchange with few shards is divided too.
+const stride = 149
+
 // moveOne gives one of a member's partitions to the least loaded of the others that is well, has room, and would have an allowed load.
 func (l *layout) moveOne(from *seat, among []*seat, costs *PerPartition, allows func(loadAfter float64) bool) bool {
 	for _, to := range byLoad(among, costs) {
@@ -123,7 +126,11 @@ func (l *layout) moveOne(from *seat, among []*seat, costs *PerPartition, allows 
 		appeal := l.appeal(from, to)
 		var chosen roster.Partitions
 		best := math.Inf(-1)
-		for partition := range from.Due.All() {
+		for i := range uint32(roster.PartitionCount) {
+			partition := i * stride % roster.PartitionCount
+			if !from.Due.Has(partition) {
+				continue
+			}
 			fits := to.Keeps.Has(partition) || l.bytes[partition] <= room
 			if fits && appeal[partition] > best+rounding && allows(load+costs[partition]/to.weight()) {
 				best, chosen = appeal[partition], roster.Partitions{}

@@ -274,3 +274,22 @@ func TestEveryZoneEndsEvenWhateverHasHappened(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatReturnsGetsItsPartOfAFewShards(t *testing.T) {
+	const shards = 50
+	c := newCluster(t, 4)
+	c.conditions["node4"] = Absent
+	c.run(time.Hour)
+	clear(c.conditions)
+	c.run(time.Hour)
+	member, _ := c.m.Named("node4")
+	own := 0
+	for shard := range uint32(shards) {
+		if member.Keeps.Has(shard) {
+			own++
+		}
+	}
+	if own < shards/2-2 || own > shards/2+2 {
+		t.Errorf("it keeps %d of %d shards", own, shards)
+	}
+}
