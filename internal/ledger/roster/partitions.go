@@ -56,9 +56,11 @@ func (s Partitions) Len() (n int) {
 // All gives the partitions in order.
 func (s Partitions) All() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for partition := range uint32(PartitionCount) {
-			if s.Has(partition) && !yield(partition) {
-				return
+		for i, word := range s.And(Everything) {
+			for ; word != 0; word &= word - 1 {
+				if !yield(uint32(64*i + bits.TrailingZeros64(word))) {
+					return
+				}
 			}
 		}
 	}

@@ -229,6 +229,9 @@ func (p *Planner) watch(l *layout, name string) *zone {
 	z.costs, busy = p.costs(l)
 	p.unevenFor[name] = weigh(p.unevenFor[name], busy && z.calm && unevenness(z.working(), &z.costs) > tolerance, z.patience)
 	z.uneven = p.unevenFor[name] > z.patience
+	if z.uneven {
+		p.unevenFor[name] = 0 // if no move is worthwhile now, none will be in the next round
+	}
 	return z
 }
 
