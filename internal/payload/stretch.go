@@ -167,10 +167,28 @@ type placeInStretch struct {
 	unread *stretch
 }
 
+// isCatchingUp says whether a peer is asking for payloads in the order in which they came, and finding them side by side.
+// Sorting would scatter those that it wants next, and take the disk from it. The records must be in the disk's order.
+func isCatchingUp(records []located, stretches int) bool {
+	const fewest, leastPerStretch = 128, 8
+	changes := 0
+	for i := 1; i < len(records); i++ {
+		if records[i].group != records[i-1].group {
+			changes++
+		}
+	}
+	return len(records) >= fewest && len(records) >= leastPerStretch*stretches && 2*changes > len(records)
+}
+
 // ReadInTurn reads nothing yet.
 func (s *Store) ReadInTurn(digests []wire.Digest) *TurnReader {
 	t := &TurnReader{store: s, digests: digests, places: make([]placeInStretch, len(digests))}
-	for _, st := range stretchesOf(s.locate(digests)) {
+	found := s.locate(digests)
+	stretches := stretchesOf(found)
+	if isCatchingUp(found, len(stretches)) {
+		s.NoteStorm()
+	}
+	for _, st := range stretches {
 		for i := 0; len(st) > 1 && i < len(st); i++ {
 			t.places[st[i].index] = placeInStretch{&st[i], &st}
 		}
