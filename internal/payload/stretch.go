@@ -46,6 +46,18 @@ func (s *Store) locate(digests []wire.Digest) (found []located) {
 	return found
 }
 
+// InDiskOrder gives the indices of those of count payloads that are here, in the order in which they lie on the disk.
+func (s *Store) InDiskOrder(count int, digest func(i int) *wire.Digest) []uint32 {
+	places, order := make([]uint64, count), make([]uint32, 0, count)
+	s.InGroups(count, digest, func(i int) {
+		if e := s.table.get(digest(i)); e.segment != 0 {
+			places[i], order = uint64(e.segment)<<32|uint64(e.offset), append(order, uint32(i))
+		}
+	})
+	slices.SortFunc(order, func(a, b uint32) int { return cmp.Compare(places[a], places[b]) })
+	return order
+}
+
 // A stretch is records of one segment, in order, that one operation should read.
 type stretch []located
 

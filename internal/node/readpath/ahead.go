@@ -30,6 +30,7 @@ const (
 
 // blendAhead does the blending that no reader has asked for yet, until ctx ends.
 func (p *Path) blendAhead(ctx context.Context) {
+	defer p.sweeping.done.Wait()
 	// After a restart all readers come at once, so the node must know by then whether its store is cold.
 	for p.host.Ready() != nil && pace.Sleep(ctx, reviewWhileStarting) {
 		_ = p.panics.Run("the blending ahead of readers", func() { p.review() })
@@ -53,7 +54,7 @@ func (p *Path) blendAheadOnce(ctx context.Context) {
 		return
 	}
 	r := p.backgroundReader()
-	r.followAhead(ctx)
+	r.followAhead(ctx, lists)
 	r.refillResidents(ctx, lists)
 }
 
@@ -75,7 +76,7 @@ func (p *Path) backgroundReader() *reader {
 
 // followAhead moves on the shards that are behind, one at a time. Those that must be read from the disk come last.
 // In a storm they have only a short time in each round, so the uploads keep the disk and the other shards keep up.
-func (r *reader) followAhead(ctx context.Context) {
+func (r *reader) followAhead(ctx context.Context, lists longLists) {
 	var unread []shardBehind
 	for _, s := range r.shardsBehind() {
 		if s.divided && !r.cache.hasSums(s.forGivenLists()) {
@@ -83,6 +84,9 @@ func (r *reader) followAhead(ctx context.Context) {
 		} else if s.divided || r.copies.Owner(s.shard) == nil && r.cache.mayFollow(s.newest) {
 			r.moveAhead(ctx, s)
 		}
+	}
+	if r.sweepIfDue(ctx, unread, lists) {
+		return
 	}
 	began := time.Now()
 	for _, s := range unread {

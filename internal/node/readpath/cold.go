@@ -188,5 +188,6 @@ func (p *Path) keepSorted(lists longLists) {
 	p.store.KeepSorted(payload.Sorting{
 		Groups:       int64(math.Ceil(float64(lists.shards) * p.copies.OwnShare())),
 		MostRunBytes: min(p.lists.MemoryBytes/32, 512<<20), ReceiptsLate: p.host.ReceiptsLate,
+		Paused: p.sweeping.on.Load(),
 	})
 }

@@ -41,6 +41,8 @@ type Store interface {
 	ResidentRoom() float64
 	MeanBytes() int64
 	KeepSorted(how payload.Sorting)
+	ScatteredShare() float64
+	InDiskOrder(count int, digest func(i int) *wire.Digest) []uint32
 }
 
 // Copies is the payloads of the other nodes. Package replicate describes the methods.
@@ -106,6 +108,7 @@ type Path struct {
 	pastRows  pastRows
 	cold      coldness
 	residency residency
+	sweeping  sweeping
 }
 
 // New makes a Path, which at once begins to blend for the peers that ask.

@@ -18,12 +18,17 @@ const (
 	blendBatchPayloads = 1024
 )
 
+// batchSizes says how many payloads are used in each batch, and how many are preloaded together.
+// The payloads of one batch lie all over the disk, and those of the whole shard may lie in few places.
+func batchSizes(shape wire.Shape) (each, together int) {
+	each = min(blendBatchBytes/shape.ContentBytes(), blendBatchPayloads)
+	each = max(each, min(largestBatchBytes/shape.ContentBytes(), fewestBatched), 1)
+	return each, each * max(payload.MostReadTogetherBytes/(each*shape.ContentBytes()), 1)
+}
+
 // fetcher reads the payloads of one shard for the blend. It lets other reads in between two batches.
 func (r *reader) fetcher(shard uint32, shape wire.Shape) blend.Fetch {
-	each := min(blendBatchBytes/shape.ContentBytes(), blendBatchPayloads)
-	each = max(each, min(largestBatchBytes/shape.ContentBytes(), fewestBatched), 1)
-	// The payloads of one batch lie all over the disk, and those of the whole shard may lie in few places.
-	together := each * max(payload.MostReadTogetherBytes/(each*shape.ContentBytes()), 1)
+	each, together := batchSizes(shape)
 	return func(digests []wire.Digest, use func(int, ...wire.Content)) (err error) {
 		var preloaded payload.Preloaded
 		preloadedFrom := -together

@@ -73,6 +73,13 @@ func (c *caches) hasRoomForSums() bool {
 	return c.sums.hasRoom()
 }
 
+// roomForSums is how much memory those may take.
+func (c *caches) roomForSums() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int64(roomForUnread*float64(c.sums.mostBytes)) - c.sums.bytes
+}
+
 // mayFollow is hasRoomForSums, but is also true of a shard that is followed already.
 func (c *caches) mayFollow(key cacheKey) bool {
 	c.mu.Lock()
