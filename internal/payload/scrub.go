@@ -19,6 +19,10 @@ const retryScrubAfter = time.Minute
 // A storm delays the scrub by at most one part in stormsPerScrub of its period.
 const stormsPerScrub = 100
 
+func (s *Store) longestScrubDelay() time.Duration {
+	return min(longestStorm, s.options.ScrubEvery/stormsPerScrub)
+}
+
 func (s *Store) newScrub() *integrity.Scrub[*segment] {
 	return &integrity.Scrub[*segment]{
 		Every: s.options.ScrubEvery, RetryAfter: retryScrubAfter,
@@ -26,7 +30,7 @@ func (s *Store) newScrub() *integrity.Scrub[*segment] {
 			return slices.DeleteFunc(s.segments.all(), func(g *segment) bool { return !g.sealed.Load() })
 		},
 		Check: func(g *segment, _ time.Time) bool {
-			s.outwaitStorm(min(longestStorm, s.options.ScrubEvery/stormsPerScrub))
+			s.outwaitStorm(s.longestScrubDelay())
 			return s.scrubSegment(g)
 		},
 	}
@@ -68,6 +72,7 @@ func (s *Store) scrubFile(g *segment) (checked, direct bool) {
 	defer disk.Close()
 	var buffer []byte
 	for _, r := range s.scrubIndex(g) {
+		s.outwaitStorm(s.longestScrubDelay()) // a node that returns in one begins the scrub before it has noticed
 		if e := s.table.get(&r.digest); !e.isAt(g, r.offset) {
 			continue
 		}
