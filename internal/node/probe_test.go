@@ -53,6 +53,14 @@ func (n *Node) Fetcher() blend.Fetch { return n.probe().Fetcher(0, wire.Shape{Cl
 // BlendAheadOnce blends the long lists that nobody has asked for.
 func (n *Node) BlendAheadOnce(ctx context.Context) { n.probe().BlendAhead(ctx) }
 
+// Sweep makes the node lose its sums, sweeps all shards of an exchange, and says of how many that has left sums.
+func (n *Node) Sweep(ctx context.Context, name string) (swept int, err error) {
+	var id, shards uint32
+	n.viewExchange(name, func(e *exchange.Exchange) { id, shards = e.ID, e.Shards })
+	n.probe().LoseSums()
+	return n.probe().Sweep(ctx, id, shards)
+}
+
 // IsWarm says whether the next read of a shard will find sums.
 func (n *Node) IsWarm(name string, shard uint32) (warm bool) {
 	n.viewExchange(name, func(e *exchange.Exchange) { warm = n.probe().HasSums(e, shard) })

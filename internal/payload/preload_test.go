@@ -75,3 +75,22 @@ func TestAPreloadLeavesADamagedPayloadToTheBatch(t *testing.T) {
 	b.Set(damaged, contents[damaged])
 	requireBatch(t, b, contents)
 }
+
+func TestUploadsPayOnlyForTheShareOfTheirBlendsThatNeedsTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owedWith := func(readOf100 int) time.Duration {
+			q := newPreloadQueue()
+			for range 1000 {
+				q.noteShare(100, []stretch{make(stretch, readOf100)})
+			}
+			q.nsPerByte = 100
+			q.join(1 << 20)
+			q.join(0)
+			q.book(1 << 20)
+			return q.owed()
+		}
+		if all, few := owedWith(100), owedWith(1); all < 100*time.Millisecond || few > all/40 {
+			t.Errorf("uploads owe %v if all payloads are read, and %v if one in a hundred is", all, few)
+		}
+	})
+}

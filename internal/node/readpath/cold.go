@@ -1,6 +1,7 @@
 package readpath
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"sync"
@@ -18,6 +19,7 @@ import (
 //
 //   - The nodes divide the shards, and each keeps the sums of its own. A replaced payload is then read once in the cluster,
 //     and not once at each node.
+//   - Where the disk has not been sorted, they make the first sums in one sweep (sweep.go).
 //   - Sums may take much more memory.
 //   - The payloads of its own shards stay in memory (resident.go).
 //   - The payloads that a blend still needs are preloaded side by side, and uploads give way to that.
@@ -166,6 +168,16 @@ func (p *Path) reviewColdness(lists longLists) {
 // An eighth is left for the system, and for what the process gains meanwhile.
 func coldSumsBytes(total, process, mappings int64) int64 {
 	return max(min(2*total/5, 8<<30, total-total/8-process-mappings), 0)
+}
+
+// occupy takes the place of a blend from nothing until ctx ends.
+func (c *coldness) occupy(ctx context.Context) {
+	select {
+	case c.blends <- struct{}{}:
+		<-ctx.Done()
+		<-c.blends
+	case <-ctx.Done():
+	}
 }
 
 // awaitDisk is for a long list of a cold store, for which the reader has no sums. It waits until the list may be

@@ -125,6 +125,7 @@ func (r *reader) blendGiven(t task) (*blend.Labels, error) {
 // blendList blends a whole list here, with the help of the sums of the version that was read last.
 // It returns the sums that are worth keeping for the next read, if any are.
 func (r *reader) blendList(t task, from base) (*blend.Labels, *blend.Twins, error) {
+	from.sums = r.sweeping.orSwept(t, from.sums)
 	if from.sums == nil && len(t.Uploads) >= fewestLong && r.cold.on.Load() && !r.isMostlyResident(t.Uploads) {
 		leave, err := r.awaitDisk(t)
 		if err != nil {
@@ -134,6 +135,7 @@ func (r *reader) blendList(t task, from base) (*blend.Labels, *blend.Twins, erro
 		if err := r.lease.hold(); err != nil {
 			return nil, nil, err
 		}
+		from.sums = r.sweeping.orSwept(t, nil)
 	}
 	// The shard's rule may have changed, or an override may have given the exchange's number to another.
 	if from.sums != nil && !from.sums.IsFor(t.Shape, t.HalfLife, t.Rule) {

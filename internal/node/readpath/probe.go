@@ -56,6 +56,19 @@ func (p Probe) Fetcher(shard uint32, shape wire.Shape) blend.Fetch {
 // BlendAhead blends the long lists that nobody has asked for.
 func (p Probe) BlendAhead(ctx context.Context) { p.Path.blendAheadOnce(ctx) }
 
+// Sweep sweeps the first shards of an exchange, and says of how many it has left sums.
+func (p Probe) Sweep(ctx context.Context, id, shards uint32) (swept int, err error) {
+	var unread []shardBehind
+	for shard := range shards {
+		unread = append(unread, shardBehind{shardKey: shardKey{id, shard}})
+	}
+	err = p.Path.sweep(ctx, unread, 1)
+	for range p.Path.sweeping.swept.Range {
+		swept++
+	}
+	return swept, err
+}
+
 // HasSums says whether the next read of a shard will find sums. It is called under the terms of State.View.
 func (p Probe) HasSums(e *exchange.Exchange, shard uint32) bool {
 	return p.Path.cache.hasSums(shardKey{e.ID, shard}.forGivenLists()) || p.Path.cache.hasSums(newestKey(e, shard, forLabels))

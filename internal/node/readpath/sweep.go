@@ -21,7 +21,7 @@ import (
 // three times. So a node that lacks the sums of many shards there makes them in one *sweep*: it begins all their blends,
 // and reads their payloads in the disk's order, with the fetcher that any blend uses.
 //
-// A sweep holds no shard's turn. A reader who cannot wait for it seeks its own payloads, as it would without one.
+// A sweep holds no shard's turn, and only leaves its sums for the shard's next blend. A reader who comes earlier seeks its own payloads.
 
 const (
 	// leastScatteredToSweep is a share of the store. With less, a shard at a time is as quick, and serves the first readers sooner.
@@ -32,6 +32,8 @@ const (
 	sweepers = 3
 	// A blend that waits for its payloads takes up to bytesPerSumsByte times the memory of its sums.
 	bytesPerSumsByte = 2
+	// sweptLast is far longer than the blending ahead takes to bring all the sums into the cache.
+	sweptLast = 30 * time.Second
 	// sweepAgainAfter leaves the disk to the sorting after a sweep that has failed.
 	sweepAgainAfter = 10 * time.Minute
 
@@ -39,23 +41,42 @@ const (
 )
 
 type sweeping struct {
-	on atomic.Bool
-	// failedAt is guarded by on.
-	failedAt time.Time
-	done     sync.WaitGroup
+	on   atomic.Bool
+	done sync.WaitGroup
+	// These are guarded by on.
+	endedAt time.Time
+	failed  bool
+	// swept has, by shardKey, the sums that no blend has taken yet.
+	swept sync.Map
+}
+
+// orSwept gives the sums, or if those are nil any that a sweep has left for the task's shard.
+func (s *sweeping) orSwept(t task, sums *blend.Twins) *blend.Twins {
+	if sums != nil || !t.divided {
+		return sums
+	}
+	swept, _ := s.swept.LoadAndDelete(t.shardKey())
+	sums, _ = swept.(*blend.Twins)
+	return sums
 }
 
 // sweepIfDue says whether a sweep is under way, after it has begun one for some of the unread shards if that is worth it.
 func (p *Path) sweepIfDue(ctx context.Context, unread []shardBehind, lists longLists) bool {
 	s := &p.sweeping
-	if s.on.Load() || len(unread) == 0 {
-		return s.on.Load()
+	if s.on.Load() {
+		return true
+	}
+	if time.Since(s.endedAt) > sweptLast {
+		s.swept.Clear()
+	}
+	if len(unread) == 0 || time.Since(s.endedAt) < sweptLast || s.failed && time.Since(s.endedAt) < sweepAgainAfter {
+		return false
 	}
 	id := unread[0].exchange
 	unread = slices.DeleteFunc(slices.Clone(unread), func(s shardBehind) bool { return s.exchange != id })
 	leastShards := int(float64(lists.shards)*p.copies.OwnShare()) / sparsestSweep
 	few := len(unread) < leastShards || len(unread)*fewestLong < manySeeks
-	if few || p.store.IsInStorm() || time.Since(s.failedAt) < sweepAgainAfter || p.store.ScatteredShare() < leastScatteredToSweep {
+	if few || p.store.IsInStorm() || p.store.ScatteredShare() < leastScatteredToSweep {
 		return false
 	}
 	// If there is no room for all, its own shards come before those for which it stands by.
@@ -64,9 +85,10 @@ func (p *Path) sweepIfDue(ctx context.Context, unread []shardBehind, lists longL
 	p.keepSorted(lists)
 	s.done.Go(func() {
 		defer s.on.Store(false)
-		if err := p.panics.Try(sweepJob, func() error { return p.sweep(ctx, unread, leastShards) }); err != nil {
+		err := p.panics.Try(sweepJob, func() error { return p.sweep(ctx, unread, leastShards) })
+		s.endedAt, s.failed = time.Now(), err != nil
+		if err != nil {
 			p.log.Debug("a sweep of the payloads was given up", "error", err) // readers blend for themselves
-			s.failedAt = time.Now()
 		}
 	})
 	return true
@@ -115,6 +137,10 @@ func (p *Path) giveInDiskOrder(ctx context.Context, blends []*waitingBlend) erro
 	order, shape := p.store.InDiskOrder(len(wants), digestOf), blends[0].shape
 	workers, working := errgroup.WithContext(ctx)
 	workers.SetLimit(sweepers)
+	for range min(sweepers, coldBlendsAtOnce-1) { // readers who seek would otherwise take half of the disk
+		go p.cold.occupy(working)
+	}
+	defer func() { _ = workers.Wait() }() // after a panic too
 	_, together := batchSizes(shape)
 	for window := range slices.Chunk(order, together) {
 		if working.Err() != nil {
@@ -194,12 +220,8 @@ func (b *waitingBlend) run(r *reader, waits chan<- struct{}) error {
 		return cmp.Or(err, errShortList)
 	}
 	copied, uploads := versionLayout.Of(0, v), memory.uploadsOf(v)
-	made := &sharedVersion{number: v.Number, receipts: len(uploads)}
-	if made.inputs, err = blend.Inputs(b.shape, halfLife, v.Rule, uploads); err != nil {
-		return err
-	}
 	sums := blend.NewTwins(b.shape, halfLife, v.Rule)
-	made.labels, err = sums.Become(uploads, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
+	_, err = sums.Become(uploads, func(digests []wire.Digest, use func(int, ...wire.Content)) error {
 		if memory == nil {
 			return r.fetcher(b.key.shard, b.shape)(digests, use) // a later round
 		}
@@ -217,19 +239,10 @@ func (b *waitingBlend) run(r *reader, waits chan<- struct{}) error {
 		}
 		return failure
 	})
-	if err != nil || memory != nil {
-		return err
+	if err == nil && memory == nil {
+		r.sweeping.swept.Store(b.key, sums)
 	}
-	key := b.key.forGivenLists()
-	if s := r.cache.find(key); s.tryTurn() {
-		defer s.endTurn()
-		if last, kept := r.cache.take(s); kept != nil { // a reader's are no older
-			r.cache.store(s, last, kept)
-		} else {
-			r.cache.store(s, made.withChecksums(), sums)
-		}
-	}
-	return nil
+	return err
 }
 
 func (b *waitingBlend) give(index int, content []wire.Content) {
@@ -256,7 +269,7 @@ func (b *waitingBlend) fetchRest(r *reader) error {
 	return cmp.Or(err, r.lease.hold())
 }
 
-// finish returns once the blend has ended. Unless there is a failure, it has then kept its sums if it could.
+// finish returns once the blend has ended. Unless there is a failure, it has then left its sums if it could.
 func (b *waitingBlend) finish(failure error) {
 	b.resume <- failure
 	<-b.ended
