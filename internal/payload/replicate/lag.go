@@ -12,12 +12,18 @@ import (
 const (
 	behindBy  = 256
 	behindFor = 200 * time.Millisecond
+	// levelAfter is how long a node that has started must be healthy before it counts that it is not behind.
+	levelAfter = 5 * behindFor
 )
 
 type lag struct {
 	behind atomic.Bool
+	// returning is set while the node misses many payloads, and has not been level with its peers since it started.
+	// Such a node has no sums either, unlike one that falls behind for a moment.
+	returning atomic.Bool
 
 	mu           sync.Mutex
+	wasLevel     bool
 	sampled      time.Time
 	healthySince time.Time
 	longest      time.Duration
@@ -47,6 +53,8 @@ func (c *Copies) RepairLag() (now, longest time.Duration) {
 		now = min(l.missing, at.Sub(l.healthySince))
 	}
 	l.behind.Store(now > behindFor && missesMany)
+	l.wasLevel = l.wasLevel || at.Sub(l.healthySince) > levelAfter && !l.behind.Load()
+	l.returning.Store(missesMany && !l.wasLevel)
 	l.sampled, l.longest = at, max(l.longest, now)
 	return now, l.longest
 }

@@ -19,41 +19,51 @@ type Report struct {
 	Sync, PerMiB time.Duration
 	// Crowding is admission.Gate.Crowding.
 	Crowding float64
+	// returning asks the peers to leave their reads with the node's stand-ins.
+	returning bool
 }
 
-// A report travels as four numbers of 16 bits, in these units. The first is under a second, and gives its top bit to Brakes.
+// A report travels as four numbers of 16 bits, in these units. The first two give their top bits to the flags.
 const (
 	brakesBit    = 1 << 15
+	returningBit = 1 << 31
+	longestSync  = math.MaxInt16 * timeUnit
 	timeUnit     = 100 * time.Microsecond
 	crowdingUnit = 1.0 / 256
 )
 
 func (r Report) encode() (bits uint64) {
-	for i, n := range []int64{int64(r.Backlog / timeUnit), int64(r.Sync / timeUnit), int64(r.PerMiB / timeUnit), int64(r.Crowding / crowdingUnit)} {
+	for i, n := range []int64{int64(r.Backlog / timeUnit), int64(min(r.Sync, longestSync) / timeUnit), int64(r.PerMiB / timeUnit), int64(r.Crowding / crowdingUnit)} {
 		bits |= uint64(min(n, math.MaxUint16)) << (16 * i)
 	}
 	if r.Brakes {
 		bits |= brakesBit
 	}
+	if r.returning {
+		bits |= returningBit
+	}
 	return bits
 }
 
 func decodeReport(bits uint64) Report {
-	brakes := bits&brakesBit != 0
-	bits &^= brakesBit
+	brakes, returning := bits&brakesBit != 0, bits&returningBit != 0
+	bits &^= brakesBit | returningBit
 	timeAt := func(i int) time.Duration { return time.Duration(uint16(bits>>(16*i))) * timeUnit }
-	return Report{Backlog: timeAt(0), Brakes: brakes, Sync: timeAt(1), PerMiB: timeAt(2), Crowding: float64(bits>>48) * crowdingUnit}
+	return Report{Backlog: timeAt(0), Brakes: brakes, Sync: timeAt(1), PerMiB: timeAt(2), Crowding: float64(bits>>48) * crowdingUnit, returning: returning}
 }
 
 // ReportWith sets what this node reports.
 func (c *Copies) ReportWith(report func() Report) { c.report.Store(&report) }
 
-func (c *Copies) ownReport() Report {
+func (c *Copies) ownReport() (own Report) {
 	if report := c.report.Load(); report != nil {
-		return (*report)()
+		own = (*report)()
 	}
-	return Report{}
+	own.returning = c.lag.returning.Load()
+	return own
 }
+
+func (l *link) saysReturning() bool { return decodeReport(l.report.Load()).returning }
 
 // Reports sums up those of the members that are storing payloads, this node among them.
 func (c *Copies) Reports(m *ledger.Membership) Report {

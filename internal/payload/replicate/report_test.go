@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,5 +42,36 @@ func TestOnlyAStoreThatReceiptsNeedHoldsUploadsBack(t *testing.T) {
 		if got := sumUp(m, reports).Backlog; got != c.want {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestANodeThatReturnsIsNoBlenderUntilItHasItsPayloads(t *testing.T) {
+	t.Parallel()
+	nodes, items := startNodes(t, 3, ""), newItems(2*behindBy, 20)
+	asker, returned := nodes[1], nodes[0]
+	isBlender := func() bool {
+		return slices.ContainsFunc(asker.Blenders(0), func(m *ledger.Member) bool { return m != nil && m.Name == returned.self })
+	}
+	returned.fenced.Store(true)
+	returned.hold(items)
+	returned.lag.mu.Lock()
+	returned.lag.wasLevel = false // however long this test has been held up
+	returned.lag.mu.Unlock()
+	eventually(t, "it says so", asker.linkTo(&asker.Membership().Members[0]).saysReturning)
+	if isBlender() {
+		t.Error("it is asked to blend")
+	}
+	returned.fenced.Store(false)
+	must(t, asker.store.Put(items, 1))
+	eventually(t, "it blends again", isBlender)
+
+	eventually(t, "it has been level", func() bool {
+		returned.lag.mu.Lock()
+		defer returned.lag.mu.Unlock()
+		return returned.lag.wasLevel
+	})
+	returned.hold(newItems(2*behindBy, 20))
+	if returned.RepairLag(); returned.ownReport().returning {
+		t.Error("a node that has its sums gives up its shards for a moment's lag")
 	}
 }

@@ -128,7 +128,11 @@ func (c *Copies) Owner(group uint32) *ledger.Member {
 		if member.Name == c.self || !member.Kept().Has(group) {
 			continue
 		}
-		rank := c.linkTo(member).health.Rank()
+		l := c.linkTo(member)
+		rank := l.health.Rank()
+		if l.saysReturning() {
+			rank = max(rank, health.Lagging)
+		}
 		switch {
 		case rank == health.Prompt && m.Zoned() && member.Zone == self.Zone:
 			return member
