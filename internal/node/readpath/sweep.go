@@ -80,7 +80,9 @@ func (p *Path) sweepIfDue(ctx context.Context, unread []shardBehind, lists longL
 		return false
 	}
 	// If there is no room for all, its own shards come before those for which it stands by.
-	slices.SortStableFunc(unread, func(a, b shardBehind) int { return cmp.Compare(p.copies.UsualRank(a.shard), p.copies.UsualRank(b.shard)) })
+	slices.SortStableFunc(unread, func(a, b shardBehind) int {
+		return cmp.Compare(p.copies.UsualRank(a.shard), p.copies.UsualRank(b.shard))
+	})
 	s.on.Store(true)
 	p.keepSorted(lists)
 	s.done.Go(func() {
