@@ -171,7 +171,7 @@ func (m *slabs) release(s slot) {
 	}
 }
 
-// condemn picks the slabs whose records are to be dropped: enough of the emptiest to come within the limit, and,
+// condemn picks the slabs whose records are to be moved or dropped: enough of the emptiest to come within the limit, and,
 // if a record has found no room, those that are mostly empty. It returns nil if there are none.
 func (m *slabs) condemn() (condemned []bool) {
 	m.mu.Lock()
