@@ -108,13 +108,13 @@ func (q *uses) count() {
 
 func (q *uses) countAt(at usesAt) {
 	uses := slices.DeleteFunc(at.uses, func(u exchange.Use) bool { return !at.held.Has(u.Shard) })
-	q.payloads.InGroups(len(uses), func(i int) *wire.Digest { return &uses[i].Digest }, func(i int) { q.tell(uses[i], at.first, i) })
+	q.payloads.InGroups(len(uses), func(i int) *wire.Digest { return &uses[i].Digest }, func(i int) { q.tell(uses[i], at.first) })
 	// A payload may be in a partition that comes and in one that goes, and must not look unused in between.
 	for _, gained := range []bool{true, false} {
 		for _, uses := range at.shifted {
 			for i := range uses.Len() {
 				if u := uses.At(i); gained == (u.UntilMs == 0) {
-					q.tell(*u, 0, 0) // as in recount
+					q.tell(*u, 0) // as in recount
 				}
 			}
 		}
@@ -172,10 +172,10 @@ func (q *uses) votesAlone() bool {
 	return self.Voter && q.members.Seats() == 1 && !q.members.Zoned()
 }
 
-func (q *uses) tell(u exchange.Use, index uint64, nth int) {
+func (q *uses) tell(u exchange.Use, index uint64) {
 	switch {
 	case u.UntilMs == 0:
-		q.payloads.HoldNth(nth, u.Exchange, u.Digest, u.Shard, index)
+		q.payloads.HoldIn(u.Exchange, u.Digest, u.Shard, index)
 	case u.Early:
 		q.payloads.Discard(u.Digest, keepUntil(u.UntilMs))
 	default:

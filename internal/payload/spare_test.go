@@ -1,7 +1,6 @@
 package payload
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -103,18 +102,6 @@ func TestAFileThatGivesWayKeepsItsShareOfADiskThatHasNoSpareTime(t *testing.T) {
 				t.Errorf("%s: it took %v and %d syncs", name, took, syncs.Load())
 			}
 		})
-	}
-}
-
-func TestPayloadsOfOneStepOfTheLedgerAreRepairedInTheOrderOfTheirUses(t *testing.T) {
-	s, items := openStill(t, vfs.NewMem()), newItems(4*usesPerPlace, 10)
-	for i, item := range items {
-		s.HoldNth(i, 0, item.Digest, uint32(len(items)-i), 7)
-	}
-	for at, missing := range s.Missing(0) {
-		if nth := slices.IndexFunc(items, func(item Item) bool { return item.Digest == missing.Digest }); nth/usesPerPlace != at/usesPerPlace {
-			t.Fatalf("use %d is repaired at %d", nth, at)
-		}
 	}
 }
 

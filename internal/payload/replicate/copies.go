@@ -83,6 +83,7 @@ func New(self string, store *payload.Store, network *peer.Network, cluster Clust
 	store.SetMarkerUpdater(cluster.UpdateMarker)
 	network.Handle(pushService, c.servePushes)
 	network.Handle(fetchService, c.serveFetches)
+	network.Handle(orderService, c.serveOrder)
 	network.Handle(pinService, c.servePins)
 	network.Handle(inquiryService, c.serveInquiry)
 	c.background.Go(c.watch)

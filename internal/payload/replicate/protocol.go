@@ -32,6 +32,12 @@ import (
 //	request: count u32 | digests
 //	reply:   for each digest: size u32 | data, or only absent or unreadable in place of the size
 //
+// On orderService the caller asks in what order the node has some payloads on its disk, and the connection then ends.
+// Release 0.3 lacks it.
+//
+//	request: count u32 | digests
+//	reply:   count u32 | for each of them that the node has: its index u32
+//
 // On pinService the caller sends requests, and gets no reply. One with no digests is a heartbeat.
 //
 //	request: count u32 | firmness u8 | digests
@@ -44,6 +50,7 @@ import (
 const (
 	pushService    = "payloads/push/4"
 	fetchService   = "payloads/fetch/3"
+	orderService   = "payloads/order/1"
 	pinService     = "payloads/pin/2"
 	inquiryService = "payloads/inquiry/2"
 

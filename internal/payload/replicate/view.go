@@ -193,7 +193,15 @@ const (
 // A peer goes on beside the next if it has sent nothing for a while, has turned out to be of a worse rank, or is
 // outpaced by another in the repair.
 func (c *Copies) gather(ctx context.Context, items []payload.Item, wanted []int, purpose purpose, use func(int, []byte) bool) (rest []int, why error) {
+	return c.gatherFrom(ctx, nil, items, wanted, purpose, use)
+}
+
+// gatherFrom is gather, and begins with a certain peer if that is still prompt. first may be nil.
+func (c *Copies) gatherFrom(ctx context.Context, first *link, items []payload.Item, wanted []int, purpose purpose, use func(int, []byte) bool) (rest []int, why error) {
 	links, all := c.sources(items[wanted[0]].Group)
+	if at := slices.Index(links, first); at > 0 && first.health.Rank() == health.Prompt {
+		links = slices.Insert(slices.Delete(links, at, at+1), 0, first)
+	}
 	hedgeAfter, looks := viewHedgeAfter, 1
 	if purpose == forRepair {
 		hedgeAfter = repairHedgeAfter
