@@ -72,6 +72,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Crowds](crowds.md): Checksums and other work that still grew with a list now go by its blocks and changes.
 - [Store larger than memory](store-larger-than-memory.md): The nodes divide the sums, and a storm is slowed to what the disks can seek.
 - [Resident payloads and sorted runs](residents-and-runs.md): A blender keeps its payloads in memory, and the disk is sorted by shard.
+- [A return, and what a storm leaves of a disk](spare-time.md): Repair and flushes take spare time, peers say in what order to fetch, and an unsorted disk is swept.
 - [Full size](full-size.md): Slots and the payload table are packed, so that 2.5 million uploads fit in 2 GB.
 - [Work under the lock](work-under-the-lock.md): What each command and read costs under the state's lock, at 634 sites and 4,000 shards.
 
