@@ -43,6 +43,8 @@ type Store interface {
 	ResidentRoom() float64
 	MeanBytes() int64
 	KeepSorted(how payload.Sorting)
+	ScatteredShare() float64
+	InDiskOrder(count int, digest func(i int) *wire.Digest) []uint32
 }
 
 // Copies is the payloads of the other nodes. Package replicate describes the methods.
@@ -108,6 +110,7 @@ type Path struct {
 	pastRows  pastRows
 	cold      coldness
 	residency residency
+	sweeping  sweeping
 }
 
 // New makes a Path.
