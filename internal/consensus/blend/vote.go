@@ -133,21 +133,11 @@ func lowest(agreements []int64) (voice int, alone bool) {
 	return voice, !slices.Contains(agreements[voice+1:], least)
 }
 
-// upperMedian counts the lesser numbers of each in turn. For so few, that is quicker than a sort, whose branches cannot be foreseen.
 func upperMedian[T int64 | uint64](x []T) T {
-	median := slices.Min(x)
-	for _, candidate := range x {
-		lesser := 0
-		for _, other := range x {
-			if other < candidate {
-				lesser++
-			}
-		}
-		if lesser <= len(x)/2 {
-			median = max(median, candidate)
-		}
-	}
-	return median
+	var room [maxVoices]T
+	sorted := append(room[:0], x...)
+	slices.Sort(sorted)
+	return sorted[len(sorted)/2]
 }
 
 // medians returns the lower and upper median of the rows for each item. They are in the buffer, which it resizes.
