@@ -140,6 +140,12 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} sites of {{ $labels.exchange }} are at or near their quota. logitx status names them."}
+      # An agent tries again by itself, and reports at least once an hour.
+      - alert: LogitxAgentNeedsHelp
+        expr: max by (exchange, problem) (logitx_site_problems and on (instance) logitx_ready == 1) > 0
+        for: 2h
+        labels: {severity: info}
+        annotations: {summary: "The agents of {{ $value }} sites of {{ $labels.exchange }} report the problem {{ $labels.problem }}. logitx site list names them."}
       # New clinics often have no skill for their first few generations, so that kind has an alert of its own.
       - alert: LogitxSitePredictionsAreSuspect
         expr: max by (exchange, kind) (logitx_site_warnings{kind!="no_skill"}) > 0

@@ -264,3 +264,19 @@ tests:
             exp_annotations: {summary: "The generation of xray is 1h 20m 0s overdue, so no model grows stale. logitx status says what to do."}
       - {alertname: LogitxConsensusNeedsAttention, eval_time: 30m, exp_alerts: []}
       - {alertname: LogitxGenerationIsOverdue, eval_time: 42m, exp_alerts: []}
+
+  - name: an agent's problem is reported once it has lasted, unless only a cut-off node says so
+    interval: 1m
+    input_series:
+      - {series: 'logitx_ready{job="logitx", instance="a"}', values: 1x150}
+      - {series: 'logitx_site_problems{instance="a", exchange="xray", problem="disk"}', values: 2x150}
+      - {series: 'logitx_site_problems{instance="a", exchange="xray", problem="items"}', values: 1x60 0x90}
+      - {series: 'logitx_ready{job="logitx", instance="b"}', values: 0x150}
+      - {series: 'logitx_site_problems{instance="b", exchange="xray", problem="items"}', values: 1x150}
+    alert_rule_test:
+      - {alertname: LogitxAgentNeedsHelp, eval_time: 110m, exp_alerts: []}
+      - alertname: LogitxAgentNeedsHelp
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: {severity: info, exchange: xray, problem: disk}
+            exp_annotations: {summary: "The agents of 2 sites of xray report the problem disk. logitx site list names them."}

@@ -1,9 +1,13 @@
 """The operator sees each agent's release, and a code for its problem."""
 
 import json
+import re
 import shutil
+import ssl
+from functools import partial
 from pathlib import Path
 
+import httpx
 import pytest
 from test_agent_holds import turn_with_a_cut
 from test_agent_weaker_labels import Network
@@ -23,6 +27,15 @@ def test_the_operator_sees_which_part_of_a_box_is_broken(cluster: Cluster, tmp_p
         turn_with_a_cut(tmp_path)
         wait_for(f"the report {problem!r}", lambda: shown() == (logitx.__version__, problem))
 
+    def has_metrics(problem: str) -> bool:
+        admin, of = cluster.credentials, f'exchange="{network.exchange}"'
+        trust, token = ssl.create_default_context(cadata=admin["ca"]), {"Authorization": f"Bearer {admin['token']}"}
+        lines = httpx.get(f"{admin['addresses'][0]}/metrics", headers=token, verify=trust).text.splitlines()
+        return {line for line in lines if re.fullmatch(f"logitx_site_(problems|releases).{of}.* [^0]", line)} == {
+            f'logitx_site_problems{{{of},problem="{problem}"}} 1',
+            f'logitx_site_releases{{{of},release="{logitx.__version__}"}} 1',
+        }
+
     turn_with_a_cut(tmp_path)
     assert shown() == ("", "")  # it has upload = false
     network.set_up(upload=True)
@@ -30,6 +43,7 @@ def test_the_operator_sees_which_part_of_a_box_is_broken(cluster: Cluster, tmp_p
         expect("")
         shutil.move(tmp_path / name, tmp_path / "away")
         expect(problem)
+        wait_for("the metrics", partial(has_metrics, problem))
         shutil.rmtree(tmp_path / name, ignore_errors=True)
         shutil.move(tmp_path / "away", tmp_path / name)
 

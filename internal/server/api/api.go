@@ -159,6 +159,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.Metrics.Watch(a.reportSurvival)
 	a.Metrics.Watch(a.reportQuality)
 	a.Metrics.Watch(a.reportAttention)
+	a.Metrics.Watch(a.reportFleet)
 	a.Metrics.Watch(a.reportLogBackup)
 	for _, rt := range a.routes() {
 		a.mux.Handle(rt.pattern, a.handler(rt))
