@@ -7,6 +7,8 @@ STATICCHECK := bin/staticcheck-$(STATICCHECK_VERSION)
 GO_BUILD := CGO_ENABLED=0 go build -trimpath
 # On the machines that nodes run on, logitx begins by holding back SIGUSR2 (internal/base/goingdown).
 NODE_ENTRY := -ldflags=-E=goingdown.entry
+# The Pythons that the agent's bundles serve. Each adds about 130 MB to each bundle.
+BUNDLE_PYTHONS ?= 3.10 3.11 3.12 3.13 3.14
 CORES ?= $(shell nproc)
 # Each of the tests' many processes would otherwise spin a BLAS thread on every core, which triples their time.
 PYTEST := cd python && OPENBLAS_NUM_THREADS=1 $(VENV)/pytest
@@ -16,7 +18,7 @@ PYTHON_QUICK := $(addprefix tests/test_,$(addsuffix .py,agent_age agent_cases ag
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test quick set-up-tests lint lint-go lint-python lint-examples quick-go quick-python test-python test-python-kills test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel release check-release clean bin/logitx
+.PHONY: build demo study test quick set-up-tests lint lint-go lint-python lint-examples quick-go quick-python test-python test-python-kills test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel release lock-bundle check-release clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -105,14 +107,21 @@ dist:
 wheel: .venv/installed
 	$(VENV)/pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir out ./python
 
-# All that a release has, in out/: the binaries, the Debian packages, the wheel, and the checksums. It also takes dpkg-deb.
+# All that a release has, in out/: the binaries, the Debian packages, the wheel, the agent's bundles, and the checksums. It also takes dpkg-deb.
 release: VERSION = $(shell sed -n 's/^const ReleaseNumber = "\(.*\)"/\1/p' internal/wire/level.go)
 release:
-	rm -f out/logitx_*.deb out/logitx-*.whl
+	rm -f out/logitx_*.deb out/logitx-*.whl out/logitx-site-*.tar
 	@$(MAKE) --no-print-directory dist wheel
 	deploy/debian/build.sh $(VERSION) amd64
 	deploy/debian/build.sh $(VERSION) arm64
-	cd out && sha256sum logitx-linux-* logitx-lab-linux-* logitx_*.deb logitx-$(VERSION)-*.whl > SHA256SUMS
+	PIP=$(VENV)/pip deploy/bundle/build.sh $(VERSION) amd64 $(BUNDLE_PYTHONS)
+	PIP=$(VENV)/pip deploy/bundle/build.sh $(VERSION) arm64 $(BUNDLE_PYTHONS)
+	cd out && sha256sum logitx-linux-* logitx-lab-linux-* logitx_*.deb logitx-$(VERSION)-*.whl logitx-site-*.tar > SHA256SUMS
+
+# Chooses the versions of the bundles' packages anew.
+lock-bundle: .venv/installed
+	$(VENV)/pip install --quiet --disable-pip-version-check uv
+	PIP=$(VENV)/pip UV=$(VENV)/uv deploy/bundle/lock.sh $(BUNDLE_PYTHONS)
 
 # It is apart from test because it compiles for two machines, and installs from a package index.
 check-release: release
