@@ -162,20 +162,34 @@ Sites check every file against the manifest, so the server need not be trusted. 
 reach it can have the items. A command that was cut short goes on where it stopped.
 
 With --small, it also writes a smaller copy of the images into FOLDER/logitx-manifest/small, and packs that into
-ARCHIVES/small. "logitx manifest pin" then pins the copy too, and a site takes it with "logitx-site init --small".`,
-		Example: "  logitx manifest pack reference --out /srv/www/xray",
+ARCHIVES/small. "logitx manifest pin" then pins the copy too, and a site takes it with "logitx-site init --small".
+
+With --features, it also has the site agent, logitx-site, run a backbone on the items. It keeps the results in
+FOLDER/logitx-manifest/features, and packs them into ARCHIVES/features. Once "logitx manifest pin" has pinned them,
+a site that has that backbone and the same preprocessing fetches them in place of the items.`,
+		Example: `  logitx manifest pack reference --out /srv/www/xray
+  logitx manifest pack reference --out /srv/www/xray --features backbone.onnx`,
 	}
 	out := requiredFlag(cmd, "out", "the `FOLDER` to write")
 	asJSON := jsonFlag(cmd)
 	// In one trial the small copy was a tenth of the size. It is off because only the operator knows what size the models need.
 	// Turn it on if clinics download their items over slow links. See journal/agent-costs.md.
 	side := cmd.Flags().Uint16("small", 0, "also make a copy for slow links, whose images have so many `PIXELS` on their shorter side")
+	features := newFeatureFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := features.check(); err != nil {
+			return err
+		}
 		litter, _ := manifest.ListedLitter(args[0]) // Pack reports a manifest that cannot be read
 		warnOfFiles(cmd, litter, "the manifest lists trash, snapshots, thumbnails or the like", "if the sites may not have those, hand out no archive, and build a new manifest")
 		packed, err := manifest.Pack(cmd.Context(), args[0], *out)
 		if err == nil && *side > 0 {
 			packed.SmallBytes, err = manifest.PackSmall(cmd.Context(), args[0], *out, int(*side))
+		}
+		if err == nil && features.backbone != "" {
+			if err = features.compute(cmd, args[0]); err == nil {
+				packed.FeaturesBytes, err = manifest.PackFeatures(cmd.Context(), args[0], *out)
+			}
 		}
 		if err != nil {
 			return err
@@ -185,7 +199,13 @@ ARCHIVES/small. "logitx manifest pin" then pins the copy too, and a site takes i
 		}
 		text := fmt.Sprintf("%s has %d archives, of %s in all", *out, packed.Archives, console.FormatBytes(packed.Bytes))
 		if *side > 0 {
-			text += fmt.Sprintf(", and a small copy of %s; pin that with \"logitx manifest pin\"", console.FormatBytes(packed.SmallBytes))
+			text += fmt.Sprintf(", and a small copy of %s", console.FormatBytes(packed.SmallBytes))
+		}
+		if features.backbone != "" {
+			text += fmt.Sprintf(", and features of %s", console.FormatBytes(packed.FeaturesBytes))
+		}
+		if *side > 0 || features.backbone != "" {
+			text += `; pin that with "logitx manifest pin"`
 		}
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), text)
 		return err
@@ -199,6 +219,7 @@ func manifestPinCommand() *cobra.Command {
 		Short: "Pin an exchange to the manifest in a folder",
 		Long: `Pin an exchange to the manifest in FOLDER, for good. Repeating the same command is harmless.
 If the manifest lists the items of the exchange's present validation set, that list is pinned too.
+So are a small copy and features that "logitx manifest pack" has made.
 Shards that "logitx manifest append" has added to the pinned manifest are appended to the exchange.
 The cluster keeps only the manifest's digest, so back up the folder.`,
 	}
@@ -228,8 +249,20 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 		if err != nil {
 			return err
 		}
-		if err := pinOrExtend(ctx, c, x, args[0], m, small); err != nil {
+		features, err := manifest.DescribeFeatures(args[0], validation)
+		if err != nil {
 			return err
+		}
+		if err := pinOrExtend(ctx, c, x, args[0], m, small, features); err != nil {
+			return err
+		}
+		// They come before the validation items, or sites would fetch those.
+		if features != nil {
+			if _, err := c.ChangeExchange(ctx, x.Name, wire.ExchangeChange{Features: features}); err != nil {
+				return err
+			}
+		} else if x.Features != (wire.Digest{}) {
+			cmd.PrintErrf("logitx: warning: exchange %s has features and %s has none, so sites fetch any new items themselves; see \"logitx manifest pack --features\"\n", x.Name, args[0])
 		}
 		pinned, err := c.Exchange(ctx, x.Name)
 		if err != nil {

@@ -68,7 +68,7 @@ func isExtendedBy(x wire.Exchange, m manifest.Summary) bool {
 }
 
 // pinOrExtend pins an exchange to the manifest in root, which may go on from the one that it is pinned to.
-func pinOrExtend(ctx context.Context, c *client.Client, x wire.Exchange, root string, m manifest.Summary, small *wire.SmallCopy) error {
+func pinOrExtend(ctx context.Context, c *client.Client, x wire.Exchange, root string, m manifest.Summary, small *wire.SmallCopy, features *wire.Digest) error {
 	if m.Digest == x.ExtendedManifest {
 		return nil
 	}
@@ -87,6 +87,6 @@ func pinOrExtend(ctx context.Context, c *client.Client, x wire.Exchange, root st
 		return fmt.Errorf("exchange %s has a small copy of its items, and %s has none\n"+`Next: run "logitx manifest pack --small", and then this`, x.Name, root)
 	}
 	extension := &wire.ManifestExtension{Digest: m.Digest, Extends: begins}
-	_, err = c.ChangeExchange(ctx, x.Name, wire.ExchangeChange{Shards: uint32(m.Shards), Manifest: extension, SmallCopy: small})
+	_, err = c.ChangeExchange(ctx, x.Name, wire.ExchangeChange{Shards: uint32(m.Shards), Manifest: extension, SmallCopy: small, Features: features})
 	return err
 }

@@ -94,6 +94,8 @@ type Progress struct {
 	// ValidationManifest lists the items of the present validation set. Replacing the set clears it.
 	ValidationManifest wire.Digest    `json:",omitzero"`
 	SmallCopy          wire.SmallCopy `json:",omitzero"`
+	// Features is as in wire.Exchange.
+	Features wire.Digest `json:",omitzero"`
 	// Archives is the URL of the folder from which sites fetch the items.
 	Archives          string `json:",omitempty"`
 	ForbidFixedModels bool   `json:",omitempty"`
@@ -151,7 +153,7 @@ func (e *Exchange) Describe() wire.Exchange {
 		AwaitedValidationSet: cmp.Or(e.Awaited, new(AwaitedSet)).Name,
 		ValidationItems:      uint32(e.ValidationShape().Items), ValidationSet: e.Validation.Name, ValidationMark: e.Validation.Mark,
 		ValidationManifest: e.ValidationManifest, Archives: e.Archives, ForbidFixedModels: e.ForbidFixedModels,
-		WithdrawalMarks: e.withdrawalMarks(), Identity: e.Identity, SmallCopy: e.SmallCopy,
+		WithdrawalMarks: e.withdrawalMarks(), Identity: e.Identity, SmallCopy: e.SmallCopy, Features: e.Features,
 	}
 }
 

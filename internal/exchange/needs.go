@@ -13,6 +13,8 @@ func (s *State) CheckLevel(a *AdminOp) *wire.Refusal {
 		return s.Require(wire.Level3, "changing an exchange's participation")
 	case a.Change != nil && a.Change.SensitivityPercent != nil, a.Create != nil && a.Create.SensitivityPercent != 0:
 		return s.Require(wire.Level3, "a sensitivity for triage models")
+	case a.Change != nil && a.Change.Features != nil:
+		return s.Require(wire.Level3, "pinning a backbone's features")
 	case a.Amend != nil && a.Amend.moves():
 		return s.Require(wire.Level1, "changing a site's kind or region")
 	case a.Amend != nil && a.Amend.Mute != nil:

@@ -42,6 +42,10 @@ func (e *Exchange) change(c *wire.ExchangeChange) (string, *wire.Refusal) {
 		e.SmallCopy = *c.SmallCopy
 		done = append(done, fmt.Sprintf("pinned the small copy of the items to %s", e.SmallCopy.Manifest))
 	}
+	if c.Features != nil && *c.Features != e.Features {
+		e.Features = *c.Features
+		done = append(done, fmt.Sprintf("pinned the features of the items to %s", e.Features))
+	}
 	if len(done) > 0 {
 		e.saveProgress()
 	}
@@ -90,6 +94,9 @@ func (e *Exchange) checkChange(c *wire.ExchangeChange) *wire.Refusal {
 	}
 	if c.SmallCopy != nil && (c.SmallCopy.Manifest == wire.Digest{} || e.Manifest == wire.Digest{}) {
 		return wire.Refuse(wire.Malformed, "small_copy needs the digest of its manifest, and an exchange that is pinned to the original")
+	}
+	if c.Features != nil && *c.Features == (wire.Digest{}) {
+		return wire.Refuse(wire.Malformed, "features needs the digest of their index")
 	}
 	if c.ValidationManifest != nil {
 		if c.ValidationManifest.Digest == (wire.Digest{}) {

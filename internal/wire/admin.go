@@ -56,6 +56,7 @@ type ExchangeChange struct {
 	// These need level 3.
 	ParticipationPercent *uint32 `json:"participation_percent,omitempty"`
 	SensitivityPercent   *uint32 `json:"sensitivity_percent,omitempty"`
+	Features             *Digest `json:"features,omitempty"`
 }
 
 // SmallCopy pins a copy of the reference set whose images are smaller. It needs level 1.
@@ -108,6 +109,8 @@ type Exchange struct {
 	// ValidationManifest is the digest of the list of the validation set's items, if the operator has pinned one.
 	ValidationManifest Digest    `json:"validation_manifest,omitzero"`
 	SmallCopy          SmallCopy `json:"small_copy,omitzero"`
+	// Features is the digest of the index of a backbone's features for the items, if the operator has pinned one. It needs level 3.
+	Features Digest `json:"features,omitzero"`
 	// Archives is the URL of the folder from which sites fetch the items, if there is one.
 	Archives          string `json:"archives,omitempty"`
 	ForbidFixedModels bool   `json:"forbid_fixed_models,omitempty"`

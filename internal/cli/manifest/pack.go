@@ -23,6 +23,8 @@ type Packed struct {
 	Bytes    int64 `json:"bytes"`
 	// SmallBytes is the size of the small copy's archives, if one was asked for.
 	SmallBytes int64 `json:"small_bytes,omitempty"`
+	// FeaturesBytes is the same for a backbone's features.
+	FeaturesBytes int64 `json:"features_bytes,omitempty"`
 }
 
 // Pack writes into out a zip file for each part of root's manifest, with the part and its files, and one with the index.

@@ -15,7 +15,6 @@ from .._reader import OFFLINE_S, Reader
 from . import cases as case_table
 from . import environment, export, items, models, records, status, trainers
 from .context import Context
-from .downloads import Limits
 from .outputs import Table
 from .probe import as_logits, refuse_shuffled
 from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain
@@ -61,6 +60,7 @@ class _Trial:
         self._cases: list[case_table.Case] = []
         self._reference: list[Path] = []
         """Some items of each of many shards."""
+        self._has_features = False
         context.record.warnings = []  # this copy of the record is never saved
 
     def credentials(self) -> None:
@@ -142,15 +142,15 @@ class _Trial:
                 raise ProblemError(sentence)
             context.warn(sentence)
         with closing(Supply(context, lambda: None)) as supply:
-            if is_running := any(map(status.has_agent, context.top.exchanges)):
-                supply.stock.stop_fetching()  # both would write the same files
+            is_running = any(map(status.has_agent, context.top.exchanges))
+            supply.may_fetch = not is_running  # both would write the same files
             try:
                 supply.open()
                 shards = range(context.exchange.shards)
-                shard = next((s for s in shards if supply.stock.holds(supply.reference, s)), None)
+                shard = next((s for s in shards if supply.holds(s)), None)
                 if shard is None:
-                    shard = next((s for s in shards if supply.stock.in_folder(supply.reference.part(s))), 0)
-                    supply.stock.fetch(supply.reference.part(shard), Limits())
+                    shard = next((s for s in shards if supply.in_folder(supply.reference.part(s))), 0)
+                    supply.get(supply.reference.part(shard), context.exchange.items_per_shard)
             except UnreachableError as error:
                 context.warn(f"The reference items cannot be fetched now, and the agent would wait: {error}")
                 return None
@@ -161,7 +161,11 @@ class _Trial:
                     "No reference items are here yet. The running agent fetches them: see `logitx-site status`."
                 )
                 return None
-            listed = supply.reference.items(shard)
+            if not (listed := supply.items(shard)):
+                supply.published(f"shard {shard}", supply.reference.part(shard))
+                self._reference = self._groups["stand-ins for the reference items"] = supply.examples(shard)
+                self._has_features = True
+                return f"The operator's features fit {self._settings.model.file}, so it needs no reference items."
             for item in items.sample(listed):
                 try:
                     item.verify()
@@ -222,6 +226,8 @@ class _Trial:
         if not settings.learner:
             context.warn_if_too_slow(context.generation, pass_s, shards)
         estimate = f"{count(shards, 'shard')} will take about {duration(max(pass_s, 1))}"
+        if self._has_features:
+            estimate = f"The {count(len(own), 'case')} will take about {duration(max(each_s * len(own), 1))}"
         where = ""
         if isinstance(network, models.Onnx):
             where = f", on a GPU ({network.gpu})" if network.gpu else ""

@@ -83,12 +83,16 @@ def replace_export(
     features: Floats,
     choose: Callable[[Exported, Contest], Choice],
     cases_digest: str | None = None,
+    typical: Floats | None = None,
 ) -> tuple[dict[str, Head], dict[str, Any]]:
-    """Installs what `choose` makes of the triage model, unless that is to be left alone. Both are tried on `paths`."""
+    """Installs what `choose` makes of the triage model, unless that is to be left alone. Both are tried on `paths`.
+
+    If those are only stand-ins, `typical` has the features of real items.
+    """
     record, x, models = context.record, context.exchange, EarlierModels(context.settings, settings)
     left_alone = {"is_rolled_back": True, "withdrawals": record.labels_withdrawals}
     saved = saved_heads(context, backbone)
-    contest = Contest(context.referee(), saved, features, single_label=x.single_label)
+    contest = Contest(context.referee(), saved, features if typical is None else typical, single_label=x.single_label)
     with models.locked():
         try:
             old = examine(context, settings, backbone, saved, paths, features)

@@ -47,7 +47,7 @@ class RoundLabels:
     @property
     def origin(self) -> list[str]:
         """That of the exchange whose versions these are, and its name."""
-        return [self._made_for.origin if self._made_for else UNKNOWN, self.exchange.name]
+        return [self._made_for.origin, self._made_for.name] if self._made_for else [UNKNOWN, ""]
 
     def close(self) -> None:
         self._file.close()

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import time
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -142,15 +142,7 @@ class Outputs:
                 is_saved &= self._save(computed, time.monotonic() - began)
             began = time.monotonic()
             on_batch()
-        widths = {len(row) for row in rows.values()}
-        if len(widths) > 1:
-            file = self.network.settings.file
-            raise ProblemError(
-                f"{file} gives more numbers for some items than for others. Set size under [preprocess]."
-            )
-        table = np.zeros((len(items), max(widths, default=0)), np.float32)
-        for i, row in rows.items():
-            table[i] = row
+        table = table_of(rows, len(items), self.network)
         if rows:
             self.network.check(next(iter(rows.values())))  # the settings may have changed since they were saved
         return Table(table, unreadable, is_saved)
@@ -171,6 +163,18 @@ class Outputs:
             db.executemany("INSERT OR REPLACE INTO outputs VALUES (?, ?)", saved)
             notes.put(db, "seconds_per_item", self.seconds_per_item)
         return True
+
+
+def table_of(rows: Mapping[int, Floats], items: int, network: Network) -> Floats:
+    """The other items' rows are 0."""
+    widths = {len(row) for row in rows.values()}
+    if len(widths) > 1:
+        file = network.settings.file
+        raise ProblemError(f"{file} gives more numbers for some items than for others. Set size under [preprocess].")
+    table = np.zeros((items, max(widths, default=0)), np.float32)
+    for i, row in rows.items():
+        table[i] = row
+    return table
 
 
 def is_intact(item: Item) -> bool:

@@ -304,7 +304,7 @@ def further_files(path: Path) -> list[Path]:
     return [*list(headers)[1:], *(path.parent / name for name in dict.fromkeys(names) if name != _NO_FILE)]
 
 
-def _form_of(path: Path, used: Sequence[str] | None) -> Form | None:
+def form_of(path: Path, used: Sequence[str] | None) -> Form | None:
     """It is None if the header cannot be read, which is reported when the record is."""
     try:
         headers = list(_headers(path).values())
@@ -319,7 +319,7 @@ def _form_of(path: Path, used: Sequence[str] | None) -> Form | None:
 def check_alike(paths: Iterable[Path], preprocess: Preprocess) -> None:
     """A network cannot tell that a record has other leads than the rest, or another order of them, or another rate."""
     if not (preprocess.leads and preprocess.rate_hz):
-        _compare(((_form_of(path, preprocess.leads), path) for path in paths if is_record(path)), preprocess)
+        _compare(((form_of(path, preprocess.leads), path) for path in paths if is_record(path)), preprocess)
 
 
 def check_reference(
@@ -378,7 +378,7 @@ def _forms_of(items: Iterable[Item], used: Sequence[str] | None) -> tuple[dict[F
         except ManifestError:
             is_whole = False
             continue
-        if form := _form_of(item.path, used):
+        if form := form_of(item.path, used):
             forms.setdefault(form, item.files[0].name)
     return forms, is_whole
 

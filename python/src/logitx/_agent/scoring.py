@@ -220,6 +220,8 @@ def _triage_logits(
 ) -> Doubles:
     if heads := keeper.noted_heads(context, outputs.network, triage):
         return heads["triage"].logits(table.rows)
+    if not validation.items:
+        raise UnansweredError("it has an earlier backbone, and only the present one's features are here")
     logits = np.zeros((len(table.rows), len(context.exchange.classes)))  # it has an earlier backbone
     logits[table.readable] = triage.logits([validation.items[row].path for row in table.readable], context.on_progress)
     return logits

@@ -9,7 +9,7 @@ from typing import Any, TypeGuard
 
 import numpy as np
 
-from .leads import differ
+from .leads import OR, differ
 from .problems import ProblemError
 from .settings import ModelSettings, Preprocess
 from .sheet import fold
@@ -45,6 +45,22 @@ def check(metadata: Mapping[str, str], model: ModelSettings, preprocess: Preproc
     for key in (*_NUMBERS, *(key for key in _LAYOUT if getattr(preprocess, key) is not None)):
         if _numbers_differ(steps.get(key), getattr(preprocess, key)):
             raise refuse("preprocess", key, steps[key])
+
+
+def differing_step(theirs: Mapping[str, Any], ours: Mapping[str, Any]) -> str | None:
+    """The first in which two whole preprocessings differ. A lead may have further names, for a site's own records."""
+    for key in {**ours, **theirs}:
+        their, our = theirs.get(key), ours.get(key)
+        if their is None or our is None or isinstance(our, str):
+            is_same = their == our
+        elif key == "leads":
+            is_same = [fold(name.partition(OR)[0]) for name in their] == [fold(name.partition(OR)[0]) for name in our]
+            is_same = is_same and not differ(their, our)
+        else:
+            is_same = not _numbers_differ(their, our)
+        if not is_same:
+            return key
+    return None
 
 
 def check_names(metadata: Mapping[str, str], model: ModelSettings, known: Sequence[str], last: dict[str, str]) -> None:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -11,7 +11,7 @@ from typing import NamedTuple
 from .._errors import ManifestError
 from .._exchange import Exchange
 from .._reference import INDEX, NAME_AT, File, Reference
-from . import archives
+from . import archives, features
 from .downloads import Downloader, Limits
 from .models import stamps
 from .problems import ProblemError
@@ -46,17 +46,19 @@ class Stock:
         between_pieces: Callable[[], None],
         on_speed: Callable[[int, float], None],
         in_doubt: Container[int] = (),
+        *,
+        of_features: bool = False,
     ) -> None:
         self._in_doubt = in_doubt
         self._surveys: dict[File, _Survey] = {}
-        self._root = settings.reference
+        self._root = features.folder_in(settings.reference) if of_features else settings.reference
         self._room = room
         self._between_pieces = between_pieces
         self._folder = settings.archives if isinstance(settings.archives, Path) else None
         url = settings.archives if isinstance(settings.archives, str) else exchange_url
-        if settings.is_small:
-            self._folder = self._folder and self._folder / "small"
-            url = url and f"{url.rstrip('/')}/small"
+        if subfolder := features.NAME if of_features else "small" * settings.is_small:
+            self._folder = self._folder and self._folder / subfolder
+            url = url and f"{url.rstrip('/')}/{subfolder}"
         self._downloader = Downloader(url, settings.state / "downloads", room, on_speed) if url else None
 
     def close(self) -> None:
@@ -103,15 +105,23 @@ class Stock:
         part = reference.part(shard)
         if (survey := self._survey(part)) is None:
             return False
-        root = os.fspath(self._root)
-        if shard not in self._in_doubt and all(os.access(f"{root}/{name}", os.F_OK) for name in survey.sample):
+        if shard not in self._in_doubt and all(self._presence(survey)):
             return True
         items = reference.items(shard)
         return not too_many(sum(not item.is_present() for item in items), len(items))
 
-    def may_list_records(self, listing: File) -> bool:
+    def has_some_items(self, listing: File) -> bool:
+        """A copy of the manifest may have come without them."""
         survey = self._survey(listing)
-        return survey is None or survey.has_records
+        return survey is not None and any(self._presence(survey))
+
+    def _presence(self, survey: _Survey) -> Iterator[bool]:
+        root = os.fspath(self._root)
+        return (os.access(f"{root}/{name}", os.F_OK) for name in survey.sample)
+
+    def lists_records(self, listing: File) -> bool:
+        survey = self._survey(listing)
+        return survey is not None and survey.has_records
 
     def _survey(self, listing: File) -> _Survey | None:
         """It reads a listing again only if its file has changed. It gives None if that is missing or damaged."""

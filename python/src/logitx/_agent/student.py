@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from .. import _disk as disk
 from .._made_for import MadeFor
-from .._reference import Reference
+from .._values import Floats
 from .._version import parse_version
 from . import export, gap, keeper, learner
 from .contest import EXPORTED, LEARNER, Contest, Terms
@@ -34,8 +34,10 @@ from .labels import RoundLabels, file_of_labels
 from .likeness import Sample
 from .models import fingerprint
 from .outputs import Outputs, Table, is_intact
+from .problems import UnreadableError
 from .settings import LearnerSettings
 from .strength import NO_LABELS, Teaching, withdrawn_from
+from .supply import Supply
 from .trained import read_notes
 
 ShardTable = Callable[[Outputs, int], Table | None]
@@ -101,8 +103,7 @@ def sum_up(teaching: Teaching, outputs: Outputs, shard_table: ShardTable, width:
 def learn_if_due(
     context: Context,
     settings: LearnerSettings,
-    reference: Reference,
-    shards: Sequence[int],
+    supply: Supply,
     shard_table: ShardTable,
     *,
     renew: bool,
@@ -115,10 +116,10 @@ def learn_if_due(
         return fingerprint(outputs.network.key, context.exchange.classes, stamp, is_held)
 
     is_due = context.online and (renew or context.is_due() or keeper.has_orphaned_class(context))
-    if not is_due and record.lesson.get("inputs") == inputs() and not gap.is_closing(context, shards):
+    if not is_due and record.lesson.get("inputs") == inputs() and not gap.is_closing(context, supply.held):
         return
     began = time.time()
-    if facts := learn(context, settings, outputs, reference, shards, shard_table):
+    if facts := learn(context, settings, outputs, supply, shard_table):
         record.trained_at = began
         record.training_s = time.time() - began
         record.lesson = {**facts, "inputs": inputs(), "export": keeper.export_stamp(settings.export)}
@@ -133,23 +134,27 @@ def learn(
     context: Context,
     settings: LearnerSettings,
     outputs: Outputs,
-    reference: Reference,
-    shards: Sequence[int],
+    supply: Supply,
     shard_table: ShardTable,
 ) -> dict[str, Any]:
     """Exports the model, and returns what to record of it. That is empty if there is nothing to learn from yet."""
     x, backbone = context.exchange, outputs.network
     context.do("reading the reference items")
-    shards = [shard for shard in shards if shard_table(outputs, shard) is not None]
+    shards = [shard for shard in supply.held if shard_table(outputs, shard) is not None]
     for shard in shards:
         # The model is tried on these very files, so their saved features must not hide damage to them.
-        listed = reference.items(shard)
+        listed = supply.items(shard)
         outputs.forget([item for item in listed if not is_intact(item)])
         if table := shard_table(outputs, shard):
             break
     else:
         return {}
-    features, paths = table.rows[table.readable], [listed[row].path for row in table.readable]
+    features = table.rows[table.readable]
+    if listed:
+        paths, of_paths = [listed[row].path for row in table.readable], features
+    else:
+        paths = supply.examples(shard)
+        of_paths = np.array(list(map(_readable, backbone.run(paths))))
     context.refresh_labels(shards)
     context.do("learning from the consensus")
     with read_labels(context, shards, skilled_only=True) as teaching:
@@ -157,11 +162,19 @@ def learn(
         if not consensus.known.any() and not settings.export.exists():
             return {}
         choose = partial(choose_head, context, teaching, learner.from_consensus_alone(features, consensus, x))
-        heads, facts = keeper.replace_export(context, settings, backbone, teaching.labels, paths, features, choose)
+        heads, facts = keeper.replace_export(
+            context, settings, backbone, teaching.labels, paths, of_paths, choose, typical=features
+        )
         packed = learner.pack_heads(keeper.heads_key(context, backbone), heads)
         disk.replace(context.settings.state / "heads.npz", packed)
         facts.pop("versions", None)  # the file has them, and the record is saved every few seconds
         return {**facts, "reference_items": len(teaching.labels)}
+
+
+def _readable(row: Floats | UnreadableError) -> Floats:
+    if isinstance(row, UnreadableError):
+        raise row
+    return row
 
 
 def choose_head(

@@ -7,11 +7,13 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
 
 import httpx
 
 from .._database import SMALL_LOG_BYTES
-from .._errors import RefusedError, UnreachableError
+from .._errors import ManifestError, RefusedError, UnreachableError
 from .._reference import File, Item, Reference, validation_part
 from .._site import Site
 from .archives import DamagedError
@@ -19,7 +21,8 @@ from .context import Context
 from .downloads import Limits, TimeUpError
 from .models import fingerprint
 from .outputs import Outputs, Table, is_intact, saved_bytes
-from .problems import ProblemError, count
+from .problems import ProblemError, TooManyUnreadableError, count
+from .published import Offer
 from .record import Record
 from .room import NoRoomError, bytes_in
 from .scales import without_odd_items
@@ -42,6 +45,7 @@ class Validation:
     name: str
     part: File
     items: list[Item]
+    """It is empty if only their features are here."""
 
 
 class Supply:
@@ -52,7 +56,9 @@ class Supply:
         self._has_data = has_data
         self._context = context
         self._between_pieces = between_pieces
-        self._stock: Stock | None = None
+        self._stocks: dict[bool, Stock] = {}
+        """That of the items, and that of the features."""
+        self.may_fetch = True
         self._url: str | None = None
         self._damaged: dict[File, tuple[float, DamagedError]] = {}
         """A damaged download is not repeated at every turn, since that could fill a slow link."""
@@ -62,26 +68,32 @@ class Supply:
         self._usual_bytes: int | None = None
         """What the items of one shard take, once there is one here to go by."""
         self.reference: Reference
+        self.offer: Offer
         self.held: list[int] = []
-        """The assigned shards whose items are here, neediest first."""
+        """The assigned shards whose items or features are here, neediest first."""
         self.is_waiting = False
         """Whether some could not be fetched for now."""
 
     def close(self) -> None:
-        if self._stock:
-            self._stock.close()
+        while self._stocks:
+            self._stocks.popitem()[1].close()
 
     @property
     def stock(self) -> Stock:
+        return self._stock(of_features=False)
+
+    def _stock(self, *, of_features: bool) -> Stock:
         context = self._context
-        url = context.described.get("archives")
-        if self._stock is None or url != self._url:
+        if (url := context.described.get("archives")) != self._url:
             self.close()
             self._url = url
-            self._stock = Stock(
-                context.settings, url, context.room, self._between_pieces, context.note_speed, context.record.in_doubt
-            )
-        return self._stock
+        if of_features not in self._stocks:
+            hooks = self._between_pieces, context.note_speed
+            stock = Stock(context.settings, url, context.room, *hooks, context.record.in_doubt, of_features=of_features)
+            if not self.may_fetch:
+                stock.stop_fetching()
+            self._stocks[of_features] = stock
+        return self._stocks[of_features]
 
     def allow(self, fetching_s: float) -> None:
         self._left_s = fetching_s
@@ -107,6 +119,41 @@ class Supply:
                 )
         limits = Limits(context.exchange.shards * _INDEX_LINE_BYTES, time.monotonic() + self._left_s)
         self.reference = self.stock.open(context.exchange, pinned, limits)
+        self.offer = Offer(context, partial(self._fetch_features, usual_bytes=limits.usual_bytes))
+
+    def holds(self, shard: int) -> bool:
+        return self.stock.holds(self.reference, shard) or self.offer.holds(self.reference.part(shard))
+
+    def items(self, shard: int) -> list[Item]:
+        """It is empty if only their features are here."""
+        has_only_features = self.offer.holds(self.reference.part(shard)) and not self.stock.holds(self.reference, shard)
+        return [] if has_only_features else self.reference.items(shard)
+
+    def examples(self, shard: int) -> list[Path]:
+        """The files of a shard's items, or of their stand-ins."""
+        if (listed := self.items(shard)) or not self.offer.features:
+            return [item.path for item in listed]
+        return self.offer.features.stand_ins
+
+    def in_folder(self, part: File) -> bool:
+        """Whether it can be had without the link."""
+        return self._features_in_folder(part) or self._items_in_folder(part)
+
+    def _features_in_folder(self, part: File) -> bool:
+        file = self.offer.file_for(part)
+        return bool(file and self._stock(of_features=True).in_folder(file))
+
+    def _items_in_folder(self, part: File) -> bool:
+        return not self._context.settings.features and bool(self.stock.in_folder(part))
+
+    def get(self, part: File, items: int) -> None:
+        """Fetches the features of a part that is not here, or else its items."""
+        file, features = self.offer.file_for(part), self.offer.features
+        if file and features and (self._features_in_folder(part) or not self._items_in_folder(part)):
+            return self._fetch_features(file, items * features.width)
+        if not self._items_in_folder(part):
+            self.offer.allow_items()
+        return self._fetch_items(part, items)
 
     def validation(self) -> Validation | None:
         """Gets the validation items, unless there are none or they cannot be had."""
@@ -125,10 +172,12 @@ class Supply:
             digest = described["small_copy"]["validation_manifest"]
         part = validation_part(name, digest)
         try:
-            if not self.stock.has(part):
+            has_items = self.stock.has_some_items(part) if self.offer.file_for(part) else self.stock.has(part)
+            if not has_items and not self.offer.holds(part):
                 self._context.do("fetching the validation items")
-                self._fetch(part, described["validation_items"])
-            return Validation(name, part, self.reference.validation_items(name, digest))
+                self.get(part, described["validation_items"])
+            has_only_features = self.offer.holds(part) and not has_items
+            return Validation(name, part, [] if has_only_features else self.reference.validation_items(name, digest))
         except (ProblemError, UnreachableError) as error:
             self._context.warn(f"The validation items are not here, {unscored}: {error}")
             return None
@@ -136,7 +185,7 @@ class Supply:
     def gather(self, kind: str, before_fetching: Callable[[], None] = lambda: None) -> bool:
         """Fetches the assigned shards that are not here. Returns True if it stopped only because the time was up."""
         context, reference = self._context, self.reference
-        here = {shard for shard in range(context.exchange.shards) if self.stock.holds(reference, shard)}
+        here = {shard for shard in range(context.exchange.shards) if self.holds(shard)}
         if self._no_room and (time.monotonic() - self._no_room[0] > _NO_ROOM_S or self._has_room_to_spare(here)):
             self._no_room = None
         self._assign(kind, here)
@@ -149,7 +198,7 @@ class Supply:
         for shard in [*(shard for shard in lacking if shard not in failed), *failed]:
             if is_time_up or self._no_room:
                 break
-            if not self._has_data() and not self.stock.in_folder(reference.part(shard)):
+            if not self._has_data() and not self.in_folder(reference.part(shard)):
                 context.warn("Further items wait for next month, so that labels and uploads have the rest of the data.")
                 continue
             context.record.held = len(here.intersection(context.record.assigned))
@@ -157,7 +206,7 @@ class Supply:
             begun_bytes = self._begun_bytes()
             try:
                 self._make_room(here)
-                self._fetch(reference.part(shard), context.exchange.items_per_shard)
+                self.get(reference.part(shard), context.exchange.items_per_shard)
                 here.add(shard)
             except TimeUpError:
                 is_time_up = True
@@ -181,10 +230,15 @@ class Supply:
             context.warn(f"The site works on only {count(len(here), 'shard')}. {self._no_room[1]}")
         self.held = [shard for shard in context.record.assigned if shard in here]
         context.record.held = len(self.held)
+        context.record.held_as_features = sum(
+            self.offer.holds(reference.part(shard)) and not self.stock.holds(reference, shard) for shard in self.held
+        )
         return is_time_up
 
     def table(self, outputs: Outputs, subject: str, part: File, items: list[Item]) -> Table:
         """Gives the outputs for the items of a part. Those that the disk has damaged or lost are fetched again."""
+        if not items:
+            return self._context.accept(subject, self.published(subject, part))
         table = outputs.table(items, self._context.on_progress)
         if self.stock.can_fetch(part) and any(not is_intact(items[row]) for row in table.unreadable):
             self._mend(subject, part, len(items))
@@ -192,6 +246,22 @@ class Supply:
         if self._context.settings.learner:
             table = without_odd_items(table, [item.path for item in items], outputs.network)
         return self._context.accept(subject, table)
+
+    def published(self, subject: str, part: File) -> Table:
+        """The operator's features for a part. If the disk has damaged them, they are fetched again."""
+        features, file = self.offer.features, self.offer.file_for(part)
+        assert features
+        assert file
+        with suppress(ManifestError):
+            return features.table(part, subject)
+        self._context.do(f"fetching the damaged features of {subject} again")
+        try:
+            self._fetch_features(file, self._context.exchange.items_per_shard * features.width)
+            return features.table(part, subject)
+        except (ProblemError, UnreachableError, ManifestError) as error:
+            raise TooManyUnreadableError(
+                f"The features of {subject} are damaged, and could not be fetched again: {error}"
+            ) from error
 
     def intact_items(self, shard: int) -> dict[int, Item]:
         """By their rows, for a program that does not check them itself. Damaged ones are fetched again, or left out."""
@@ -210,7 +280,7 @@ class Supply:
     def _mend(self, subject: str, part: File, items: int) -> None:
         self._context.do(f"fetching damaged items of {subject} again")
         try:
-            self._fetch(part, items)
+            self._fetch_items(part, items)
         except (ProblemError, UnreachableError) as error:
             self._context.warn(f"Damaged items of {subject} could not be fetched again: {error}")
 
@@ -220,8 +290,9 @@ class Supply:
         can_download = self.stock.can_download and not self._no_room
         at_hand = set(here)
         if not self._no_room:
-            at_hand.update(shard for shard in everything if self.stock.in_folder(self.reference.part(shard)))
+            at_hand.update(shard for shard in everything if self.in_folder(self.reference.part(shard)))
         if not at_hand and not can_download:
+            self.offer.allow_items()
             raise ProblemError(
                 f"{context.settings.reference} has the items of no shard, and there are no archives to get them from. "
                 f'Ask the operator where they are, and add archives = "..." to {context.top.file}.'
@@ -325,17 +396,23 @@ class Supply:
             self._usual_bytes = sum(path.stat().st_size for path in files if path.exists())
         return self._usual_bytes
 
-    def _fetch(self, part: File, items: int) -> None:
+    def _fetch_items(self, part: File, items: int) -> None:
+        shard_bytes = self._shard_bytes()
+        self._fetch(self.stock, part, shard_bytes and shard_bytes * items // self._context.exchange.items_per_shard)
+
+    def _fetch_features(self, file: File, usual_bytes: int | None) -> None:
+        self._fetch(self._stock(of_features=True), file, usual_bytes)
+
+    def _fetch(self, stock: Stock, part: File, usual_bytes: int | None) -> None:
         if part in self._damaged and time.monotonic() - self._damaged[part][0] < self._context.every_s:
             raise self._damaged[part][1].with_traceback(None)
         if self._left_s <= 0:
             raise TimeUpError("this turn's time for fetching is up")
-        shard_bytes, began = self._shard_bytes(), time.monotonic()
-        usual_bytes = shard_bytes and shard_bytes * items // self._context.exchange.items_per_shard
+        began = time.monotonic()
         try:
-            self.stock.fetch(part, Limits(usual_bytes, began + self._left_s))
+            stock.fetch(part, Limits(usual_bytes, began + self._left_s))
         except DamagedError as error:
-            if not self.stock.in_folder(part):
+            if not stock.in_folder(part):
                 self._damaged[part] = time.monotonic(), error
             raise
         finally:

@@ -1,0 +1,120 @@
+"""The features that an operator publishes: what one backbone gives for each reference item, in a byte a number.
+
+Every file is named by its digest, and the exchange pins that of the index. The index says how the features were made,
+and names those of each part of the manifest by the part's own digest. So no restore or append can give them to other
+items.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+import json
+import struct
+from collections.abc import Mapping
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from .._reference import FOLDER as MANIFEST_FOLDER
+from .._reference import File
+from . import stand_ins, stated
+from .models import Network
+from .outputs import Table
+from .problems import ProblemError
+
+NAME = "features"
+"""That of their folder, both among the archives and in the manifest's."""
+FORMAT = 1
+_HEADER = struct.Struct("<II")
+_HIGHEST = 255
+
+
+def folder_in(reference: Path) -> Path:
+    return reference / MANIFEST_FOLDER / NAME
+
+
+def file_of(digest: str) -> File:
+    return File(digest, digest)
+
+
+def recipe_of(backbone: Network) -> dict[str, Any]:
+    """All that the features depend on. `bits` is left out, since it is of a site's own scanner."""
+    steps = {key: value for key, value in dataclasses.asdict(backbone.preprocess).items() if key != "bits"}
+    return {"backbone": backbone.files_digest, "output": backbone.output_name, "preprocess": steps}
+
+
+def encode(table: Table) -> bytes:
+    """After the counts come a byte for each item that is 1 if it is readable, and each feature's lowest value and step.
+
+    The rest has each feature's steps above that value, for one item after another.
+    """
+    is_readable = np.isin(np.arange(len(table.rows)), table.readable)
+    rows = table.rows.astype(np.float64)
+    low = rows[is_readable].min(axis=0)
+    step = ((rows[is_readable].max(axis=0) - low) / _HIGHEST).astype("<f4")
+    codes = np.rint((rows - low) / np.where(step, step, 1)).clip(0, _HIGHEST) * is_readable[:, None]
+    arrays = is_readable, low.astype("<f4"), step, codes.T.astype(np.uint8)
+    return _HEADER.pack(*rows.shape) + b"".join(array.tobytes() for array in arrays)
+
+
+def decode(content: bytes, subject: str) -> Table:
+    count, width = _HEADER.unpack_from(content)
+    is_readable = np.frombuffer(content, np.bool_, count, _HEADER.size)
+    low, step = np.frombuffer(content, "<f4", 2 * width, _HEADER.size + count).reshape(2, width)
+    codes = np.frombuffer(content, np.uint8, offset=_HEADER.size + count + 8 * width).reshape(width, count)
+    rows = np.ascontiguousarray(np.where(is_readable[:, None], low + step * codes.T, 0), np.float32)
+    left_out = np.flatnonzero(~is_readable).tolist()
+    return Table(rows, {row: f"the operator has no features for row {row} of {subject}" for row in left_out})
+
+
+class Features:
+    """Those that one index names, as far as they are in the folder."""
+
+    def __init__(self, folder: Path, digest: str) -> None:
+        """Raises `ManifestError` if the index is missing or damaged."""
+        self.folder, self.digest = folder, digest
+        try:
+            self._index: Mapping[str, Any] = json.loads(file_of(digest).read(folder))
+            is_known = self._index["format"] == FORMAT
+        except (ValueError, KeyError, TypeError):
+            is_known = False
+        if not is_known:
+            raise ProblemError("The operator's features are in a form that this release does not know.")
+        self.width = int(self._index["width"])
+
+    def misfit(self, backbone: Network) -> str:
+        """Says why they are not what this backbone would give, and is empty if they are."""
+        theirs, ours = self._index["recipe"], recipe_of(backbone)
+        if theirs["backbone"] != ours["backbone"]:
+            why = f"of another backbone than {backbone.settings.file}, whose SHA-256 begins {theirs['backbone'][:12]}"
+        elif theirs["output"] != ours["output"]:
+            why = f"of the output {theirs['output']!r:.80}, which is not the one under [model]"
+        elif step := stated.differing_step(theirs["preprocess"], ours["preprocess"]):
+            value = theirs["preprocess"].get(step)
+            setting = f"no {step}" if value is None else f"{step} = {json.dumps(value):.400}"
+            why = f"made with {setting}, which is not what [preprocess] has"
+        else:
+            return ""
+        return f"The operator's features are refused, because they are {why}."
+
+    def file_for(self, part: File) -> File | None:
+        digest = self._index["parts"].get(part.digest)
+        return file_of(digest) if digest else None
+
+    def holds(self, part: File) -> bool:
+        """The file is checked when it is read."""
+        file = self.file_for(part)
+        return file is not None and file.path(self.folder).exists()
+
+    def table(self, part: File, subject: str) -> Table:
+        """Raises `ManifestError` if the file is missing or damaged."""
+        file = self.file_for(part)
+        assert file
+        return decode(file.read(self.folder), subject)
+
+    @cached_property
+    def stand_ins(self) -> list[Path]:
+        outlines = enumerate(self._index["outlines"])
+        return [stand_ins.write(outline, self.folder / f"stand-in-{n}") for n, outline in outlines]
