@@ -136,8 +136,11 @@ var batches = sync.Pool{New: func() any { return new([]byte) }}
 
 // send writes frames as the window allows. It leaves failures to receive, which may know a better reason.
 func (s *stream) send(ctx context.Context) {
-	head := fmt.Sprintf("POST %s/uploads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n%s: 1\r\n%s: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
-		client.ExchangePath(s.Exchange), s.conn.host, s.c.Credentials().Token, wire.MediaUploads, wire.PulseHeader, wire.WindowHeader)
+	s.mu.Lock()
+	again := len(s.again)
+	s.mu.Unlock()
+	head := fmt.Sprintf("POST %s/uploads HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\n%s: 1\r\n%s: 1\r\n%s: %d\r\nTransfer-Encoding: chunked\r\n\r\n",
+		client.ExchangePath(s.Exchange), s.conn.host, s.c.Credentials().Token, wire.MediaUploads, wire.PulseHeader, wire.WindowHeader, wire.AgainHeader, again)
 	if _, err := io.WriteString(s.conn.tls, head); err != nil {
 		return
 	}
@@ -176,7 +179,7 @@ func (s *stream) board(ups []*Upload, limit int) ([]*Upload, time.Duration) {
 	if pause := s.resume.Sub(now); pause > 0 {
 		return ups, pause
 	}
-	room := min(limit, s.window.limit()-len(s.flight))
+	room := min(limit, max(s.window.limit()-len(s.flight), min(len(s.again), s.window.limitAgain()-len(s.flight))))
 	// A write costs a node more than the frame in it. But a slow link must not idle.
 	if len(s.queue) > 0 && s.Path.BytesPerS == 0 {
 		s.gathersUntil = s.boardedAt.Add(s.window.gather)
