@@ -8,20 +8,30 @@ import (
 )
 
 func TestFeaturesArePinnedOnlyAtLevel3AndOutlastARestore(t *testing.T) {
-	pin := changing(wire.ExchangeChange{Features: new(digestOf("features"))})
-	early := newMutable(t)
-	early.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.Level2}})
-	if refusal := early.try(pin); reasonOf(refusal) != wire.NeedsUpgrade {
+	at := func(level wire.Level) mutable {
+		m := newMutable(t)
+		m.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: level}})
+		return m
+	}
+	pin := changing(wire.ExchangeChange{Features: new(digestOf("features")), Archives: new("https://example.org")})
+	if refusal := at(wire.Level2).try(pin); reasonOf(refusal) != wire.NeedsUpgrade {
 		t.Errorf("at level 2, the pin got %v", refusal)
 	}
 
-	lost := newChangeable(t)
+	lost := at(wire.Level3)
 	if refusal := lost.try(changing(wire.ExchangeChange{Features: new(wire.Digest)})); reasonOf(refusal) != wire.Malformed {
 		t.Errorf("a pin of nothing got %v", refusal)
 	}
 	lost.must(pin)
 	lost.restart()
-	if got := restoredWith(t, lost.revocations()).e().Describe().Features; got != digestOf("features") {
-		t.Errorf("the restored exchange has the features %s", got)
+	for level, want := range map[wire.Level]wire.Digest{wire.Level2: {}, wire.Level3: digestOf("features")} {
+		m, list := at(level), lost.revocations()
+		m.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1, Provisional: true}})
+		m.state.PlanRevocations(&list)
+		m.replica.PlanRevocations(&list)
+		m.apply(exchange.Command{BeginIncarnation: &exchange.BeginIncarnation{After: 1, Incarnation: 2}})
+		if x := m.e().Describe(); x.Features != want || x.Archives != "https://example.org" {
+			t.Errorf("from a backup of level %d, the restored exchange is %+v", level, x)
+		}
 	}
 }

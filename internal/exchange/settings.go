@@ -95,8 +95,13 @@ func (e *Exchange) checkChange(c *wire.ExchangeChange) *wire.Refusal {
 	if c.SmallCopy != nil && (c.SmallCopy.Manifest == wire.Digest{} || e.Manifest == wire.Digest{}) {
 		return wire.Refuse(wire.Malformed, "small_copy needs the digest of its manifest, and an exchange that is pinned to the original")
 	}
-	if c.Features != nil && *c.Features == (wire.Digest{}) {
-		return wire.Refuse(wire.Malformed, "features needs the digest of their index")
+	if c.Features != nil {
+		if refusal := e.state.CheckLevel(&AdminOp{Change: c}); refusal != nil {
+			return refusal
+		}
+		if *c.Features == (wire.Digest{}) {
+			return wire.Refuse(wire.Malformed, "features needs the digest of their index")
+		}
 	}
 	if c.ValidationManifest != nil {
 		if c.ValidationManifest.Digest == (wire.Digest{}) {

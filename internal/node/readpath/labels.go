@@ -14,7 +14,7 @@ const (
 	// It is above the 634 sites of a network whose students go through 4,000 shards in turn, which would only evict each other.
 	fewestFollowed = 1024
 	// fewestSummed is the length of list below which sums take more memory than they save time. They are about a megabyte at most.
-	fewestSummed = 128
+	fewestSummed = 64
 )
 
 // uploadsOf expects the version's calibrations to have been found. The result lasts as long as the reading.
@@ -109,7 +109,8 @@ func (r *reader) blendGiven(t task) (*blend.Labels, error) {
 	if v := s.version.Load(); v != nil && v.inputs == inputs && v.intact(withoutList) {
 		return v.labels, nil
 	}
-	labels, sums, err := r.blendList(t, r.takeIntact(s, withoutList))
+	from := r.takeIntact(s, withoutList)
+	labels, sums, err := r.blendList(t, from)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +119,7 @@ func (r *reader) blendGiven(t task) (*blend.Labels, error) {
 		return nil, blend.ErrChanged
 	}
 	made := &sharedVersion{number: t.Number, receipts: len(t.Uploads), labels: labels, inputs: inputs}
-	r.cache.store(s, made.withChecksums(), sums)
+	r.cache.store(s, made.withChecksums(), r.shrink(t.Shard, sums, from.version))
 	return labels, nil
 }
 
