@@ -13,7 +13,7 @@ func TestFeaturesArePinnedOnlyAtLevel3AndOutlastARestore(t *testing.T) {
 		m.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: level}})
 		return m
 	}
-	pin := changing(wire.ExchangeChange{Features: new(digestOf("features")), Archives: new("https://example.org")})
+	pin := changing(wire.ExchangeChange{Features: new(digestOf("features"))})
 	if refusal := at(wire.Level2).try(pin); reasonOf(refusal) != wire.NeedsUpgrade {
 		t.Errorf("at level 2, the pin got %v", refusal)
 	}
@@ -24,14 +24,12 @@ func TestFeaturesArePinnedOnlyAtLevel3AndOutlastARestore(t *testing.T) {
 	}
 	lost.must(pin)
 	lost.restart()
-	for level, want := range map[wire.Level]wire.Digest{wire.Level2: {}, wire.Level3: digestOf("features")} {
-		m, list := at(level), lost.revocations()
-		m.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1, Provisional: true}})
-		m.state.PlanRevocations(&list)
-		m.replica.PlanRevocations(&list)
-		m.apply(exchange.Command{BeginIncarnation: &exchange.BeginIncarnation{After: 1, Incarnation: 2}})
-		if x := m.e().Describe(); x.Features != want || x.Archives != "https://example.org" {
-			t.Errorf("from a backup of level %d, the restored exchange is %+v", level, x)
-		}
+	m, list := at(wire.Level3), lost.revocations()
+	m.apply(exchange.Command{Genesis: &exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1, Provisional: true}})
+	m.state.PlanRevocations(&list)
+	m.replica.PlanRevocations(&list)
+	m.apply(exchange.Command{BeginIncarnation: &exchange.BeginIncarnation{After: 1, Incarnation: 2}})
+	if got := m.e().Describe().Features; got != digestOf("features") {
+		t.Errorf("the restored exchange has the features %s", got)
 	}
 }

@@ -39,9 +39,6 @@ func (e *Exchange) settingsAsChange() *wire.ExchangeChange {
 	}
 	c.StalenessBound, c.HalfLife, c.GenerationPeriod = e.StalenessBound, e.HalfLife, e.GenerationPeriod
 	c.ReceiptRetention, c.PayloadRetention, c.AddClasses, c.Shards = e.ReceiptRetention, e.PayloadRetention, e.Classes, e.Shards
-	if e.Features != (wire.Digest{}) {
-		c.Features = new(e.Features)
-	}
 	if e.ExtendedManifest != (wire.Digest{}) {
 		c.Manifest = &wire.ManifestExtension{Digest: e.ExtendedManifest, Extends: e.Manifest}
 		if e.SmallCopy != (wire.SmallCopy{}) { // an earlier one lacks the appended items
@@ -57,9 +54,6 @@ func (e *Exchange) repeatChange(pending PendingChange) (_ string, refused *wire.
 		return e.delete(), nil
 	}
 	c := *pending.Settings
-	if e.state.Level < wire.Level3 { // the backup is from before the upgrade
-		c.Features = nil
-	}
 	if c.Manifest != nil {
 		// The backup may be from before the pin, or from between two extensions.
 		if _, refusal := e.pin(c.Manifest.Extends); refusal == nil {
