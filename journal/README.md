@@ -97,6 +97,8 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [The contest of heads](contest-of-heads.md): The agent's old and new heads compete on the validation set.
 - [Scoring a patient](scoring-a-patient.md): `predict`, thresholds from the validation set, and a model that makes up for an omitted normalisation.
 - [Approval and the record](approval-and-the-record.md): The learner writes a candidate, and the site keeps the receipts behind each model.
+- [Published features](published-features.md): The operator runs the backbone once, and a clinic fetches a byte a feature in place of the images.
+- [The agent's bundle](agent-bundle.md): Locked wheels for five Pythons, and an installer that needs neither pip nor a network.
 - [Student](student.md): The student and clinics with no cases distil the same labels, so no weights pass through the cluster.
 - [Misread inputs](misread-inputs.md): The agent refuses a file that it would have to guess about.
 - [Reading records](reading-records.md): How the agent finds the order and the length of a record's leads.
