@@ -37,7 +37,18 @@ The agent compares a clinic's files with the reference items, to catch other uni
 
 ## What it gains
 
-TABLE
+`python -m lab.feature_cost resnet18.onnx` ran once, with ResNet-18 at 224 pixels, 4,000 reference items, 1,000 validation items and a clinic of 60 cases. The films are made up and compress to 5 kB, so the AUROCs show only that one byte loses nothing.
+
+| | images | features |
+| --- | --- | --- |
+| received, with labels, HTTP and TLS | 25.10 MB | 1.95 MB |
+| an item, packed | 5,020 bytes | 358 bytes |
+| the time that those bytes need at 256 kbit/s | 784 s | 61 s |
+| AUROC on 1,000 new films, with the clinic's cases | 0.8158 | 0.8175 |
+| the same from the consensus alone | 0.8165 | 0.8164 |
+
+The clinic with features was behind 256 kbit/s and 600 ms, and was cut off for 20 s in every 60. It had a model from two shards after 45 s, and every receipt after 556 s and nine outages.
+By that rate, 100 shards and 2,000 validation items are 19 MB, or 11 minutes of the link. Packing took the operator 226 s on two busy cores.
 
 ## What is left
 

@@ -18,7 +18,7 @@ type featureFlags struct{ backbone, settings, agent string }
 func newFeatureFlags(cmd *cobra.Command) *featureFlags {
 	var features featureFlags
 	f := cmd.Flags()
-	// With ResNet-18 the features were a small part of the images' size. They are off because only the operator knows which
+	// In one trial the features were a fourteenth of the images' size. They are off because only the operator knows which
 	// backbone the clinics have. Turn them on if most have the same. See journal/published-features.md.
 	f.StringVar(&features.backbone, "features", "", "also publish what the backbone in this ONNX `FILE` gives for each item")
 	f.StringVar(&features.settings, "site-settings", "", "with --features, prepare the items as this site.toml `FILE` says, and not as the backbone states")
