@@ -48,6 +48,8 @@ type Store struct {
 	db      *database
 	// inUse is db, for callers that hold no lock.
 	inUse atomic.Pointer[database]
+	// busy is nil until PostponeCompactionsWhile.
+	busy atomic.Pointer[func() bool]
 	// scrubEvery is 0 until StartScrub.
 	scrubEvery time.Duration
 	abandoned  context.Context
@@ -343,6 +345,7 @@ func (s *Store) openDB(name string, mustExist bool) (*database, error) {
 	opts.TargetFileSizes[0], opts.Levels[0].BlockSize, opts.Experimental.SpanPolicyFunc = 8<<20, 8<<10, endOfFile
 	// Rows are mostly digests, which do not compress.
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	opts.Experimental.CompactionScheduler = newCompactor(s.isBusy)
 	opts.EnsureDefaults()
 	d.tableOptions = opts.MakeReaderOptions()
 	d.writerOptions = opts.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
