@@ -1,6 +1,23 @@
 # Why the storm fell behind, and sums that rest
 
-RESULT
+**`small.toml` is now sustained in two runs of three, with 13 ms to spare, where it had a p99 of 14 s.** An upload takes 190 microseconds for 252. The goals were three runs of three, and 170.
+
+## Beside release 0.3
+
+A quiet 32-core machine (AMD EPYC) ran 80eb5a67 and 82b3f92d in turn, each with its own generator, for the full 60 s. The seeds were 7101 to 7103, and the checker found no violation.
+The second build has all the work of that day on the store, the reads and the windows too. The drain was cut from 20 s to 5, which is why release 0.3 missed some.
+
+| | release 0.3 | 82b3f92d |
+| --- | --- | --- |
+| counted a second | 13,487 · 18,627 · 19,046 | 21,366 · 21,710 · 21,731 |
+| missed, of 1,320,000 | 439,217 · 116,788 · 87,682 | 0 · 0 · 0 |
+| median wait, s | 27.0 · 14.3 · 14.0 | 0.48 · 0.40 · 0.41 |
+| p99, s | never · never · never | **2.30** · 0.98 · 0.99 |
+| p99 of the busiest shard, s | never · never · never | 1.11 · 0.82 · 0.85 |
+| longest gap, s | 1.53 · 1.25 · 1.19 | 1.02 · 0.89 · 0.92 |
+| microseconds a counted upload | 397 · 302 · 294 | 211 · 191 · 190 |
+
+The first run of each build took more processor time than the others. The machine was new then, and its memory had not been used, but that was not shown to be the cause.
 
 ## The problem
 
@@ -9,6 +26,8 @@ RESULT
 1. **The mappings of payloads ended at 4 GiB,** which a node reaches after about 30 s. Reads then took a slower path through files. They may now take a quarter of the memory.
 2. **Most reads blended from nothing.** The sums of a shard with 14 hospitals and 340 sites took 455 kB, so the cache of 448 MB held a quarter of the shards. The cost of the other reads grew with the lists.
 3. **The disks have a seventh to spare,** so any pause takes seven times as long to make up. Each generation makes one, and Pebble's flushes made others. Those now wait for a storm's spare time.
+   A compaction of the slots still took all of that time from second 55 on, and the last generation's backlog then did not drain. So a compaction that falls due in a storm now begins up to two minutes later.
+   Its own gain was not measured. A higher threshold would only have moved it past the end of this workload.
 
 This entry is about the second. A payload costs about 7 microseconds each time that it is blended, and a thousand reads a second, the auditor's included, blended each upload over six times.
 
@@ -38,7 +57,10 @@ The count is of payloads that one node blends in a second, late in a run. With e
 | and are kept if they save a quarter (fbf2cf5e) | the same | 25,400 | 197 |
 | those, and the larger mappings | full size | 31,800 | 194 |
 | and divided (293e852c) | full size | 19,000 | 188 |
-| and staying divided | full size | 8,700 | 176 |
+| and staying divided (78d82cdc) | full size | 8,700 | 176, and 195 in a second run |
+
+The shared cores move a whole run's time by a tenth, so the count of payloads is the better guide. The run of 176 fell behind from its 17th second to its 35th, with processors and disks to spare, and had a p99 of 4 s. The cause was not found, and no other run did that.
+On the quiet machine the first two changes alone took 221 to 232 microseconds for 229 to 324, in runs of 42 s, and neither build kept up, since the mappings still ended at 4 GiB.
 
 | smaller change | before | after |
 | --- | --- | --- |
@@ -89,4 +111,4 @@ The headline gains little from all this. Its values are not packed, and its list
 
 With `province.toml` the generator takes about 170 microseconds an upload, the reads included. A third is system calls and waking threads for 3,540 streams that carry one upload a write, and a third is the reads, through the real client. No part has over 15.
 But it was late mostly in a run's first half second, when every site made a handshake for its first score, at a millisecond each.
-With 1,000 sites or more those connections are now opened before the clock starts, as the streams were already. That also takes about a core-second for each thousand sites out of the nodes' time. Smaller workloads run as they did.
+With 1,000 sites or more those connections are now opened before the clock starts, as the streams were already. That also takes about a core-second for each thousand sites out of the nodes' time. Smaller workloads run as they did. What this gains at full size has not been measured.
