@@ -278,8 +278,12 @@ func TestSharesNoRuleCodeWithTheServer(t *testing.T) {
 		}
 	}
 	// The first two are the checksums by which a node tests the lists in its memory.
-	// The third is an encoding of frames, which package wire needs and the checker never calls.
-	allowed := []string{"internal/base/crc32c", "internal/base/checksum", "internal/base/rice", "internal/wire", "test/lab/history", "test/lab/check"}
+	// The next two are SHA-256 for the lines of a list, and an encoding of frames. Package wire needs them, and the checker calls neither.
+	// Of package memory, the generator of values uses only a hint to the processor's cache.
+	allowed := []string{
+		"internal/base/crc32c", "internal/base/checksum", "internal/base/multisha", "internal/base/rice",
+		"internal/wire", "internal/base/memory", "test/lab/history", "test/lab/check",
+	}
 	if diff := cmp.Diff(allowed, ours); diff != "" {
 		t.Error(diff)
 	}
