@@ -45,7 +45,7 @@ func (c *Copies) RepairLag() (now, longest time.Duration) {
 	if paused := at.Sub(l.sampled) > silenceTimeout; paused || cutOff || !healthy { // watch asks at every heartbeat
 		l.healthySince = at
 	} else {
-		// The store goes through all that is missing, which must not take the time of a node that is far behind.
+		// The store goes through all that has gone missing at different times, which must not take the time of a node that is far behind.
 		if !at.Before(l.askAfter) || !missesMany {
 			l.missing = c.store.LongestMissing()
 			l.askAfter = at.Add(min(20*time.Since(at), time.Second))
