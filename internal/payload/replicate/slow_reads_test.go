@@ -3,6 +3,7 @@ package replicate
 import (
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -92,14 +93,26 @@ func startOnSeekingDisks(t *testing.T, count int) ([]*node, []*seekingDisk) {
 }
 
 // A node with an empty disk fetches from two peers whose disks are slow to seek, and that have nothing in their page caches.
-// The payloads have the size of a packed upload of 500 x 14.
+// The payloads have the size of a packed upload of 500 x 14. The peers do not say in what order they have them, as in release 0.3.
 func TestVirtualRepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, repairFromSlowDisks)
 }
 
-func repairFromSlowDisks(t *testing.T) {
-	nodes, disks := startOnSeekingDisks(t, 3)
+func TestVirtualRepairInThePeersOrderCostsTheirSlowDisksFewSeeks(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		nodes, disks := startOnSeekingDisks(t, 3)
+		items, began := missScatteredPayloads(t, nodes), time.Now()
+		eventually(t, "the node is whole", func() bool { return nodes[0].store.Stats().Missing == 0 })
+		if reads := disks[1].reads.Load() + disks[2].reads.Load(); reads > int64(len(items))/8 || time.Since(began) > 12*time.Second {
+			t.Errorf("%d payloads took %d reads and %v", len(items), reads, time.Since(began))
+		}
+		expectNoPileUp(t, disks)
+	})
+}
+
+func missScatteredPayloads(t *testing.T, nodes []*node) []payload.Item {
 	items := newItems(12_000, 4700)
 	// Neighbours would be read together, so the payloads of one batch lie far apart, and each costs a seek.
 	const apart = 11 // which is prime to their count
@@ -111,6 +124,15 @@ func repairFromSlowDisks(t *testing.T) {
 	must(t, nodes[2].store.Put(scattered, 1))
 	nodes[0].fenced.Store(true)
 	nodes[0].hold(items)
+	return items
+}
+
+func repairFromSlowDisks(t *testing.T) {
+	nodes, disks := startOnSeekingDisks(t, 3)
+	for _, n := range nodes[1:] {
+		n.network.Handle(orderService, func(string, net.Conn) {})
+	}
+	items := missScatteredPayloads(t, nodes)
 
 	// That is an eighth of what the two disks can give in the time.
 	const enough, limit = 375, 12 * time.Second
@@ -127,6 +149,10 @@ func repairFromSlowDisks(t *testing.T) {
 	if fetched := len(items) - nodes[0].store.Stats().Missing; fetched < reads/8 {
 		t.Errorf("%d payloads were fetched while the peers' disks gave %d", fetched, reads)
 	}
+	expectNoPileUp(t, disks)
+}
+
+func expectNoPileUp(t *testing.T, disks []*seekingDisk) {
 	for i, d := range disks[1:] {
 		if most := d.count(0); most > 2*repairWorkers {
 			t.Errorf("%d reads have waited at once at the disk of peer %d, for a repair of %d workers", most, i+1, repairWorkers)
