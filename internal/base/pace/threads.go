@@ -25,6 +25,9 @@ const (
 	lookEvery, lookEveryOnOne = 90 * time.Millisecond, time.Second
 )
 
+// Busy neighbours take turns that are shorter than a stop, so stopsOfQuota in a row show a quota even if no core is free.
+const stopsOfQuota, mostStops = 2, 10
+
 // looksToReport are more than follow one pause, after which an idle process briefly looks like one under a quota.
 const looksToReport = 4
 
@@ -37,6 +40,8 @@ type Threads struct {
 	// asleep is as of when Run last fell asleep, and resumedAt is when it last woke from a stop.
 	asleep    atomic.Pointer[processorTimes]
 	resumedAt atomic.Pointer[time.Time]
+	// stops rises with each waking from a stop, and falls with each other.
+	stops int
 	// last is zero unless the process was starved at the last look.
 	last processorTimes
 	// looksOnOne counts the looks in a row that have left it on one thread.
@@ -76,20 +81,21 @@ func (t *Threads) Run(ctx context.Context, starved func() bool, log *slog.Logger
 		}
 	}
 	defer t.asleep.Store(nil)
+	onOne := false
 	for t.fallAsleep(time.Now(), usedTime()); Sleep(ctx, wakeEvery); t.fallAsleep(time.Now(), usedTime()) {
-		before := t.One()
-		if !t.wake(time.Now(), starved(), usedTime, readProcessorTimes) {
-			continue
-		}
+		wantsOne, looked := t.wake(time.Now(), starved(), usedTime, readProcessorTimes)
 		switch {
-		case t.One() && !before:
+		case wantsOne && !onOne:
 			runtime.GOMAXPROCS(1)
-		case before && !t.One():
+		case onOne && !wantsOne:
 			useAll()
 		}
-		t.report(log)
+		onOne = wantsOne
+		if looked {
+			t.report(log)
+		}
 	}
-	if t.One() {
+	if onOne {
 		useAll()
 	}
 }
@@ -98,17 +104,23 @@ func (t *Threads) fallAsleep(now time.Time, used time.Duration) {
 	t.asleep.Store(&processorTimes{at: now, used: used})
 }
 
-// wake makes a look if one is due.
-func (t *Threads) wake(now time.Time, starved bool, used func() time.Duration, read func() processorTimes) (looked bool) {
-	if t.wasStopped(now, used) {
+// wake makes a look if one is due. After any stop it wants one thread until the next waking, since all threads together
+// would overdraw a quota by several periods.
+func (t *Threads) wake(now time.Time, starved bool, used func() time.Duration, read func() processorTimes) (wantsOne, looked bool) {
+	stopped := t.wasStopped(now, used)
+	if stopped {
 		t.resumedAt.Store(&now)
-		starved = true
+		t.stops = min(t.stops+1, mostStops)
+	} else {
+		t.stops = max(t.stops-1, 0)
 	}
-	if since := now.Sub(t.last.at); starved && (since < lookEvery || t.One() && since < lookEveryOnOne) {
-		return false
+	starved = starved || t.stops > 0
+	since := now.Sub(t.last.at)
+	looked = !starved || since >= lookEveryOnOne || !t.One() && since >= lookEvery
+	if looked {
+		t.look(starved, read)
 	}
-	t.look(starved, read)
-	return true
+	return t.One() || stopped, looked
 }
 
 // report tells the operator only of what has lasted.
@@ -142,5 +154,5 @@ func (t *Threads) look(starved bool, read func() processorTimes) {
 	getsLittle := (now.used - earlier.used).Seconds() < limit*elapsed.Seconds()
 	// Beside busy neighbours each thread wins a share, and threads that wait for pages need others beside them.
 	hasFreeCore := now.idleKnown && earlier.idleKnown && now.idle-earlier.idle >= elapsed/2
-	t.one.Store(getsLittle && hasFreeCore && now.pagesRead == earlier.pagesRead)
+	t.one.Store(getsLittle && (hasFreeCore || t.stops >= stopsOfQuota) && now.pagesRead == earlier.pagesRead)
 }

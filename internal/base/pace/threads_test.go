@@ -55,7 +55,7 @@ func TestOnlyAQuotaThatLastsIsLogged(t *testing.T) {
 	}
 }
 
-// The table of health has yet to say anything.
+// The table of health has yet to say anything, and no core is free.
 func TestAQuotaShowsAtTheSecondStopAndStrainsFromTheFirst(t *testing.T) {
 	var threads Threads
 	totals := processorTimes{at: time.Unix(1, 0), idleKnown: true}
@@ -64,9 +64,11 @@ func TestAQuotaShowsAtTheSecondStopAndStrainsFromTheFirst(t *testing.T) {
 		threads.fallAsleep(totals.at, totals.used)
 		totals.at = totals.at.Add(lasts)
 		totals.used += uses
-		totals.idle += 7 * lasts
 		strainedOnWaking = threads.hasJustResumed(totals.at, used) // a request may run before Run does
-		threads.wake(totals.at, false, used, func() processorTimes { return totals })
+		wantsOne, _ := threads.wake(totals.at, false, used, func() processorTimes { return totals })
+		if wantsOne != strainedOnWaking {
+			t.Errorf("after a sleep of %v, it wants one thread: %v", lasts, wantsOne)
+		}
 		threads.fallAsleep(totals.at, totals.used)
 		return strainedOnWaking
 	}
