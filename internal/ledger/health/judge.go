@@ -288,6 +288,22 @@ func (s Sample) heardFromOthersWithin(d time.Duration) bool {
 	return s.ofMajority(unknown, func(l Link) time.Duration { return l.heardAgo }) <= d
 }
 
+// needsPeerUnderQuota leaves out a peer that has just fallen silent, although its probe has yet to time out.
+func (s Sample) needsPeerUnderQuota(own row) bool {
+	const well, underQuota = 0, 1
+	return !own.UnderQuota && s.ofMajority(well, func(l Link) time.Duration {
+		switch {
+		case l.theirs.OutOfSync:
+			return unknown
+		case l.theirs.UnderQuota:
+			return underQuota
+		case l.heardAgo > leastAmongStarved:
+			return unknown
+		}
+		return well
+	}) == underQuota
+}
+
 // A starvation outlasts its signs by as long as they have lasted, up to the length of a failover. Starved nodes fall idle
 // whenever a fault stops the receipts. They then wait for no processor, and would take the fault for a narrow link.
 type starvation struct{ evidence time.Duration }

@@ -45,8 +45,9 @@ type row struct {
 	OutOfSync, Slow, ReceiptsLate bool
 	// Crowded says that its admission holds uploads back. Release 0.3 never says so.
 	Crowded bool
-	// Release 14aac4f5 has two more verdicts here, for which zero means that all is well.
-	_ [2]byte
+	// UnderQuota says that a quota holds it to a fraction of a core. Release 0.3 never says so.
+	UnderQuota bool
+	_          byte
 }
 
 // series is the probes of one size to one peer, of which at most one is open. It is guarded by Peer.mu.

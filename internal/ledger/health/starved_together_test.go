@@ -28,3 +28,20 @@ func TestAProbeThatIsAnsweredBeforeTheNextRoundTellsOfAStop(t *testing.T) {
 		t.Errorf("the node says that it waits %v for a processor", got)
 	}
 }
+
+func TestANodeKnowsWhenEveryReceiptNeedsAPeerUnderAQuota(t *testing.T) {
+	for name, test := range map[string]struct {
+		third Link
+		want  bool
+	}{
+		"the third is well":        {Link{Answers: true}, false},
+		"the third is dead":        {Link{}, true},
+		"the third has just hung":  {Link{Answers: true, heardAgo: time.Second}, true},
+		"the third is catching up": {Link{Answers: true, theirs: row{OutOfSync: true}}, true},
+	} {
+		s := Sample{Links: []Link{{Answers: true, heardAgo: time.Second, theirs: row{UnderQuota: true}}, test.third}}
+		if got := s.needsPeerUnderQuota(row{}); got != test.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

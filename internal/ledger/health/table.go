@@ -63,7 +63,9 @@ type Config struct {
 	// Advise is told whenever this node turns slow, or well again. It is called at once, since a node that is short of
 	// processor time would wait long for any other goroutine to look.
 	Advise func(slow bool)
-	Log    *slog.Logger
+	// UnderQuota says whether a quota holds this node to a fraction of a core. It may be nil.
+	UnderQuota func() bool
+	Log        *slog.Logger
 }
 
 // Table is safe for concurrent use. Until Run it has only the measurements of real work, and nobody is slow.
@@ -94,13 +96,14 @@ type verdict struct {
 	// awaitsRepair is true while no receipt can be given until a node has caught up.
 	awaitsRepair bool
 	// why is empty unless the node is slow, as it has been from slowSince.
-	why          Cause
-	slowSince    time.Time
-	congested    bool
-	receiptsLate bool
-	starved      bool
-	slowLinks    []string
-	roundTrip    time.Duration
+	why                 Cause
+	slowSince           time.Time
+	congested           bool
+	receiptsLate        bool
+	starved             bool
+	needsPeerUnderQuota bool
+	slowLinks           []string
+	roundTrip           time.Duration
 }
 
 // ownNow includes a wait for a processor that no round has measured yet. After a stop, a probe may be answered first.
@@ -151,6 +154,10 @@ func (t *Table) ReceiptsLate() bool { return t.verdict.Load().receiptsLate }
 
 // Starved says whether this node keeps waiting for a processor, or has lately.
 func (t *Table) Starved() bool { return t.verdict.Load().starved }
+
+// NeedsPeerUnderQuota says whether this node is not under a small quota, but every receipt waits for a peer that is.
+// It must then ask no more of that peer than it would of itself.
+func (t *Table) NeedsPeerUnderQuota() bool { return t.verdict.Load().needsPeerUnderQuota }
 
 // Congested says whether receipts are late because of a link to or from this node.
 func (t *Table) Congested() bool { return t.verdict.Load().congested }
@@ -238,8 +245,10 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 		Averages: judge.Averages(), Store: recentStore, Receipts: sample.Receipts,
 		OutOfSync: !t.cfg.InSync(), Slow: v.why != "",
 		ReceiptsLate: sample.queueing(sample.Receipts) > lateAfter, Crowded: t.isCrowded(),
+		UnderQuota: t.cfg.UnderQuota != nil && t.cfg.UnderQuota(),
 	}
 	v.receiptsLate = sample.uploadsWait(v.own)
+	v.needsPeerUnderQuota = sample.needsPeerUnderQuota(v.own)
 	v.roundTrip = sample.roundTrip()
 	v.awaitsRepair = sample.awaitsRepair(v.own)
 	congested, atThisEnd := sample.congestion(v.own)
@@ -271,6 +280,9 @@ func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elap
 	t.budget.narrow = isNarrow && sample.probesQueue(v.own)
 	t.budget.nearlyFull = isNarrow && sample.nearlyFull(v.own)
 	t.budget.slowestReceipts = sample.slowestReceipts(v.own)
+	if v.needsPeerUnderQuota || v.own.UnderQuota { // so much of their time is no queue on a link
+		t.budget.slowestReceipts = max(t.budget.slowestReceipts-timing.Stalled, 0)
+	}
 	// Late pushes alone neither begin a limit nor keep one, since they are late on busy processors too.
 	t.budget.adjust(isNarrow && atThisEnd || congested && t.Limited() && t.budget.nearlyFull, elapsed)
 	if sample.linkDelay() > SilentAfter {

@@ -9,8 +9,8 @@ const (
 	starvedTarget = timing.Stalled
 )
 
-// WatchStarvation must be called before the first upload. starved says whether a quota holds the process to a fraction
-// of a core, and must not block.
+// WatchStarvation must be called before the first upload. starved says whether a quota holds this node, or one that
+// every receipt needs, to a fraction of a core. It must not block.
 func (g *Gate) WatchStarvation(starved func() bool) { g.room.starved = starved }
 
 // noteStarved cuts the limit as soon as a starvation begins. The first answers that could show it are a second away.
