@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -32,7 +31,7 @@ func (n *lateNode) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent(t *testing.T) {
-	for after, kept := range map[time.Duration]bool{SilenceTimeout / 2: true, 2 * SilenceTimeout: true, 2 * timing.Refuse: false} {
+	for after, kept := range map[time.Duration]bool{SilenceTimeout / 2: true, 2 * SilenceTimeout: false} {
 		synctest.Test(t, func(t *testing.T) {
 			c, err := New(wire.Credentials{Role: wire.RoleReader, Addresses: []string{"https://node1", "https://node2"}}, Options{})
 			if err != nil {
@@ -52,7 +51,7 @@ func TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent(t *testing.T) {
 			if took := time.Since(began); err != nil || took != hedgeAfter {
 				t.Errorf("the read gave %v after %v", err, took)
 			}
-			time.Sleep(3 * timing.Refuse)
+			time.Sleep(3 * SilenceTimeout)
 			if first.answered.Load() != kept || first.givenUp.Load() == kept {
 				t.Errorf("an answer after %v came: %v; was given up: %v", after, first.answered.Load(), first.givenUp.Load())
 			}
