@@ -58,23 +58,15 @@ func TestVirtualOverloadHoldsUpNoLightSite(t *testing.T) {
 	})
 }
 
-// About one run in fifty is over the limit.
-func TestVirtualOpenStallOfOverloadAndAKill(t *testing.T) {
-	const ceiling = 5 * time.Second
+func TestVirtualOverloadAndAKillHoldUpNoSite(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	if knownbug.ExpectSometimes(t, "KNOWN-A10", asKnown) {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		r := runOverloaded(t, "overload.toml", 0.05, func(w *workload.Workload) {
 			floodSlowDisks(w)
 			w.Events = killOfTheLeader
 		})
-		limitWait(t, "the longest wait for a receipt", r.LongestGapS, ceiling)
-		if float64(r.LongestGapS) > gapLimit.Seconds() {
-			t.Errorf("%s: the longest wait for a receipt is over %v", asKnown, gapLimit)
-		}
+		limitWait(t, "the longest wait for a receipt", r.LongestGapS, gapLimit)
 	})
 }
 
