@@ -1,6 +1,6 @@
 # KNOWN-A10. Under overload, the loss of a node can make a site wait over 3 s
 
-State: partly fixed. It stays open for thousands of sites, for clients that do not ask for their window, and in about one run of fifty for those that do.
+State: partly fixed. It stays open for thousands of sites, and for clients that do not ask for their window.
 
 **How it showed.** Gaps of 3.2 to 6 s were seen with 634 sites. With 20,000 sites near the capacity of fifteen machines, [abandoned work](abandoned-work.md) saw up to 56 s.
 
@@ -29,3 +29,6 @@ Clients that do not ask for their window waited 4.2 s in the same scene.
 
 That was too early. In 48 more runs the median was 2.0 s, 47 were within 2.7 s, and one took 3.65 s. That run has not been traced.
 So the bug stays open. Its test is `TestVirtualOpenStallOfOverloadAndAKill`, with the same scene and limit. It may fail with that symptom, up to a ceiling of 5 s.
+
+**The first case is mended for clients that ask for their window.** A repeat took its site's whole turn, and uploads that went again waited among new ones: see [the journal](../sending-again.md).
+In 64 runs the gap was 1.5 to 2.4 s. The test is an ordinary one again, `TestVirtualOverloadAndAKillHoldUpNoSite`.

@@ -52,3 +52,6 @@ That fits the fourth cause, but was not traced. Seed 940041 is now played by `Te
 The gap only fell from 5.3 s to between 3.7 and 4.9 s, because a second cause lies behind it. The link then carries about 100 uploads a second of the 620 that are offered, so a site gets two receipts a second.
 Sites that had moved to the narrow node are advised to leave it, and send five uploads or more again at that rate. Ending the verdict of slowness at once did not stop the moves.
 The change added a mechanism and passed no test, so a484a21f removed it. It is the first half of any fix.
+
+**The fourth cause is mended.** A narrow link now gets only the pushes that it can carry, and a site has less to send again: see [the journal](../sending-again.md#narrow-links). The gap in that scene is 3.0 to 4.0 s, because the link is full.
+Its test may therefore pass, and is now `TestVirtualOpenStallOfAKillBesideANarrowLink`. `TestVirtualOpenStallOfALongKillBesideANarrowLink` fails without the fix.
