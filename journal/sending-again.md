@@ -15,7 +15,7 @@ The window of 32 that a quiet cluster gave to every site was the cause. A site w
 
 ## What each change gained
 
-These are longest gaps in seconds, in virtual time, from `test/lab/torture`. Each row adds to the one before.
+These are longest gaps in seconds, in virtual time, from `test/lab/torture`. Each row adds to the one before, and the last two also have other work of the same hours.
 
 | change | seed 220106007 | syncs of 150 ms | syncs of 250 ms | a kill under overload | seed 940041 |
 | --- | --- | --- | --- | --- | --- |
@@ -25,7 +25,7 @@ These are longest gaps in seconds, in virtual time, from `test/lab/torture`. Eac
 | The first of them does not, and a window falls with the limit. | | | | 1.8 to 3.1 in 12 | |
 | A repeat costs a quarter of a turn. | | | 4.9 to 9.1 in 12 | 1.5 to 2.2 in 8 | |
 | The generator sends all that goes again at once, as the Python client does. | | 3.1 | 5.2 to 6.5 in 9 | 1.5 | 2.2 |
-| Debts are limited, and narrow links hold back pushes. | | 2.9 | 4.5 to 8.8 in 13 | 1.5 to 2.4 in 64 | 2.5 |
+| Debts are limited, and narrow links hold back pushes. | | 2.6 to 4.5 in 17 | 4.5 to 8.8 in 13 | 1.5 to 2.4 in 64 | 1.9 to 2.5 in 5 |
 
 On real processes, with a busy loop on each of their four cores, seed 220106007 then had gaps of 0.77, 0.89 and 0.76 s. CI had seen 3.79 s.
 
@@ -40,6 +40,9 @@ On a quiet machine of 32 cores we ran 3255a9bb in turn with the same commit plus
 | the same: the p99 of sites with three uploads a second, s | 1.9; 5.8; 5.6 | 6.7; 3.0; 5.0 |
 
 The machine's speed drifted, so only the gap is a clear gain. **Light sites miss the goal of 1 s through that kill.**
+We did not trace their 3 to 7 s. A later build, in one run on twelve shared cores, counted 20,242 a second with a gap of 1.66 s, and its light sites had a p99 of 1.2 to 1.4 s.
+
+With an eighth of its broadband backlog, `storm.toml` drained its satellite clinics in 1.14 times their link's time, in one run.
 
 ## Options for uploads that go again
 
@@ -61,7 +64,7 @@ The smaller window costs an idle site with a sudden backlog up to three round tr
 A site is charged in the fair line for all that it takes in its turn. That can be megabytes while the limit is high, and the charge stayed while nobody waited.
 Once the brake had cut the limit, the site waited until every other had used as much. A unit test shows 59 s.
 
-A debt is now at most one even share or the last upload, whichever is more. With twice that, the workload's gap fell from 21.5 to 4.2 s, which was five turns. TIGHT
+A debt is now at most one even share or the last upload, whichever is more. With twice that, the workload's gap fell from 21.5 to 4.2 s, which was five turns. With the kept bound it was 1.7 s. These are single runs of 40, 30 and 22 s on real processes, and the brake begins after about 9 s.
 
 ## A snapshot that never arrived
 

@@ -42,5 +42,5 @@ No window can bring that under 3 s, since two receipts alone take so long.
 
 Further runs of that build reached 9.0 s. [A smaller floor, and no refusal just before the first commit](../failover.md#saturated-disks), brought them to between 5.2 and 6.6 s.
 
-**With [smaller windows, and more shares for what goes again](../sending-again.md).** The scene with 150 ms has gaps of 2.9 to 4.7 s, so it may pass, and is now `TestVirtualOpenStallOfAnElectionOnSaturatedDisks`.
+**With [smaller windows, and more shares for what goes again](../sending-again.md).** The scene with 150 ms has gaps of 2.6 to 4.7 s, so it may pass, and is now `TestVirtualOpenStallOfAnElectionOnSaturatedDisks`.
 `TestVirtualStallOfAnElectionOnSlowerDisksStill` has syncs of 250 ms, and fails in every run. The same entry has a snapshot that failed at every try on busy processors, which may explain the 23 s.

@@ -26,3 +26,5 @@ A flood that hangs up after 3 s was therefore judged after 8 s, and its first su
 No run failed here, before or after. A flood that hangs up just before its trial ends still lasts for two trials.
 
 **Test.** `TestASecondHangUpCountsAtOnceButOnlyAfterAWholeTrial`. The floods' own limits are unchanged. `make test` now ends with each failing subtest and its assertion, so another failure will name its flood.
+
+**On fewer cores.** On four cores that other work shared, the last receipt of the first wave came after 9.9 s in one run. So the wait follows the trial's timers and the clinics' link, and hardly the host's speed.
