@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 
+	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/network/calls"
@@ -14,7 +16,10 @@ import (
 )
 
 // A ReadMemory gives a read its Reserve, and charges an account for that until release is called.
-type ReadMemory func(account sched.Caller, q *Query) (release func())
+type ReadMemory func(account sched.Caller, q Query) (reserve func(wire.Shape, int) error, release func())
+
+// memoryPoll is how often a peer's read that has found no memory tries again, for as long as the peer waits.
+const memoryPoll = 50 * time.Millisecond
 
 // LimitPassedReads has the reads that peers pass to this node share the memory of its own.
 func (n *Node) LimitPassedReads(memory ReadMemory) { n.readMemory.Store(&memory) }
@@ -50,8 +55,15 @@ func (n *Node) readForPeer(ctx context.Context, request *relay.Request, use func
 	}
 	q := readpath.QueryOf(request)
 	q.Permit = n.readPermit(ctx, request.Account)
+	lacksMemory := false
 	if memory := n.readMemory.Load(); memory != nil {
-		defer (*memory)(request.Account, &q)()
+		reserve, release := (*memory)(request.Account, q)
+		defer release()
+		q.Reserve = func(shape wire.Shape, receipts int) error {
+			err := reserve(shape, receipts)
+			lacksMemory = err != nil
+			return err
+		}
 	}
 	view := func(f func(*exchange.Exchange) error) error {
 		return n.after(b, func(s *exchange.State) error {
@@ -61,6 +73,12 @@ func (n *Node) readForPeer(ctx context.Context, request *relay.Request, use func
 			return f(s.Exchanges[request.Exchange])
 		})
 	}
-	ended, err := n.reads.VersionForPeer(view, q, request, use)
-	return finalIfReleasedIn(view, q.Shard, ended, err)
+	// The peer may have passed on several parts of one request. If those that find no room were refused, so would the request be, every time.
+	for {
+		lacksMemory = false
+		ended, err := n.reads.VersionForPeer(view, q, request, use)
+		if !lacksMemory || !pace.Sleep(ctx, memoryPoll) {
+			return finalIfReleasedIn(view, q.Shard, ended, err)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/node/relay"
 	"github.com/lanternway/logitx/internal/wire"
@@ -117,6 +118,53 @@ func TestVirtualAShardWhoseOwnersTakeNoReadsIsBlendedFromTheirPayloads(t *testin
 		q := node.Query{Shard: shard, Labels: wire.ExactLabels}
 		if !bytes.Equal(stranger.mustRead(q).Labels, owners[0].mustRead(q).Labels) {
 			t.Error("the labels differ")
+		}
+	})
+}
+
+func TestVirtualAPassedReadWaitsForItsReadersShareOfAnOwnersMemory(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		stranger, owners, shard := zonedCrowd(t)
+		fullUntil, reader := time.Now().Add(3*time.Second), node.Caller{Principal: stranger.sites[0]}.Account()
+		for _, owner := range owners {
+			owner.LimitPassedReads(func(account sched.Caller, _ node.Query) (func(wire.Shape, int) error, func()) {
+				return func(wire.Shape, int) error {
+					if account == reader && time.Now().Before(fullUntil) {
+						return wire.Refuse(wire.Overloaded, "no memory")
+					}
+					return nil
+				}, func() {}
+			})
+		}
+		stranger.mustRead(node.Query{Shard: shard, Labels: wire.ExactLabels})
+		if time.Now().Before(fullUntil) {
+			t.Error("the read has taken memory that its reader did not have")
+		}
+	})
+}
+
+func TestVirtualCrowdedShardsWhoseSumsDoNotAllFitAreBlendedByOneNodeEach(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		const sites, shards = 64, 30
+		nodes := startNodes(t, 3, node.ListThresholds{Followed: sites, FollowedBytes: 300_000})
+		c := newCrowd(nodes[0], sites, shards, wire.Shape{Classes: 2, Items: 70})
+		c.upload(c.sites, 1, 7)
+		c.BlendAheadOnce(t.Context())
+		passed := 0
+		for shard := range uint32(shards) {
+			isOwn := c.IsWarm(crowdExchange, shard) || c.Copies.IsBlender(shard)
+			c.mustRead(node.Query{Shard: shard, Labels: wire.ExactLabels})
+			if c.HasLabels(crowdExchange, shard) != isOwn {
+				t.Errorf("the node has blended shard %d: %t", shard, !isOwn)
+			}
+			if !isOwn {
+				passed++
+			}
+		}
+		if passed == 0 {
+			t.Error("all the sums fit")
 		}
 	})
 }

@@ -166,15 +166,14 @@ func (a *API) version(w http.ResponseWriter, r *http.Request, c node.Caller) err
 }
 
 // reserveForPeer is a node.ReadMemory.
-func (a *API) reserveForPeer(account sched.Caller, q *node.Query) (release func()) {
+func (a *API) reserveForPeer(account sched.Caller, q node.Query) (reserve func(wire.Shape, int) error, release func()) {
 	memory := a.memory.Reserve(account)
-	q.Reserve = func(shape wire.Shape, receipts int) error {
-		if refusal := memory.Resize(versionBytes(*q, shape, receipts)); refusal != nil {
+	return func(shape wire.Shape, receipts int) error {
+		if refusal := memory.Resize(versionBytes(q, shape, receipts)); refusal != nil {
 			return refusal
 		}
 		return nil
-	}
-	return memory.Release
+	}, memory.Release
 }
 
 func (a *API) receiptStatus(w http.ResponseWriter, r *http.Request, c node.Caller) error {
