@@ -151,8 +151,8 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.Spills = admission.NewSpills(n.Payloads.SpareBytes)
 	// The narrowest link carries every node's least limit well within the target. The most is a bound on memory.
 	a.gate = admission.New(admission.Limits{MinBytes: 128 << 10, MaxBytes: 64 << 20, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
-	a.gate.WatchStarvation(n.Scheduler.Starved)
-	a.rations = newRations(n.Scheduler.Strained)
+	a.gate.WatchStarvation(func() bool { return n.Scheduler.Starved() || n.Health.NeedsPeerUnderQuota() })
+	a.rations = newRations(n.Scheduler.Starved)
 	n.SteerAdmission(func(s node.Save) { a.gate.Saved(admission.Save(s)) }, a.gate.Crowding)
 	n.LimitPassedReads(a.reserveForPeer)
 	a.pulse.confirm = func() error {
@@ -166,6 +166,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.Metrics.Watch(a.reportSurvival)
 	a.Metrics.Watch(a.reportQuality)
 	a.Metrics.Watch(a.reportAttention)
+	a.Metrics.Watch(a.reportFleet)
 	a.Metrics.Watch(a.reportLogBackup)
 	for _, rt := range a.routes() {
 		a.mux.Handle(rt.pattern, a.handler(rt))
