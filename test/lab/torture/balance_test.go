@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/cluster"
 	"github.com/lanternway/logitx/test/lab/workload"
@@ -58,4 +59,21 @@ func TestVirtualZoneMakesUpForADeadVoterAndTakesItBack(t *testing.T) {
 			return status.Healthy && node1.Share == 0.5
 		})
 	}))
+}
+
+// Until a partition has been taken over, its old owner has the zone's copy. So a move must not make the cluster look exposed.
+func TestVirtualClusterSaysThatItSurvivesAZoneWhilePartitionsAreBeingCopied(t *testing.T) {
+	s := lightlyForLong(15*time.Second, func(s *stage) {
+		s.change(4, func(ctx context.Context, admin *client.Client) error { return admin.RemoveNode(ctx, "node4") })
+		time.Sleep(noticeTime) // by which a missing payload is overdue
+		s.expect("status claims a zone while node1 copies", s.awaitStatus(func(status wire.Status) bool {
+			return status.Survives == 1 && status.Nodes[0].MissingPayloads > 100
+		}))
+		s.mustClaim(stops, []int{1, 2, 0})
+		s.remove(4)
+	})
+	s.Workload.Cluster.Link = workload.Link{Kbit: 8000}
+	x := &s.Workload.Exchange
+	x.Shards, x.ItemsPerShard, x.Prefill = 240, 500, 20
+	playVirtually(t, s)
 }
