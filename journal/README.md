@@ -72,6 +72,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Crowds](crowds.md): Checksums and other work that still grew with a list now go by its blocks and changes.
 - [Store larger than memory](store-larger-than-memory.md): The nodes divide the sums, and a storm is slowed to what the disks can seek.
 - [Resident payloads and sorted runs](residents-and-runs.md): A blender keeps its payloads in memory, and the disk is sorted by shard.
+- [A return, and what a storm leaves of a disk](spare-time.md): Repair and flushes take spare time, peers say in what order to fetch, and an unsorted disk is swept.
 - [Full size](full-size.md): Slots and the payload table are packed, so that 2.5 million uploads fit in 2 GB.
 - [Work under the lock](work-under-the-lock.md): What each command and read costs under the state's lock, at 634 sites and 4,000 shards.
 
@@ -100,6 +101,8 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [The contest of heads](contest-of-heads.md): The agent's old and new heads compete on the validation set.
 - [Scoring a patient](scoring-a-patient.md): `predict`, thresholds from the validation set, and a model that makes up for an omitted normalisation.
 - [Approval and the record](approval-and-the-record.md): The learner writes a candidate, and the site keeps the receipts behind each model.
+- [Published features](published-features.md): The operator runs the backbone once, and a clinic fetches a byte a feature in place of the images.
+- [The agent's bundle](agent-bundle.md): Locked wheels for five Pythons, and an installer that needs neither pip nor a network.
 - [Student](student.md): The student and clinics with no cases distil the same labels, so no weights pass through the cluster.
 - [Misread inputs](misread-inputs.md): The agent refuses a file that it would have to guess about.
 - [Reading records](reading-records.md): How the agent finds the order and the length of a record's leads.
