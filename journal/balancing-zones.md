@@ -36,9 +36,30 @@ move alike and stay at five groups, and the busiest node ends within a tenth of 
 A voter that holds nothing passes its vote on, by the joint move that a removal uses. It was tempting to let it stay as a learner with its id. But the fence's argument assumes that an id
 never goes from voting to not voting. So it gets a new id, and comes back as a machine that was removed and added again does, which the model and the simulation already cover.
 
-`go test ./test/simulation -run Reassigned -seeds 3000` has the leader make arbitrary plans amid faults.
+`go test ./test/simulation -run Reassigned -first 100 -seeds 900` has the leader make arbitrary plans amid faults. Its 300 runs passed.
+
+## Measured
+On a quiet 32-core machine, three runs each in turn at b5cc1c34, with `TMPDIR=/dev/shm logitx bench FILE`. These faults are too short for a move, so they show what the majority hides.
+
+| workload | counted a second | p50, ms | p99, ms | longest gap, s |
+| --- | --- | --- | --- | --- |
+| `province-zone-lost.toml` | 29,650 to 29,710 | 282, 108, 109 | 6,065, 1,565, 1,448 | 8.1, 3.3, 1.6 |
+| `province-slow-node.toml` | 29,740 | 79, 79, 85 | 1,421, 1,398, 1,491 | 1.5, 2.0, 2.2 |
+
+No run missed an upload or broke a promise of safety, and **none was sustained.** In all six the longest gap began in the first tenth of a second, ten seconds before the fault, when every site
+asks for its assignments and has a model scored. The plain workload does the same. The nodes and the generator use 24 of the 32 cores on average, and the generator itself lagged by 130 to 670 ms.
+
+Moves under load were run once each, with six nodes and the generator on three busy cores, at 1,300 to 1,500 uploads a second:
+
+| scene | what the leader did | p99, ms |
+| --- | --- | --- |
+| One node has a tenth of a core from 5 s to 100 s. | It halved that node's share at 79 s. | 338 |
+| One shard gets two uploads in five, for 130 s. | It evened out all three zones in one plan. | 199 |
+
+No move has been measured at national size.
 
 ## What went wrong
+- **A move made `status` say that the cluster survived nothing,** since what the taker had yet to copy counted as under-replicated. The old owner has the zone's copy all along, so those payloads are now left out.
 - **Twelve rounds of five seconds span 55 s.** The test on running nodes saw a move after 58 s.
 - **Ties went to the lowest partition,** so a node that returned to a zone of two got partitions 0 to 119, and all the shards of a small exchange. They are now visited at a stride.
 - **An heir that never started** could have been promoted beside the member that got the vote in its place. Found by reading; that promotion now ends the heir's seat.
@@ -47,4 +68,5 @@ never goes from voting to not voting. So it gets a new id, and comes back as a m
 ## What is left
 - One shard is never divided.
 - Load is measured in uploads. A node that is hot with reads is relieved only once it turns slow.
+- A node that reboots while it takes partitions over is healthy only once it has copied them.
 - An operator cannot turn the moves off for a planned outage of one node.
