@@ -60,6 +60,7 @@ No move has been measured at national size.
 
 ## What went wrong
 - **A move made `status` say that the cluster survived nothing,** since what the taker had yet to copy counted as under-replicated. The old owner has the zone's copy all along, so those payloads are now left out.
+- **A healthy node was halved for its peers' fault,** as an independent check found: it was overdue only because the other copies were away. That now counts only while every owner serves.
 - **Twelve rounds of five seconds span 55 s.** The test on running nodes saw a move after 58 s.
 - **Ties went to the lowest partition,** so a node that returned to a zone of two got partitions 0 to 119, and all the shards of a small exchange. They are now visited at a stride.
 - **An heir that never started** could have been promoted beside the member that got the vote in its place. Found by reading; that promotion now ends the heir's seat.

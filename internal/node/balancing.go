@@ -36,7 +36,10 @@ func (n *Node) observeZones(ctx context.Context, m *ledger.Membership) balance.O
 	o := balance.Observation{Membership: m, Nodes: make([]balance.Node, len(m.Members))}
 	for i, polled := range n.statuses.askAll(ctx, m.Members, statusQuestion{}) {
 		if a := polled.answer; polled.err == nil {
-			o.Nodes[i] = balance.Node{Condition: conditionOf(a.NodeStatus), PayloadBytes: a.PayloadBytes, HeadroomBytes: a.HeadroomBytes}
+			o.Nodes[i] = balance.Node{
+				Condition: conditionOf(a.NodeStatus), IsOverdue: a.OverduePayloads > 0,
+				PayloadBytes: a.PayloadBytes, HeadroomBytes: a.HeadroomBytes,
+			}
 		}
 	}
 	n.Machine.View(func(s *exchange.State) {
@@ -57,7 +60,7 @@ func conditionOf(s wire.NodeStatus) balance.Condition {
 		return balance.Recovering
 	case s.State != wire.NodeHealthy:
 		return balance.Absent
-	case s.Slow != "" || s.DiskTrouble != "" || s.OverduePayloads > 0:
+	case s.Slow != "" || s.DiskTrouble != "":
 		return balance.Strained
 	}
 	return balance.Well

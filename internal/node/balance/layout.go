@@ -46,6 +46,16 @@ func newLayout(o Observation) *layout {
 			storedSize += o.Sizes.sum(member.Keeps)
 		}
 	}
+	anOwnerIsOut := slices.ContainsFunc(l.seats, func(s *seat) bool { return !s.Holds.IsZero() && s.Condition < Strained })
+	for _, s := range l.seats {
+		switch {
+		case !s.IsOverdue || s.Condition != Well:
+		case anOwnerIsOut:
+			s.Condition = Recovering
+		default:
+			s.Condition = Strained
+		}
+	}
 	if storedSize > 0 {
 		for i, size := range o.Sizes {
 			l.bytes[i] = size * storedBytes / storedSize

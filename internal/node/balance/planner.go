@@ -58,6 +58,9 @@ const (
 // Node is what a member says of itself.
 type Node struct {
 	Condition
+	// IsOverdue says that it lacks payloads which are not merely on their way. That is a strain only if every owner serves,
+	// since the copies may otherwise be out of reach.
+	IsOverdue bool
 	// PayloadBytes are on its disk, and HeadroomBytes is how many more it could take.
 	PayloadBytes, HeadroomBytes int64
 }

@@ -18,6 +18,7 @@ type cluster struct {
 	// conditions and diskBytes are by name. A node that they lack is well, and has a large disk.
 	conditions     map[string]Condition
 	diskBytes      map[string]int64
+	overdue        string
 	partitionBytes int64
 	perS, uploads  PerPartition
 	plans          int
@@ -50,6 +51,7 @@ func (c *cluster) run(d time.Duration) {
 		o.Uploads = c.uploads
 		for _, member := range c.m.Members {
 			n := Node{Condition: c.condition(member.Name), PayloadBytes: int64(member.Holds.Len()) * c.partitionBytes, HeadroomBytes: 1 << 50}
+			n.IsOverdue = member.Name == c.overdue
 			if size, ok := c.diskBytes[member.Name]; ok {
 				n.HeadroomBytes = size - n.PayloadBytes
 			}
@@ -292,4 +294,15 @@ func TestANodeThatReturnsGetsItsPartOfAFewShards(t *testing.T) {
 	if own < shards/2-2 || own > shards/2+2 {
 		t.Errorf("it keeps %d of %d shards", own, shards)
 	}
+}
+
+func TestANodeIsNotRelievedForPayloadsThatItsPeersCannotGive(t *testing.T) {
+	c := newCluster(t, 6)
+	c.conditions = map[string]Condition{"node2": Absent, "node5": Absent}
+	c.overdue = "node4"
+	c.run(time.Hour)
+	c.expect("while another zone is down", 120, 120)
+	clear(c.conditions)
+	c.run(leastPatience + RoundEvery)
+	c.expect("once it is overdue by itself", 160, 80)
 }

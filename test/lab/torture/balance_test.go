@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/lab/cluster"
+	"github.com/lanternway/logitx/test/lab/history"
 	"github.com/lanternway/logitx/test/lab/workload"
 )
 
@@ -53,6 +54,7 @@ func TestVirtualZoneMakesUpForADeadVoterAndTakesItBack(t *testing.T) {
 		if waited := time.Since(began); waited < time.Minute {
 			s.fail(fmt.Errorf("the zone gave node1 only %v to restart", waited))
 		}
+		s.note(history.Membership, time.Now(), 4) // the record does not show that its vote counts from now on
 		s.wipeZone(1) // node2 is readmitted only if node4 votes
 		restart()
 		s.expectOfNode1("node1 gets its share back", func(status wire.Status, node1 wire.NodeStatus) bool {
