@@ -55,7 +55,7 @@ func TestVirtualZoneMakesUpForADeadVoterAndTakesItBack(t *testing.T) {
 			s.fail(fmt.Errorf("the zone gave node1 only %v to restart", waited))
 		}
 		s.note(history.Membership, time.Now(), 4) // the record does not show that its vote counts from now on
-		s.wipeZone(1) // node2 is readmitted only if node4 votes
+		s.wipeZone(1)                             // node2 is readmitted only if node4 votes
 		restart()
 		s.expectOfNode1("node1 gets its share back", func(status wire.Status, node1 wire.NodeStatus) bool {
 			return status.Healthy && node1.Share == 0.5
