@@ -14,6 +14,8 @@ type cohort struct {
 
 func (g gap) cohort() cohort { return cohort{g.since.Truncate(cohortSpan), g.index != 0} }
 
+func (c cohort) isOverdue(before time.Duration) bool { return c.since <= before || !c.onTheWay }
+
 func (p *part) leaveCohort(g gap) {
 	c := g.cohort()
 	p.ages[c]--
@@ -28,8 +30,22 @@ func (s *Store) CountOverdue(age time.Duration) int {
 	count := 0
 	s.table.each(func(p *part) {
 		for c, gaps := range p.ages {
-			if c.since <= before || !c.onTheWay {
+			if c.isOverdue(before) {
 				count += int(gaps)
+			}
+		}
+	})
+	return count
+}
+
+// CountOverdueIn is CountOverdue for some of the groups. It visits every missing payload.
+func (s *Store) CountOverdueIn(age time.Duration, counts func(group uint32) bool) int {
+	before := time.Since(s.table.began) - age
+	count := 0
+	s.table.each(func(p *part) {
+		for _, g := range p.missing {
+			if g.cohort().isOverdue(before) && counts(g.group) {
+				count++
 			}
 		}
 	})
