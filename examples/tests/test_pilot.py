@@ -36,6 +36,7 @@ def test_the_rehearsal_ends_with_a_flagged_patient(tmp_path: Path) -> None:
     printed = (tmp_path / "printed").read_text()
     assert status == 0, printed
     assert printed.count("The present model has a receipt for 4 of 4 shards") == 4
+    assert printed.count("The features of 4 of the site's 4 shards") == 4
     assert re.search(r'Where age is "under 18", .* explains: nodule has', printed)
     assert re.search(r"^clinic-7 .* \+0\.\d{3} ", printed, re.MULTILINE)
     [patient] = csv.DictReader(printed.splitlines()[-2:])
