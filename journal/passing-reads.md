@@ -47,3 +47,56 @@ Now the slots that have changed since are looked up, and the kept list and sums 
 This holds the shard's turn, so it is done only while at most a sixteenth of the receipts have changed. Beyond that the whole rebuild costs at most sixteen times the changes.
 The archive is searched once before the turn is taken, so that the readers of the newest version do not wait for the disk.
 A reader who asks for an earlier list is still sent all of it, since `since` goes only with the newest version.
+
+## Measurements
+
+All of these ran on a few cores of a busy shared machine, with the data in memory. "Before" is 1a5faed8. No run broke a promise that the checker judges.
+
+**Reads at any node.** Both clients go to a shard's owners, so the usual workloads seldom pass a read. For these runs the generator's readers were made to take the nodes in turn.
+Six nodes in three zones had 130 shards of about 300 receipts, and 120 reads a second. The builds ran in turn, and the later one also has other work on blending and on the store.
+
+| build | reads' processor time, s | the nodes' whole time, s | reads' p99, ms |
+| --- | --- | --- | --- |
+| before | 4.6 · 4.4 · 4.6 | 21.9 · 22.1 · 21.8 | 79 · 80 · 85 |
+| passed and relayed | 3.0 · 3.3 · 3.4 | 18.8 · 20.1 · 20.0 | 72 · 89 · 67 |
+
+With nine nodes and 330 reads a second, three cores were too few for either build.
+
+**A recent version.** Of 10,000 receipts, 20 had been replaced since. Its labels took 1.3 to 1.4 ms, against 16 to 17 ms with only that step turned off. Each is the median of 21 reads, in three runs.
+
+**Crowds.** `crowd.toml` ran once for 20 s, and once for 24 s with the leader killed for 8 s. The nodes and the generator had eleven cores together. These runs cannot say which change is the cause.
+
+| run | counted a second | reads a second | p99, ms | longest gap, ms |
+| --- | --- | --- | --- | --- |
+| no fault | 5,396 | 2,999 | 512 | 606 |
+| the leader killed | 5,396 | 2,999 | 435 | 488 |
+
+**An upgrade.** Six nodes of release 0.3 in three zones were replaced one at a time, until five were new. After each step, all six gave the same bytes for each of eight shards.
+
+## Blending less often on a warm store
+
+*Wrong guess:* that sending lists was what held `province.toml` back. It was about 1% of the nodes' time there, since its readers go to owners. The cost was blending from nothing, because few shards' sums fitted.
+
+Once the sums do not all fit, a node now passes the reads of a list of 64 or more to the shard's blender. These runs are of `small.toml` with a tenth of its shards, uploads, readers and memory for sums. Each is one run.
+
+| design | reads' processor time, s | reads' p99, ms |
+| --- | --- | --- |
+| Each node blends for itself, and keeps its sums twice. | 9.9 | 212 |
+| The same, with one copy of the sums of a shard that is seldom read | 7.5 | 225 |
+| That, and reads are passed to the blender while the cache is short of room | 7.1 | 301 |
+| *Not kept:* no passing, and a list is kept beside all sums, however short | 7.3 | 218 |
+
+So passing gained little in this form, and costs a round trip. Dividing made room, which each node filled again with the others' shards; it pays only if the division lasts.
+A comparison at full size on a quiet machine gave no result, because we had allowed its runs too little time.
+
+## What is left
+
+At a fifth of `province.toml`, where all sums fit, a read takes 780 µs, and reads are 13% of the nodes' time.
+
+| part | µs | its floor |
+| --- | --- | --- |
+| fetching and adding the payloads that have changed, at each of three owners | 215 | a third of that, at one blender |
+| voting, twice | 165 | the same, for as long as it is done twice |
+| copying, testing and comparing a list that is too short to be kept | 190 | near 0, but keeping such lists gained nothing measurable |
+| sending | 85 | 30 |
+| the rest | 125 | not known |
