@@ -38,9 +38,6 @@ type waiter struct {
 	holder  int
 	entry   *health.Peer
 	piece   health.Piece
-	// flow is nil for this node's own store.
-	flow  *flow
-	bytes int
 }
 
 func (w waiter) tell(replica uint64, o outcome) {
@@ -48,9 +45,6 @@ func (w waiter) tell(replica uint64, o outcome) {
 		w.piece.Lost()
 	} else {
 		w.piece.Done()
-	}
-	if w.flow != nil {
-		w.flow.end(w.bytes, o != lost)
 	}
 	if o == synced {
 		w.entry.Counted()
@@ -225,7 +219,6 @@ func (s *saving) try(i int) (err error) {
 	h := &s.holders[i]
 	c := s.Copies
 	w := waiter{results: s.results, holder: i, entry: c.health.Peer(h.Name)}
-	isFirstTry := h.retryAt.IsZero()
 	h.retryAt = time.Time{}
 	if h.Name == c.self {
 		w.piece = c.health.Store.Begin()
@@ -240,19 +233,12 @@ func (s *saving) try(i int) (err error) {
 		s.results <- result{holder: i, outcome: unhealthy}
 		return nil
 	}
-	if isFirstTry && l.flow.isFull() && w.entry.SaysItsLinkIsSlow() { // a save that comes to a second try needs this copy after all
-		s.results <- result{holder: i, outcome: heldBack}
-		return nil
-	}
 	if h.push == nil {
 		if h.push, err = newPush(h.items, s.stamp); err != nil {
 			return err
 		}
 	}
 	w.piece = w.entry.Pushes.Begin()
-	w.flow = &l.flow
-	w.bytes = len(h.push.data)
-	l.flow.begin(w.bytes)
 	l.offer(h.push, w)
 	return nil
 }
