@@ -25,9 +25,9 @@ These are longest gaps in seconds, in virtual time, from `test/lab/torture`. Eac
 | The first of them does not, and a window falls with the limit. | | | | 1.8 to 3.1 in 12 | |
 | A repeat costs a quarter of a turn. | | | 4.9 to 9.1 in 12 | 1.5 to 2.2 in 8 | |
 | The generator sends all that goes again at once, as the Python client does. | | 3.1 | 5.2 to 6.5 in 9 | 1.5 | 2.2 |
-| Debts are limited, and narrow links hold back pushes. | | 2.6 to 4.5 in 17 | 4.5 to 8.8 in 13 | 1.5 to 2.4 in 64 | 1.9 to 2.5 in 5 |
+| Debts are limited, and narrow links hold back pushes, which was later removed. | | 2.6 to 4.5 in 17 | 4.5 to 8.8 in 13 | 1.5 to 2.4 in 64 | 1.9 to 2.5 in 5 |
 
-On real processes, with a busy loop on each of their four cores, seed 220106007 then had gaps of 0.77, 0.89 and 0.76 s. CI had seen 3.79 s.
+On real processes, with a busy loop on each of their four cores, seed 220106007 then had gaps of 0.77, 0.89 and 0.76 s. CI had seen 3.79 s. That build also held back pushes.
 
 On a quiet machine of 32 cores we ran 3255a9bb in turn with the same commit plus these changes to admission and the clients. Each run lasted 16 s, and the two workloads ran side by side on 16 cores each.
 
@@ -83,19 +83,27 @@ We have no record of the run on the busy host, so we cannot show that this was i
 ## Narrow links
 
 The connections to a narrow link held seconds of payloads that no receipt had needed ([STALL-10](bugs/STALL-10-narrow-link-that-receipts-need.md)). With a node dead for 9 s, a survivor gave no receipts for all of that time.
-A link to a peer that says that it is slow, and blames neither its disk nor its processor, now gets only what it has carried in the last 0.45 s. A save that needs the copy after all sends it 0.25 s later.
+We built a fix (545dcc90), and removed it (ed4064bd). A link to a peer that said that it was slow, and blamed neither its disk nor its processor, got only what it had carried in the last 0.45 s.
 
 | build | gap with a node dead for 5 s | for 9 s |
 | --- | --- | --- |
 | without the change | 5.2 to 5.4 | 9.1 |
 | the design of e70a4001, which judges every link by its oldest push | 3.1 to 3.9 | |
-| as kept | 3.0 to 4.0 | 3.0 to 3.8 |
+| 545dcc90 | 3.0 to 4.0 | 3.0 to 3.8 |
 
-The two designs gain the same. The kept one is half as long, and cannot act in a healthy cluster at its peak.
+The two designs gain the same. But `TestOpenStallOfANarrowLinkBesideAStarvedNode` then failed once on crowded cores, for a reason other than its gap, and we did not keep that reason.
+So we ran its seed in pairs on four cores. The cluster has 20 s to give all labels after a wipe.
+
+| | with 545dcc90, s | without, s |
+| --- | --- | --- |
+| real processes | 13.5; 12.9; 11.4; 10.4 | 11.7; 11.0; 7.8; 7.3 |
+| virtual time | 6.0; 6.2 | 5.9; 6.1 |
+
+Two unpaired runs with it took 5.9 and 15.6 s. Our guess is that the narrow node has more to fetch just when labels need it. A fix must settle that first.
 
 ## What is left
 
-- **That link is full.** It takes 1 MB/s, of which repeats sent to the narrow node use a third. The cluster counts about 40 uploads a second, so a site with ten in flight needs over 3 s.
+- **That link is full,** even without needless pushes. It takes 1 MB/s, of which repeats sent to the narrow node use a third. The cluster counts about 40 uploads a second, so a site with ten in flight needs over 3 s.
 - **Slow syncs.** A receipt takes about nine syncs' time, and an upload that goes again needs up to two receipts and an election. With syncs of 150 ms that is 3 s by itself.
 - **The limit on reads swings** behind one narrow link, with a period of about 3 s, and receipts stop for up to 1 s at each top. It counts payloads in both directions, and reads compete only with those that go out. We tried no change.
 - **A flood's first second.** Every site is new then, so light sites wait in order of arrival. Their p99 in `TestVirtualOverloadHoldsUpNoLightSite` was 0.50 to 0.92 s in 32 runs, and 0.63 to 0.86 s in four runs before these changes.
