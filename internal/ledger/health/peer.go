@@ -93,6 +93,13 @@ func (p *Peer) SaysSlow() bool {
 	return p.theirs.Slow
 }
 
+// SaysItsLinkIsSlow is SaysSlow, of a peer that finds nothing wrong with its disk or its processor.
+func (p *Peer) SaysItsLinkIsSlow() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.theirs.Slow && max(p.theirs.Store, p.theirs.Disk) < leastSlowDisk/2 && p.theirs.Processor < starvedAfter
+}
+
 func (p *Peer) noteQuestion(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -87,6 +87,7 @@ const (
 	diskFull             // refused
 	lost                 // unknown, or never sent
 	wrongContent         // refused, because an item does not match its digest
+	heldBack             // not sent, since its link is full; no peer answers so
 )
 
 // push is an encoded push, shared by the links that send it.

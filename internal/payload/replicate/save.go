@@ -38,6 +38,9 @@ type waiter struct {
 	holder  int
 	entry   *health.Peer
 	piece   health.Piece
+	// flow is nil for this node's own store.
+	flow  *flow
+	bytes int
 }
 
 func (w waiter) tell(replica uint64, o outcome) {
@@ -45,6 +48,9 @@ func (w waiter) tell(replica uint64, o outcome) {
 		w.piece.Lost()
 	} else {
 		w.piece.Done()
+	}
+	if w.flow != nil {
+		w.flow.end(w.bytes, o != lost)
 	}
 	if o == synced {
 		w.entry.Counted()
@@ -219,6 +225,7 @@ func (s *saving) try(i int) (err error) {
 	h := &s.holders[i]
 	c := s.Copies
 	w := waiter{results: s.results, holder: i, entry: c.health.Peer(h.Name)}
+	isFirstTry := h.retryAt.IsZero()
 	h.retryAt = time.Time{}
 	if h.Name == c.self {
 		w.piece = c.health.Store.Begin()
@@ -233,14 +240,29 @@ func (s *saving) try(i int) (err error) {
 		s.results <- result{holder: i, outcome: unhealthy}
 		return nil
 	}
+	if isFirstTry && l.flow.isFull() && w.entry.SaysItsLinkIsSlow() && s.othersAreWell(h) { // a save that comes to a second try needs this copy after all
+		s.results <- result{holder: i, outcome: heldBack}
+		return nil
+	}
 	if h.push == nil {
 		if h.push, err = newPush(h.items, s.stamp); err != nil {
 			return err
 		}
 	}
 	w.piece = w.entry.Pushes.Begin()
+	w.flow = &l.flow
+	w.bytes = len(h.push.data)
+	l.flow.begin(w.bytes)
 	l.offer(h.push, w)
 	return nil
+}
+
+// othersAreWell says whether every holder but h answers and is in sync. Otherwise readers may soon need the copy at h.
+func (s *saving) othersAreWell(h *holder) bool {
+	return !slices.ContainsFunc(s.holders, func(other holder) bool {
+		entry := s.health.Peer(other.Name)
+		return other.Name != h.Name && other.Name != s.self && (entry.Rank() >= health.Quiet || entry.SaysOutOfSync())
+	})
 }
 
 func bytesOf(items []payload.Item) (bytes int) {

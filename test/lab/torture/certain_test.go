@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/test/knownbug"
 	"github.com/lanternway/logitx/test/lab/cluster"
 	"github.com/lanternway/logitx/test/lab/virtual"
@@ -40,17 +39,6 @@ func TestVirtualOpenStallOfAnElectionOnSaturatedDisks(t *testing.T) {
 
 func TestVirtualStallOfAnElectionOnSlowerDisksStill(t *testing.T) {
 	playCertainStall(t, "LOAD-3", electionOnSaturatedDisks(250*time.Millisecond), gapUpTo(10*time.Second))
-}
-
-// The others fill their connections to the third node while no receipt needs it. Once one of them dies, every receipt does.
-func TestVirtualStallBehindPayloadsThatWereQueuedForANarrowLink(t *testing.T) {
-	const narrowestKbit = timing.LeastBytesPerS * 8 / 1000
-	s := briefly(10*time.Second,
-		cluster.Fault{At: time.Second / 2, For: 9 * time.Second, Do: cluster.Throttle, Target: "3", Kbit: narrowestKbit},
-		cluster.Fault{At: 4 * time.Second, For: 5 * time.Second, Do: cluster.Kill, Target: "1"},
-	)
-	s.Workload.Exchange.ItemsPerShard = 500
-	playCertainStall(t, "STALL-10", s, gapUpTo(7*time.Second))
 }
 
 // The labels are a fifth of what these links can send in the time that is allowed.

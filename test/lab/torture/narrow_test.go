@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/test/lab/cluster"
 	"github.com/lanternway/logitx/test/lab/virtual"
 )
@@ -24,6 +25,26 @@ func labelsBehindNarrowLinks(kbit float64) Schedule {
 	}
 	s.ChallengeAt = 4 * time.Second
 	return s
+}
+
+// killBesideANarrowLink has a node whose link carries a fifth of the load. No receipt needs it until another node dies.
+func killBesideANarrowLink(deadFor time.Duration) Schedule {
+	const narrowestKbit = timing.LeastBytesPerS * 8 / 1000
+	s := briefly(5*time.Second+deadFor,
+		cluster.Fault{At: time.Second / 2, For: 4*time.Second + deadFor, Do: cluster.Throttle, Target: "3", Kbit: narrowestKbit},
+		cluster.Fault{At: 4 * time.Second, For: deadFor, Do: cluster.Kill, Target: "1"},
+	)
+	s.Workload.Exchange.ItemsPerShard = 500
+	return s
+}
+
+func TestVirtualOpenStallOfAKillBesideANarrowLink(t *testing.T) {
+	playOpenStallVirtually(t, "STALL-10", killBesideANarrowLink(5*time.Second), gapUpTo(7*time.Second))
+}
+
+// If the connections to the narrow link were full of needless payloads, the wait would last as long as the fault.
+func TestVirtualOpenStallOfALongKillBesideANarrowLink(t *testing.T) {
+	playOpenStallVirtually(t, "STALL-10", killBesideANarrowLink(9*time.Second), gapUpTo(7*time.Second))
 }
 
 // playChallenge requires a challenge amid the schedule's faults. It sets no limit on gaps.
