@@ -51,7 +51,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Scheduler](scheduler.md): Each class of work earns a share of the processor time.
 - [Light sites in a flood](light-sites-in-a-flood.md): A site under half of an even share never waits for the others.
 - [One controller](one-controller.md): Resources report their queues, and only admission slows uploads.
-- [Sending again](sending-again.md): Large windows and old debts made the waits after a failure long.
+- [Sending again](sending-again.md): Large windows, old debts and needless pushes made the waits after a failure long.
 - [Blocked shards](blocked-shards.md): Each set of owners has its own line of batches.
 - [Redialling](redialling.md): A busy node sends pulses, and a site at work keeps a standby connection.
 - [Sites in a storm](sites-in-a-storm.md): Sites keep to the node's window, carry on at once after a failure, and leave silent nodes within a budget.

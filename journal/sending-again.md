@@ -25,9 +25,9 @@ These are longest gaps in seconds, in virtual time, from `test/lab/torture`. Eac
 | The first of them does not, and a window falls with the limit. | | | | 1.8 to 3.1 in 12 | |
 | A repeat costs a quarter of a turn. | | | 4.9 to 9.1 in 12 | 1.5 to 2.2 in 8 | |
 | The generator sends all that goes again at once, as the Python client does. | | 3.1 | 5.2 to 6.5 in 9 | 1.5 | 2.2 |
-| Debts are limited, and narrow links hold back pushes, which was later removed. | | 2.6 to 4.5 in 17 | 4.5 to 8.8 in 13 | 1.5 to 2.4 in 64 | 1.9 to 2.5 in 5 |
+| Debts are limited, and narrow links hold back pushes. | | 2.6 to 4.5 in 17 | 4.5 to 8.8 in 13 | 1.5 to 2.4 in 64 | 1.9 to 2.5 in 5 |
 
-On real processes, with a busy loop on each of their four cores, seed 220106007 then had gaps of 0.77, 0.89 and 0.76 s. CI had seen 3.79 s. That build also held back pushes.
+On real processes, with a busy loop on each of their four cores, seed 220106007 then had gaps of 0.77, 0.89 and 0.76 s. CI had seen 3.79 s.
 
 On a quiet machine of 32 cores we ran 3255a9bb in turn with the same commit plus these changes to admission and the clients. Each run lasted 16 s, and the two workloads ran side by side on 16 cores each.
 
@@ -83,7 +83,7 @@ We have no record of the run on the busy host, so we cannot show that this was i
 ## Narrow links
 
 The connections to a narrow link held seconds of payloads that no receipt had needed ([STALL-10](bugs/STALL-10-narrow-link-that-receipts-need.md)). With a node dead for 9 s, a survivor gave no receipts for all of that time.
-We built a fix (545dcc90), and removed it (ed4064bd). A link to a peer that said that it was slow, and blamed neither its disk nor its processor, got only what it had carried in the last 0.45 s.
+We built a fix (545dcc90), removed it (ed4064bd), and brought it back in a narrower form (92b849e2). A link to a peer that said that it was slow, and blamed neither its disk nor its processor, got only what it had carried in the last 0.45 s.
 
 | build | gap with a node dead for 5 s | for 9 s |
 | --- | --- | --- |
@@ -99,7 +99,10 @@ So we ran its seed in pairs on four cores. The cluster has 20 s to give all labe
 | real processes | 13.5; 12.9; 11.4; 10.4 | 11.7; 11.0; 7.8; 7.3 |
 | virtual time | 6.0; 6.2 | 5.9; 6.1 |
 
-Two unpaired runs with it took 5.9 and 15.6 s. Our guess is that the narrow node has more to fetch just when labels need it. A fix must settle that first.
+Two unpaired runs with it took 5.9 and 15.6 s. Our guess is that the narrow node has more to fetch just when labels need it.
+
+But with no fix at all, the scene with a node dead for 5 s had gaps of 5.3 to 7.3 s in eight runs, and its ceiling is 7 s. So pushes are now held back only while every other owner answers and is in sync.
+In seed 6100170 another node is paused as the link narrows. The gaps are 2.3 to 3.8 s with a node dead for 5 s, and 3.1 to 5.7 s for 9 s, in four runs each.
 
 ## What is left
 

@@ -53,5 +53,5 @@ The gap only fell from 5.3 s to between 3.7 and 4.9 s, because a second cause li
 Sites that had moved to the narrow node are advised to leave it, and send five uploads or more again at that rate. Ending the verdict of slowness at once did not stop the moves.
 The change added a mechanism and passed no test, so a484a21f removed it. It is the first half of any fix.
 
-**A second attempt at the fourth cause** (545dcc90, removed by ed4064bd) cut the gap in that scene to between 3.0 and 4.0 s, but made labels later in seed 6100170: see [the journal](../sending-again.md#narrow-links).
-Without it, the wait lasts as long as the other node is dead. With that node dead for 9 s it was 9.1 s. Seed 940041 has gained from smaller windows.
+**The fourth cause is mended while all other nodes are well.** A narrow link then gets only the pushes that it can carry: see [the journal](../sending-again.md#narrow-links). The gap in that scene is 2.3 to 3.8 s, because the link is full.
+Its test may therefore pass, and is now `TestVirtualOpenStallOfAKillBesideANarrowLink`. `TestVirtualOpenStallOfALongKillBesideANarrowLink` fails without the fix.
