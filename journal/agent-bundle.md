@@ -14,3 +14,14 @@ Debian and Ubuntu ship Python without pip, and `python3 -m venv` then fails. So 
 pip can download for another Python, but it judges each package's conditions by the Python that runs it. So there is a list for each Python, which uv resolves, and a release only downloads what that list names.
 
 Fetching the ten sets of wheels one after another took seven minutes. The five of a machine are now fetched together, and kept for the next release.
+
+## The trial
+
+Each bundle was installed outside the checkout, in a namespace with no network. Its agent then published features, learnt from them on a real cluster, and scored patients.
+
+| machine | Python | result |
+| --- | --- | --- |
+| amd64 | 3.10, 3.11, 3.12, 3.13, 3.14 | PNG, DICOM and WFDB files all worked. An install took 29 s and 561 MB. A damaged wheel was refused, and the earlier install still ran. |
+| arm64, emulated by QEMU 7.2 as a Cortex-A72 | 3.12, on glibc 2.28 | PNG and DICOM files worked. Records were not tried. |
+
+No real ARM machine was tried. With QEMU's default processor, which claims every extension, the agent refused its own triage model for giving other numbers than its backbone and head. The emulator is the likely cause, but that was not shown.

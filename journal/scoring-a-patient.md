@@ -49,3 +49,15 @@ These are the seconds from starting `predict` to its exit, in five runs on three
 | WFDB | 1.88 to 2.23 | 0.91 to 1.18 |
 
 That import served only to look for external weights, which a file with a digest that the agent has noted cannot have. With it, 300 small images took 7.5 s, and 80 records 3.2 s.
+
+## A check of the installed program
+
+The agent came from the bundle, and its models had learnt from published features. The model's own evaluation was ONNX Runtime on arrays that no code of the agent had read.
+
+| | PNG | DICOM | WFDB |
+| --- | --- | --- | --- |
+| the largest difference of a probability, among 1,000 new patients | 8e-7 | 4e-4, from rounding to 12 bits | 6e-7 |
+| the sensitivity in two classes, with 90% set | 0.944 and 0.935 | the same | 0.894 and 0.967 |
+| from the start of `predict` to its end, with ResNet-18 on two cores | 0.9 s for 1,024 pixels | 1.1 s for 2,048 | not timed |
+
+The 0.894 is from about 400 cases, so its standard error is 0.015, and a threshold may miss in one class of twenty. Six further seeds gave twelve figures from 0.909 to 0.992.
