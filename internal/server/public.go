@@ -41,7 +41,7 @@ func servePublic(ctx context.Context, cfg *config.Node, env Env, handler *api.AP
 		return fmt.Errorf("opening the port for clients: %w", err)
 	}
 	port.Overloaded = handler.Overloaded
-	port.AwaitReader = handler.AwaitReader
+	port.Rations = handler
 	makeRoomForSites := func() { port.SetBytes(unprotectedBytes + int64(enrolledSites())*guard.ConnectionBytes) }
 	makeRoomForSites()
 	go func() {

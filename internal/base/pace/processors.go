@@ -15,10 +15,14 @@ type processorTimes struct {
 	pagesRead int64
 }
 
-func readProcessorTimes() processorTimes {
+func usedTime() time.Duration {
 	var used unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // it fails only for a clock that does not exist
-	now := processorTimes{at: time.Now(), used: time.Duration(used.Nano())}
+	return time.Duration(used.Nano())
+}
+
+func readProcessorTimes() processorTimes {
+	now := processorTimes{at: time.Now(), used: usedTime()}
 	now.idle, now.idleKnown = idleTime()
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for a bad argument

@@ -18,6 +18,8 @@ const (
 const (
 	// A sleep of wakeEvery that lasts stoppedAfter shows that the process has been stopped.
 	wakeEvery, stoppedAfter = 50 * time.Millisecond, 80 * time.Millisecond
+	// strainedFor is longer than a process runs at a time under a small quota.
+	strainedFor = 25 * time.Millisecond
 	// A look must span a stop. The first ones come quickly, since all the work that is taken on meanwhile stays to be done.
 	// On one thread they are seldom, since each costs a tenth of what the process may get in a period.
 	lookEvery, lookEveryOnOne = 90 * time.Millisecond, time.Second
@@ -35,6 +37,9 @@ const looksToReport = 4
 // period, and a receipt has about ten such steps. One thread is still running when those come back.
 type Threads struct {
 	one atomic.Bool
+	// asleep is as of when Run last fell asleep, and resumedAt is when it last woke from a stop.
+	asleep    atomic.Pointer[processorTimes]
+	resumedAt atomic.Pointer[time.Time]
 	// stops rises with each waking from a stop, and falls with each other.
 	stops int
 	// last is zero unless the process was starved at the last look.
@@ -46,6 +51,25 @@ type Threads struct {
 // One says whether the process is under such a quota.
 func (t *Threads) One() bool { return t.one.Load() }
 
+// Strained is One, and is also true for a moment after the process has been stopped. A quota takes a few periods to show.
+// All the work that has arrived during the first stop would begin meanwhile, and might take seconds to pay off.
+func (t *Threads) Strained() bool { return t.One() || t.hasJustResumed(time.Now(), usedTime) }
+
+func (t *Threads) hasJustResumed(now time.Time, used func() time.Duration) bool {
+	resumed := t.resumedAt.Load()
+	return resumed != nil && now.Sub(*resumed) < strainedFor || t.wasStopped(now, used)
+}
+
+// wasStopped says whether Run is overdue, and not because the process is busy.
+func (t *Threads) wasStopped(now time.Time, used func() time.Duration) bool {
+	asleep := t.asleep.Load()
+	if asleep == nil {
+		return false
+	}
+	slept := now.Sub(asleep.at)
+	return slept > stoppedAfter && (used()-asleep.used).Seconds() < oneThreadBelow*slept.Seconds()
+}
+
 // Run returns once ctx has ended. starved says whether the process keeps waiting for a processor.
 func (t *Threads) Run(ctx context.Context, starved func() bool, log *slog.Logger) {
 	all := runtime.GOMAXPROCS(0)
@@ -56,37 +80,47 @@ func (t *Threads) Run(ctx context.Context, starved func() bool, log *slog.Logger
 			runtime.GOMAXPROCS(all)
 		}
 	}
-	for asleepAt := time.Now(); Sleep(ctx, wakeEvery); asleepAt = time.Now() {
-		before, now := t.One(), time.Now()
-		if !t.wake(now, now.Sub(asleepAt), starved(), readProcessorTimes) {
-			continue
-		}
+	defer t.asleep.Store(nil)
+	onOne := false
+	for t.fallAsleep(time.Now(), usedTime()); Sleep(ctx, wakeEvery); t.fallAsleep(time.Now(), usedTime()) {
+		wantsOne, looked := t.wake(time.Now(), starved(), usedTime, readProcessorTimes)
 		switch {
-		case t.One() && !before:
+		case wantsOne && !onOne:
 			runtime.GOMAXPROCS(1)
-		case before && !t.One():
+		case onOne && !wantsOne:
 			useAll()
 		}
-		t.report(log)
+		onOne = wantsOne
+		if looked {
+			t.report(log)
+		}
 	}
-	if t.One() {
+	if onOne {
 		useAll()
 	}
 }
 
-// wake makes a look if one is due.
-func (t *Threads) wake(now time.Time, slept time.Duration, starved bool, read func() processorTimes) (looked bool) {
-	if slept > stoppedAfter {
+func (t *Threads) fallAsleep(now time.Time, used time.Duration) {
+	t.asleep.Store(&processorTimes{at: now, used: used})
+}
+
+// wake makes a look if one is due. After any stop it wants one thread until the next waking, since all threads together
+// would overdraw a quota by several periods.
+func (t *Threads) wake(now time.Time, starved bool, used func() time.Duration, read func() processorTimes) (wantsOne, looked bool) {
+	stopped := t.wasStopped(now, used)
+	if stopped {
+		t.resumedAt.Store(&now)
 		t.stops = min(t.stops+1, mostStops)
 	} else {
 		t.stops = max(t.stops-1, 0)
 	}
 	starved = starved || t.stops > 0
-	if since := now.Sub(t.last.at); starved && (since < lookEvery || t.One() && since < lookEveryOnOne) {
-		return false
+	since := now.Sub(t.last.at)
+	looked = !starved || since >= lookEveryOnOne || !t.One() && since >= lookEvery
+	if looked {
+		t.look(starved, read)
 	}
-	t.look(starved, read)
-	return true
+	return t.One() || stopped, looked
 }
 
 // report tells the operator only of what has lasted.

@@ -56,29 +56,36 @@ func TestOnlyAQuotaThatLastsIsLogged(t *testing.T) {
 }
 
 // The table of health has yet to say anything, and no core is free.
-func TestAQuotaShowsAtTheSecondStop(t *testing.T) {
-	const ms = time.Millisecond
+func TestAQuotaShowsAtTheSecondStopAndStrainsFromTheFirst(t *testing.T) {
 	var threads Threads
 	totals := processorTimes{at: time.Unix(1, 0), idleKnown: true}
-	for _, step := range []struct {
-		what        string
-		slept, used time.Duration
-		one         bool
-	}{
-		{"a pause", time.Second, 5 * ms, false},
-		{"its end", wakeEvery, 5 * ms, false},
-		{"a busy process that is late", 200 * ms, 300 * ms, false},
-		{"and late again", 200 * ms, 300 * ms, false},
-		{"it catches up", wakeEvery, 50 * ms, false},
-		{"and has caught up", wakeEvery, 50 * ms, false},
-		{"a first stop", 100 * ms, 5 * ms, false},
-		{"a second", 100 * ms, 5 * ms, true},
-	} {
-		totals.at = totals.at.Add(step.slept)
-		totals.used += step.used
-		threads.wake(totals.at, step.slept, false, func() processorTimes { return totals })
-		if threads.One() != step.one {
-			t.Errorf("%s: one thread is %v", step.what, threads.One())
+	used := func() time.Duration { return totals.used }
+	sleep := func(lasts, uses time.Duration) (strainedOnWaking bool) {
+		threads.fallAsleep(totals.at, totals.used)
+		totals.at = totals.at.Add(lasts)
+		totals.used += uses
+		strainedOnWaking = threads.hasJustResumed(totals.at, used) // a request may run before Run does
+		wantsOne, _ := threads.wake(totals.at, false, used, func() processorTimes { return totals })
+		if wantsOne != strainedOnWaking {
+			t.Errorf("after a sleep of %v, it wants one thread: %v", lasts, wantsOne)
 		}
+		threads.fallAsleep(totals.at, totals.used)
+		return strainedOnWaking
+	}
+	const ms = time.Millisecond
+	if sleep(wakeEvery, 30*ms) || threads.hasJustResumed(totals.at, used) {
+		t.Error("a process that was not stopped is strained")
+	}
+	if sleep(200*ms, 300*ms) || threads.hasJustResumed(totals.at, used) {
+		t.Error("a process that is late because it is busy is strained")
+	}
+	if !sleep(100*ms, 5*ms) || !threads.hasJustResumed(totals.at.Add(15*ms), used) || threads.One() {
+		t.Errorf("one stop must strain, and no more; one thread is %v", threads.One())
+	}
+	if threads.hasJustResumed(totals.at.Add(wakeEvery), used) {
+		t.Error("one stop strains for long")
+	}
+	if sleep(100*ms, 5*ms); !threads.One() {
+		t.Error("the second stop has not shown the quota")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternway/logitx/internal/ledger/timing"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -31,7 +32,7 @@ func (n *lateNode) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent(t *testing.T) {
-	for after, kept := range map[time.Duration]bool{SilenceTimeout / 2: true, 2 * SilenceTimeout: false} {
+	for after, kept := range map[time.Duration]bool{SilenceTimeout / 2: true, 2 * SilenceTimeout: true, 2 * timing.Refuse: false} {
 		synctest.Test(t, func(t *testing.T) {
 			c, err := New(wire.Credentials{Role: wire.RoleReader, Addresses: []string{"https://node1", "https://node2"}}, Options{})
 			if err != nil {
@@ -51,7 +52,7 @@ func TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent(t *testing.T) {
 			if took := time.Since(began); err != nil || took != hedgeAfter {
 				t.Errorf("the read gave %v after %v", err, took)
 			}
-			time.Sleep(3 * SilenceTimeout)
+			time.Sleep(3 * timing.Refuse)
 			if first.answered.Load() != kept || first.givenUp.Load() == kept {
 				t.Errorf("an answer after %v came: %v; was given up: %v", after, first.answered.Load(), first.givenUp.Load())
 			}

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -18,6 +19,14 @@ var errHungUp = errors.New("the caller has hung up")
 // and their handshakes would otherwise take the time that their uploads need, so that they went on waiting and dialling.
 const overloadedRest = 3 * time.Millisecond
 
+// Rations may hold up handshakes while the process is short of processor time. An error ends the handshake.
+type Rations interface {
+	// AwaitReader is for a hello with wire.ReaderProtocol, before it has a turn.
+	AwaitReader(context.Context) error
+	// AwaitHandshake is for any handshake that has its turn.
+	AwaitHandshake(context.Context) error
+}
+
 // PaceHandshakes returns a copy of config under which only so many handshakes are worked out at once. It serves
 // connections that a Port has accepted.
 //
@@ -30,8 +39,8 @@ func PaceHandshakes(config *tls.Config, atOnce int) *tls.Config {
 	// If that reply leaves work to do, the handshake has a further turn whenever it is not waiting for its caller.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		c := Of(hello.Conn)
-		if await := c.port.AwaitReader; await != nil && slices.Contains(hello.SupportedProtos, wire.ReaderProtocol) {
-			if err := await(hello.Context()); err != nil {
+		if rations := c.port.Rations; rations != nil && slices.Contains(hello.SupportedProtos, wire.ReaderProtocol) {
+			if err := rations.AwaitReader(hello.Context()); err != nil {
 				return nil, err
 			}
 		}
@@ -43,7 +52,11 @@ func PaceHandshakes(config *tls.Config, atOnce int) *tls.Config {
 		if err := c.awaitTurn(turns); err != nil {
 			return nil, err
 		}
-		if hungUp(c.Conn) {
+		left := hungUp(c.Conn)
+		if rations := c.port.Rations; rations != nil && !left {
+			left = rations.AwaitHandshake(hello.Context()) != nil || hungUp(c.Conn)
+		}
+		if left {
 			// No work was done, so no rest is due. Callers could give up faster than rests pass, and then
 			// the line would grow until every caller had left before its turn.
 			if turns := c.turns.Swap(nil); turns != nil {

@@ -2,7 +2,6 @@ package guard
 
 import (
 	"container/list"
-	"context"
 	"net"
 	"net/netip"
 	"sync"
@@ -42,8 +41,8 @@ type Limits struct {
 type Port struct {
 	// Overloaded, if it is set before the first Accept, says when handshakes must give way to the callers that are connected.
 	Overloaded func() bool
-	// AwaitReader, if it is set before the first Accept, may hold up a hello that has wire.ReaderProtocol. An error ends the handshake.
-	AwaitReader func(context.Context) error
+	// Rations may be set before the first Accept.
+	Rations Rations
 	// Recognize, if it is set before the first Accept, may find a token in the first bytes that a caller sends.
 	// The connection is then vouched for, and its handshake waits for no stranger's.
 	Recognize func(first []byte) (token wire.Digest, ok bool)

@@ -11,20 +11,31 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// These are the rests after a read and after a reader's handshake, on a starved node. Each takes it about a millisecond.
+// These are the rests after each piece of a caller's work, on a node that is short of processor time. A handshake or a read
+// takes such a node about a millisecond. A site's receipts wait for its handshake, so that only lets the ledger go first.
 const (
+	handshakeRest       = time.Millisecond
 	readRest            = 10 * time.Millisecond
 	readerHandshakeRest = 50 * time.Millisecond
 )
 
-// rations hold the work that callers can begin at any rate, and for which no receipt waits.
-type rations struct{ reads, readerHandshakes *sched.Ration }
+// rations hold the work that callers can begin at any rate. Uploads have the gate.
+type rations struct{ handshakes, reads, readerHandshakes *sched.Ration }
 
-func newRations(starved func() bool) rations {
-	return rations{reads: sched.NewRation(readRest, starved), readerHandshakes: sched.NewRation(readerHandshakeRest, starved)}
+func newRations(strained func() bool) rations {
+	return rations{
+		handshakes:       sched.NewRation(handshakeRest, strained),
+		reads:            sched.NewRation(readRest, strained),
+		readerHandshakes: sched.NewRation(readerHandshakeRest, strained),
+	}
 }
 
-// AwaitReader is for guard.Port.
+// AwaitHandshake implements guard.Rations.
+func (a *API) AwaitHandshake(ctx context.Context) error {
+	return a.rations.handshakes.Wait(ctx, sched.Caller{}, 0)
+}
+
+// AwaitReader implements guard.Rations.
 func (a *API) AwaitReader(ctx context.Context) error {
 	return a.rations.readerHandshakes.Wait(ctx, sched.Caller{}, 0)
 }
