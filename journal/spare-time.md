@@ -10,13 +10,16 @@ Unless a table says otherwise, each figure is one run on 3 to 11 cores of a busy
 `small-failover.toml` at 15,000 uploads a second [had a p99 of 6.3 s](lanternway-storm.md#small-failovertoml), and ended 5 s behind. We blamed the node's return.
 `small-full.toml` counted 17,000 of 22,000, and reading all labels from an unsorted disk took 119 s where release 0.3 took 38.
 
-## The return was not the cause
+## The return was probably not the cause
 
 A run of 33 s at the whole rate, with the leader dead for 14 s, was sustained at a p99 of 0.79 s. The returned node's receipts took 0.21 s beside its peers' 0.20 s, while it repaired at 55 MB a second.
 The long run differs in its size. Its store passes 4 GiB after 44 s, just as the node returns, and that was the most that a node mapped, whatever its memory.
 
 With the limit lowered to 1.2 GiB, the short run's two survivors took 3.0 cores before the return, where they had taken 2.4, and the p99 was 1.8 s. A blend unpacked each payload from a file twice, and hashed again those that the node had taken itself.
 The limit is now a quarter of any memory, and less if the machine would have under an eighth left. A payload from a file is unpacked once.
+No whole run has had this change alone. A machine of 8 GiB still maps only 2 GiB, so there only the cheaper reading counts.
+
+With all of this entry and four cores a node, a run of 22 s at 22,000 a second, with the leader dead for 8 s, was sustained at a p99 of 0.99 s. Its tail came from the kill, and the return did not show in it.
 
 ## A storm on a store that is larger than memory
 
@@ -48,6 +51,7 @@ A node that is still fetching now says so in its reports. Before, each read of i
 | each peer says the order of its share (d7777518) | 13 s, on three cores | reads together |
 
 A wiped node that replays a short log knows the order of arrival, and its peers have long sorted that away. We had not thought of it, and only the wipe's run showed it.
+With peers that had sorted nothing, the wipe took 11 s too. Readers then waited up to 8 s, since those peers had no sums yet, and no sweep begins while a peer catches up.
 One peer's order for all would make the other read each byte twice, since their runs begin in different places. The question costs 36 bytes for each payload.
 
 ## Uploads that paid for reads which they did not cause
@@ -81,6 +85,12 @@ Sorting cannot meet the goal of 60 s. `cold.toml` has 3.1 GB, and reading, writi
 
 In the first form, a reader who waited for the disk held the shard's turn, so the sweep threw the sums of about 90 shards away.
 Release 0.3 had a reader of its own in the store, and a second way into the blend. This sweep needs neither: each blend waits in its fetch, and the ordinary fetcher is given the digests in the disk's order.
+
+## The processor time of a repair
+
+On the returned node, a profile had 2.3 s in fetching 150,000 payloads, and 1.4 s in going through the missing ones for their ages. The first hashed one payload at a time, and the peers did too.
+Both ends now hash sixteen together, and the missing are counted by age, so a question about 300,000 takes 0.25 ms. We did not profile it again.
+The store's own share of an upload is about a sixth, and is mostly the system's write, the check of a push, and three copies. It is unchanged.
 
 ## What is left
 
