@@ -31,16 +31,16 @@ With all of this entry and four cores a node, a run of 22 s at 22,000 a second, 
 | repair waits for a short queue (42a39a7c) | 1.32 | 3 to 14 |
 | and the state's flushes do, the scrub stops, and repair reads in the order of arrival (245f3007) | **0.84** | 23 to 29 |
 
-Each second's bytes on each disk showed four causes. They were not measured apart.
+The last build also passes reads to their owners. Each second's bytes on each disk showed four causes, which were not measured apart.
 
 1. **Repair displaced pushes.** It filled the returned node's queue, so the peers dropped their pushes after 0.5 s. The count of missing payloads stayed at 52,000 to 58,000 for ten seconds, while the peers' disks were read for it.
 2. **Repair sought each payload.** A node applies up to 512 entries as one step, and fetched a step's payloads by shard. At worst its peers read six bytes for each that it wrote.
 3. **A flush of the state took the disk.** With 12% to spare, 17 MB left a queue for seven seconds. At the real size, a compaction does the same.
 4. **The scrub had begun a file** before the node noticed the storm, and took 8% of the disk for 16 s.
 
-A flush first got half of the time, by arithmetic only. That would have left a third of the queue, or starved the state in an overload. Its floor is therefore a share of the uploads' bytes, which is what the state grows with.
+We considered giving a flush a share of the time, and did not build it. By arithmetic, half leaves two thirds of the queue, and much less starves the state in an overload. Its floor is therefore a share of the uploads' bytes, which is what the state grows with.
 
-A node that is still fetching now says so in its reports. Before, each read of its shards went to it first and was declined, and those reads had a p99 of 0.7 to 1.2 s for three seconds.
+A node that is still fetching now says so in its reports. Before, each read of its shards went to it first and was declined. That came after these runs, and was not measured.
 
 ### In what order to fetch
 
@@ -103,5 +103,6 @@ The store's own share of an upload is about a sixth, and is mostly the system's 
 
 - **Reading ahead gains nothing.** A storm replaces 360 of a shard's 634 payloads over a minute. Seeking those moves 3.1 MB, and so does reading the whole shard.
 - **A disk with no spare time gets a batch a second.** Under an overload of the disks that never ends, a returned node is whole only once what it missed has been replaced.
+- **No run of this entry was on a quiet machine, or at a workload's whole size and length,** but for `cold.toml`. `peak-failover.toml` was not run.
 - **`small-real.toml` was not run.** It needs 100 GB and seven minutes. An upload on a cold store took about 350 µs here, where its six cores have 273.
 - **The stored form is unchanged.**
