@@ -240,7 +240,7 @@ func (s *saving) try(i int) (err error) {
 		s.results <- result{holder: i, outcome: unhealthy}
 		return nil
 	}
-	if isFirstTry && l.flow.isFull() && w.entry.SaysItsLinkIsSlow() { // a save that comes to a second try needs this copy after all
+	if isFirstTry && l.flow.isFull() && w.entry.SaysItsLinkIsSlow() && s.othersAreWell(h) { // a save that comes to a second try needs this copy after all
 		s.results <- result{holder: i, outcome: heldBack}
 		return nil
 	}
@@ -255,6 +255,14 @@ func (s *saving) try(i int) (err error) {
 	l.flow.begin(w.bytes)
 	l.offer(h.push, w)
 	return nil
+}
+
+// othersAreWell says whether every holder but h answers and is in sync. Otherwise readers may soon need the copy at h.
+func (s *saving) othersAreWell(h *holder) bool {
+	return !slices.ContainsFunc(s.holders, func(other holder) bool {
+		entry := s.health.Peer(other.Name)
+		return other.Name != h.Name && other.Name != s.self && (entry.Rank() >= health.Quiet || entry.SaysOutOfSync())
+	})
 }
 
 func bytesOf(items []payload.Item) (bytes int) {
