@@ -102,7 +102,7 @@ So we ran its seed in pairs on four cores. The cluster has 20 s to give all labe
 Two unpaired runs with it took 5.9 and 15.6 s. Our guess is that the narrow node has more to fetch just when labels need it.
 
 But with no fix at all, the scene with a node dead for 5 s had gaps of 5.3 to 7.3 s in eight runs, and its ceiling is 7 s. So pushes are now held back only while every other owner answers and is in sync.
-In seed 6100170 another node is paused as the link narrows. The gaps are 2.3 to 3.8 s with a node dead for 5 s, and 3.1 to 5.7 s for 9 s, in four runs each.
+In seed 6100170 another node is paused as the link narrows. Its labels then took 6.8 and 8.0 s on real processes. The gaps are 2.3 to 3.8 s in four runs with a node dead for 5 s, and 2.3 to 5.7 s in sixteen with 9 s. We did not trace the 5.7 s.
 
 ## What is left
 
