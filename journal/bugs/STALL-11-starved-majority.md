@@ -44,3 +44,5 @@ and limited their reads to 180 to 1,300 kB/s, and once to 71. The later the rece
 
 **A further attempt** made handshakes cheaper, by leaving out the post-quantum half of the key exchange on both ports. In five runs of each build, side by side on five shared cores, which other tests also used, 550100018 had gaps of 2.7 to 4.0 s with that, and 2.8 to 4.8 s without.
 It was better in every pair, but three runs still broke the limit, against four. That does not pay for weaker encryption, so it was left out. Five more runs of the unchanged build had 2.6 to 2.9 s, and once 4.4 s.
+
+**Later,** a slower host made both bugs pass their ceilings. [Starved nodes](../starved-nodes.md) has the causes, the changes and the runs.

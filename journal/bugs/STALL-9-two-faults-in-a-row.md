@@ -79,3 +79,5 @@ For the second fix: `TestOnlyAProcessUnderASmallQuotaRunsOnOneThread`, `TestAWai
 
 **Independent check.** It found that the first fix left a site for ever without receipts if it could reach only the slow node, and its connection there had died. The slow node is now the last resort again: `TestASiteConnectsAgainToASlowNodeIfItCanReachNoOther`.
 Another found nothing in the two later changes.
+
+**Later,** a slower host made both bugs pass their ceilings. [Starved nodes](../starved-nodes.md) has the causes, the changes and the runs.
