@@ -1099,3 +1099,44 @@ It withdraws the claim of a fix, which no release had made. It stands only as th
 CI failed `TestNodesWithColdStoresDivideTheSumsAndGiveTheSameLabels` once, when a node refused an upload as `no_quorum`. Its lane runs up to twenty clusters under the race detector on six cores, so we suspect starvation. We did not trace it.
 The five tests of `internal/node/cold_test.go` have no limit on time, and now run in virtual time, with `TestVirtual` in their names. Their bodies are unchanged, so any refusal still fails them. They passed eight runs of eight.
 Other tests of that package still upload in real time, and could fail in the same way.
+
+## The changes since 1a5faed8
+
+This list comes from the authors' reports, and from the differences of every test file that lost or changed a line. Making it was no check: no test was run for it.
+**A change has been checked by someone else only where its row says so.**
+
+### Weaker, easier or not comparable
+
+| test | change | why | checked |
+| --- | --- | --- | --- |
+| `TestVirtualStallOfAnElectionOnSaturatedDisks` | It is now `TestVirtualOpenStallOfAnElectionOnSaturatedDisks`, which may pass, with the same scene and ceiling of 8 s. The new `TestVirtualStallOfAnElectionOnSlowerDisksStill` has syncs of 250 ms and a ceiling of 10 s, and must fail. | The scene now keeps the limit of 3 s at times. | no |
+| `TestVirtualStallBehindPayloadsThatWereQueuedForANarrowLink` | It is now `TestVirtualOpenStallOfAKillBesideANarrowLink`, which may pass, with the same scene and ceiling of 7 s. A new twin keeps the node dead for 9 s. No test of STALL-10 must fail any more. | [A narrow link holds back pushes](sending-again.md#narrow-links), so the scene keeps the limit at times. | no |
+| `TestExchangesChangeWhileNodesFailUnderLoad` | It has a lane of 20 cores, where it was in one of 10. Its seeds and limits are the same. | Under the race detector it needs over four quick cores. It still fails on two. | no |
+| `TestUploadsOverHTTP/windows` | An idle node's window must be at least 4, and not 16. | A quiet window now follows the site's rate. | no |
+| `TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent` | A try whose answer comes after twice the silence timeout must now be kept, where it had to be given up. A new case, after twice the time to refuse, must be given up. | A try that has lost now keeps its connection for up to 5 s, which spares starved nodes a handshake. | no |
+| `TestVirtualRepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers` | Its peers give no order to fetch in, as those of release 0.3 do not. Its limits, payloads and disks are the same. The new `TestVirtualRepairInThePeersOrderCostsTheirSlowDisksFewSeeks` has peers that do. | An ordered repair ends before the 2,000 seeks for which the test waits. | no |
+| `TestVirtualANodeBlendsForAPeerWhileItsOwnReaderOfTheShardWaits` | `TestVirtualAReadThatWaitsForABlenderHoldsNoTurnAndReadsNoPayload` replaces it, and still requires that the asker reads no payload. | Jobs for a peer are gone, and no read holds a turn while it waits for one. | no |
+| the three tests of `node/delegate` | They went with their package. Those of `node/relay` flip every bit of a request and of an answer. `TestAJobThatPanicsEndsOnlyItsConnection` has no successor, though a passed read still catches a panic. | Reads are passed on and relayed. | no |
+| the planted bug "a peer's labels are kept with the previous version's sums" | It is gone, and four bugs of passed reads and earlier versions are new. | Its code is gone. | no |
+| `TestSharesNoRuleCodeWithTheServer` | The checker's list of imports gained `base/multisha` and `base/memory`. | Package `wire` hashes with the first, and the generator of values takes a hint to the cache from the second. Neither has a rule. | no |
+| `TestLongListsAreBlendedAheadWithoutEvictingOneThatIsRead` | Its sums get 256 KiB, and not 1 MiB. | Sums take a quarter of the memory, and the test needs some not to fit. | no |
+| `TestDecodingAlsoAgreesWithoutAVX512` | It runs `TestRowsOfEveryKindComeBack` in place of the two comparisons of kernels with their portable twins, which still run by themselves. | With AVX-512 a row is now decoded in one other kernel. | no |
+| the load generator | It sends all uploads that go again at once, whatever its window, and says so in `Logitx-Again`. | The Python client does the same. | no |
+| the load generator, with 1,000 sites or more | Sites open the connection for their scores before the clock starts. That spares the nodes about a core-second for each thousand sites. | The handshakes made the generator itself late. | no |
+
+### Stricter
+
+| test | change | checked |
+| --- | --- | --- |
+| `TestVirtualOpenStallOfOverloadAndAKill` | It is the ordinary `TestVirtualOverloadAndAKillHoldUpNoSite` again, and any gap of over 3 s fails it. In 64 runs the gap was 1.5 to 2.4 s. | no |
+| `TestASiteFarBelowItsShareNeverWaitsInAFlood`, `TestAQueueIsNotTakenForDistance` | They have their earlier figures again: a cluster of 40 MB/s, and a highest limit of 64 MiB. | no |
+| `test_demo_in_small` | It also requires the scored patient. | no |
+| in `test_agent_report.py` and `test_window.py` | They also require the sites' metrics, and `Logitx-Again`. | no |
+| in `uploader/answer_test.go` | It has one more case, an answer with a window. | no |
+
+### With the same assertions
+
+- Calls with new signatures or names are in `exchange/{hash,weights,triage}_test.go`, `admission/small_uploads_test.go`, `readpath/resident_test.go`, two tests of `test_agent_approval.py`,
+  `TestAWindowFollowsTheSitesShare`, `TestOnlyTheLatestSegmentsStayMappedWithinTheBudget` and `TestKernelsAgreeWithTheirPortableTwins`.
+- `exchange/records_test.go` names the new `Profile.Alone` as left out of a list of revocations, as `Profile.Triage` is, since the sites send it again.
+- `node/cluster_test.go` can start nodes in zones, and the planted bug "a caller that has gone costs a rest" follows its changed line.
