@@ -14,10 +14,27 @@ import (
 
 // hashedState has been through most kinds of command. Every setting is given, since a later release may have other defaults.
 func hashedState(sites, shards uint32) *State {
+	s := enrolledState(sites, shards, []string{"a", "b"})
+	for revision := uint64(1); revision <= 2; revision++ {
+		record := new(Record)
+		for i := range sites * shards {
+			record.Uploads = append(record.Uploads, Upload{
+				Site: i % sites, Shard: i / sites, Revision: revision, Generation: 1,
+				Digest: wire.HashToken(fmt.Sprint(i, revision)), Positives: []byte{1, 2},
+			})
+		}
+		s.Apply(Command{Record: record})
+		s.Apply(Command{Tick: &Tick{FromMs: s.ClockMs, StepMs: 1000}})
+	}
+	return s
+}
+
+// enrolledState has one exchange, with its sites and a reader, and no upload.
+func enrolledState(sites, shards uint32, classes []string) *State {
 	s := New()
 	s.Found(Genesis{AdminTokenHash: wire.HashToken("admin")})
 	settings := wire.Settings{
-		Name: "x", Classes: []string{"a", "b"}, Shards: shards, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
+		Name: "x", Classes: classes, Shards: shards, ItemsPerShard: 1, GenerationPeriod: wire.Duration(time.Second),
 		StalenessBound: new(uint32(2)), HalfLife: new(uint32(4)), ParticipationPercent: new(uint32(0)), PositivesCap: 1024,
 		ReceiptRetention: wire.Duration(time.Hour), PayloadRetention: wire.Duration(time.Minute), SiteQuotaBytes: 1 << 30,
 	}
@@ -32,17 +49,6 @@ func hashedState(sites, shards uint32) *State {
 		a.Exchange = "x"
 		a.Nonce = uint64(i)
 		s.Apply(Command{AdminOp: &a})
-	}
-	for revision := uint64(1); revision <= 2; revision++ {
-		record := new(Record)
-		for i := range sites * shards {
-			record.Uploads = append(record.Uploads, Upload{
-				Site: i % sites, Shard: i / sites, Revision: revision, Generation: 1,
-				Digest: wire.HashToken(fmt.Sprint(i, revision)), Positives: []byte{1, 2},
-			})
-		}
-		s.Apply(Command{Record: record})
-		s.Apply(Command{Tick: &Tick{FromMs: s.ClockMs, StepMs: 1000}})
 	}
 	return s
 }
