@@ -135,3 +135,35 @@ func BenchmarkUnderTheLock(b *testing.B) {
 	s = newNightlyNetwork(b, sites, shards, 1)
 	command("`exchange delete`", AdminOp{Delete: &struct{}{}, KeepsMuted: true})
 }
+
+// BenchmarkAPassOverTheSites times the test with which each of the status's notes, the metrics and the census begin.
+// Between two passes a node's other work empties the processor's caches.
+func BenchmarkAPassOverTheSites(b *testing.B) {
+	e := enrolledState(32_000, 1, []string{"a"}).Exchanges[0]
+	otherWork := make([]byte, 512<<20)
+	for b.Loop() {
+		b.StopTimer()
+		for i := 0; i < len(otherWork); i += cacheLineBytes {
+			otherWork[i]++
+		}
+		b.StartTimer()
+		e.TestSitesBriefly()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(e.Sites)), "ns/site")
+}
+
+func TestAPassThatProcessorsShareFindsAFlipInAnySite(t *testing.T) {
+	s := enrolledState(4200, 1, []string{"a"})
+	e := s.Exchanges[0]
+	for _, id := range []int{0, 2047, 2048, 4095, 4096, 4199} {
+		if e.Silence(); s.CheckIntact() != nil {
+			t.Fatalf("before site %d has changed, the state counts as corrupt", id)
+		}
+		e.Sites[id].UploadedAtS ^= 1
+		if e.Silence(); s.CheckIntact() == nil {
+			t.Errorf("a flip in site %d was not found", id)
+		}
+		e.Sites[id].UploadedAtS ^= 1
+		s.corrupt.Store(0)
+	}
+}
