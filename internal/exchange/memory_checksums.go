@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"github.com/lanternway/logitx/internal/base/checksum"
-	"github.com/lanternway/logitx/internal/base/parallel"
 	"github.com/lanternway/logitx/internal/consensus/scoring"
 	"github.com/lanternway/logitx/internal/exchange/prediction"
 	"github.com/lanternway/logitx/internal/wire"
@@ -267,14 +266,10 @@ func (e *Exchange) testBriefly(s *Site) {
 }
 
 // TestSitesBriefly is for totals over the sites, and for searches among them.
-// A site takes up to a microsecond, in which receipts wait for the lock, so thousands are shared among the processors.
 func (e *Exchange) TestSitesBriefly() {
-	const atOnce = 2048
-	parallel.For(parallel.Workers(), (len(e.Sites)+atOnce-1)/atOnce, func(_, k int) {
-		for _, s := range e.SitesIn(Stretch{k * atOnce, (k + 1) * atOnce}) {
-			e.testBriefly(s)
-		}
-	})
+	for _, s := range e.Sites {
+		e.testBriefly(s)
+	}
 }
 
 func (s *Site) countChecksum() checksum.Sum {

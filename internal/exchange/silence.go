@@ -27,11 +27,10 @@ type Silence struct {
 // Silence goes through all the sites.
 func (e *Exchange) Silence() Silence {
 	e.testSettings()
-	e.TestSitesBriefly()
 	var lastS uint32
 	lastOfRegionS := map[string]uint32{}
-	for _, site := range e.Sites {
-		if site.Receipts > 0 && !site.Revoked && !site.Withdrawn {
+	for id := range e.Sites {
+		if site := e.briefSite(uint32(id)); site.Receipts > 0 && !site.Revoked && !site.Withdrawn {
 			lastS = max(lastS, site.UploadedAtS)
 			lastOfRegionS[site.Region] = max(lastOfRegionS[site.Region], site.UploadedAtS)
 		}

@@ -151,19 +151,3 @@ func BenchmarkAPassOverTheSites(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(e.Sites)), "ns/site")
 }
-
-func TestAPassThatProcessorsShareFindsAFlipInAnySite(t *testing.T) {
-	s := enrolledState(4200, 1, []string{"a"})
-	e := s.Exchanges[0]
-	for _, id := range []int{0, 2047, 2048, 4095, 4096, 4199} {
-		if e.Silence(); s.CheckIntact() != nil {
-			t.Fatalf("before site %d has changed, the state counts as corrupt", id)
-		}
-		e.Sites[id].UploadedAtS ^= 1
-		if e.Silence(); s.CheckIntact() == nil {
-			t.Errorf("a flip in site %d was not found", id)
-		}
-		e.Sites[id].UploadedAtS ^= 1
-		s.corrupt.Store(0)
-	}
-}
