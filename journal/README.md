@@ -17,6 +17,8 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [One ledger](one-ledger.md): One Raft group is enough for the national target.
 - [State layout](state-layout.md): The archive is kept in volumes, so that new rows never fall among old ones.
 - [State at national size](state-at-national-size.md): An expiry and a start share the processors, and rows are read as they are saved.
+- [An expiry behind the step](expiry-behind-the-step.md): What a large expiry costs, and a design that bounds its pause with no new rule. It is not built.
+- [An ordinary day](ordinary-day.md): With 32,000 sites through a kill, idle sites and redialling cost little, and a status holds the lock.
 - [Archive after the snapshot](archive-after-the-snapshot.md): A node keeps the rows that it has, and fetches the rest while it serves.
 - [Changing an exchange](changing-an-exchange.md): A version keeps the classes that the exchange had at its shard's last upload.
 - [Upgrades](upgrades.md): Every changed rule depends on a level in the ledger.

@@ -21,6 +21,6 @@ A prototype ran the rules alone on three cores, with 20 million receipts in 4,00
 It helps only a nearly idle cluster. Under load the uploads touch every shard at once, and so wait for all of the work. In pieces that took four times as long, probably since the list of retained payloads is copied as it grows.
 At best it would take as long as now. Readers would also have to wait for their shards' turn, so the rule was left as it is.
 
-**What would fix it** is an expiry that touches no slot: the shard notes its new version, and each slot is rewritten later. That needs a new kind of row, and every reader of slots, counts and hashes would have to allow for it. It was not built.
+**What would fix it** is an expiry that touches no slot: the shard notes its new version, and each slot is rewritten later. Every reader of slots, counts and hashes would have to allow for it. [The design](../expiry-behind-the-step.md) needs no new rule or row. It was not built.
 
-**Test.** `TestTheSlotsThatReceiptsWaitForAfterAnExpiryDoNotGrowWithTheSites` is expected to fail. It counts slots, since the pause itself takes gigabytes to show.
+**Test.** `TestTheSlotsThatReceiptsWaitForAfterAnExpiryDoNotGrowWithTheSites` is expected to fail. It counts slots, since the pause itself takes gigabytes to show. `BenchmarkExpiry` times it.
