@@ -20,7 +20,7 @@ import logitx
 from lab import agents, files
 from lab.cluster import Cluster, wait_for
 from lab.webserver import WebServer
-from logitx._agent import features, models, stand_ins, stated
+from logitx._agent import export, features, models, stand_ins, stated
 from logitx._agent.outputs import Table
 from logitx._agent.settings import ModelSettings, Preprocess
 
@@ -116,8 +116,11 @@ def test_features_of_another_backbone_or_preprocessing_are_refused(
     pilot.edit("0.229", "0.3")
     assert "made with std = [0.229, 0.224, 0.225]" in pilot.turn()
     pilot.edit("0.3", "0.229")
+    published = export.digest_of(tmp_path / "backbone.onnx")
     files.write_backbone(tmp_path / "backbone.onnx", "colour", seed=1)
-    assert "of another backbone" in pilot.turn()
+    printed, own = pilot.turn(), export.digest_of(tmp_path / "backbone.onnx")
+    assert f"of another backbone, whose SHA-256 begins {published[:12]}" in printed
+    assert f"backbone.onnx begins {own[:12]}" in printed
     assert "of another backbone" in pilot.command("check", ok=False)
     assert not pilot.fetched_items()
     with pytest.raises(logitx.RefusedError, match="no_version"):

@@ -221,6 +221,23 @@ def test_a_restore_that_undoes_a_class_costs_the_model_none_of_the_others(tmp_pa
         np.testing.assert_array_equal(box.given()[:, 2], taught)
 
 
+def test_status_tells_of_a_withdrawn_teacher_of_the_model_that_was_put_back(cluster: Cluster, tmp_path: Path) -> None:
+    box, news = Box(cluster, tmp_path), "to the model in use has been withdrawn"
+    first = box.learn(0)
+    box.learn(0.05)
+    assert box.roll_back() == first
+    assert box.turn()
+    assert news not in box.status()
+    cluster.run("site", "withdraw", HOSPITALS[0], "--exchange", box.exchange)
+    box.teach(HOSPITALS[1:2])
+    assert box.turn()
+    assert news in box.status()
+    assert box.file.read_bytes() == first
+    box.roll_back(resume=True)
+    assert box.turn()
+    assert news not in box.status()
+
+
 STEPS = ["teach"] * 3 + ["round"] * 4 + ["back"] * 2 + ["resume", "away", "withdraw", "mute", "append", "damage"]
 
 

@@ -122,14 +122,23 @@ def discard_candidate(context: Context, learner: LearnerSettings) -> None:
 
 
 def warn_of_withdrawals(context: Context) -> None:
-    """Is for a model in use that the agent may not learn afresh: it needs approval, or the table is refused."""
+    """Is for a model in use that the agent may not learn afresh.
+
+    That is wrong if it needs approval, or the table is refused. One that a person has put back gets only a warning.
+    """
     settings, record, learner = context.settings, context.record, context.settings.learner
-    if not learner or not (learner.approved or (learner.cases and record.refused_cases)):
+    if not learner:
         return
-    with EarlierModels(settings, learner).locked():
+    models, is_wrong = EarlierModels(settings, learner), learner.approved or (learner.cases and record.refused_cases)
+    if not is_wrong and not models.is_held():
+        return
+    with models.locked():
         names, candidate = suspects_in_use(learner, record), waiting(settings)
         is_remedy = bool(names and candidate) and not suspects(learner, record)
     if not names:
+        return
+    if not is_wrong:
+        context.warn(f"{suspicion(names, 'the model in use')} To replace it, run: logitx-site rollback --resume")
         return
     if is_remedy:
         remedy = (

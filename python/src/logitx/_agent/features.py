@@ -88,7 +88,10 @@ class Features:
         """Says why they are not what this backbone would give, and is empty if they are."""
         theirs, ours = self._index["recipe"], recipe_of(backbone)
         if theirs["backbone"] != ours["backbone"]:
-            why = f"of another backbone than {backbone.settings.file}, whose SHA-256 begins {theirs['backbone'][:12]}"
+            why = (
+                f"of another backbone, whose SHA-256 begins {theirs['backbone'][:12]}. "
+                f"That of {backbone.settings.file} begins {ours['backbone'][:12]}"
+            )
         elif theirs["output"] != ours["output"]:
             why = f"of the output {theirs['output']!r:.80}, which is not the one under [model]"
         elif step := stated.differing_step(theirs["preprocess"], ours["preprocess"]):
