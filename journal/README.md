@@ -150,6 +150,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [The first checks of level 3](check-of-level-3.md): What two independent checks found when the new features met, and what else was run.
 - [The later checks of level 3](later-checks-of-level-3.md): Two more independent checks made six main finds, and left much untried.
 - [A check of passed reads and of moves](check-of-passed-reads-and-moves.md): An independent check found no loss and no wrong answer, and judged the tests that were changed.
+- [A check of a pilot](check-of-a-pilot.md): An independent check ran the guide and combined the clinics' features, and found no wrong score, teacher or leak.
 - [Planted bugs](planted-bugs.md): Each safeguard has a deliberate bug that a test must catch.
 - [Suite](suite.md): Tests run in lanes with cores of their own, and an expected failure must have its exact symptom.
 
