@@ -1,6 +1,6 @@
 # A check of a pilot
 
-An independent check ran [the pilot's guide](../docs/guides/pilot.md), and then combined the clinics' features with the operator's changes. It used the unchanged programs of 512acecb3 as separate processes, with three nodes and made-up patients. The rerun of the slow link and of the restore also had the two fixes below.
+An independent check ran [the pilot's guide](../docs/guides/pilot.md), and then combined the clinics' features with the operator's changes. It used the unchanged programs of 512acecb3 as separate processes, with three nodes and made-up patients. The rerun of the slow link and of the restore also had some of the fixes below.
 
 It found no wrong score, no wrong teacher, no features of other items, and no leak.
 
@@ -11,7 +11,7 @@ It found no wrong score, no wrong teacher, no features of other items, and no le
 | After a rollback, the model's only hospital was withdrawn. `card` said so, but `status` said only what it had said before. | `status` now warns. The operator is still not told, since a person at the site chose that model. |
 | The refusal of features read "another backbone than FILE, whose SHA-256 begins…", and gave the operator's digest. | It gives both digests, and says which is which. |
 | The guide lacked the form of a label's path, the pattern for DICOM, and what to do with a last shard that is not full. It misplaced one line of output, and its `kill %1` could end another job. | The guide is rewritten there. Its commands ran as they stood, in 40 s after the build. |
-| A cluster was opened after a restore, and an undone append was not repeated. The clinic stopped, and called the operator's sound `index.zip` "damaged, or not of this exchange". | Open. [The guide](../docs/guides/backups.md#what-to-repeat) says to repeat the append, but the message does not name that cause. This was seen once. |
+| A cluster was opened after a restore, and an undone append was not repeated. The clinic stopped, and called the operator's sound `index.zip` "damaged, or not of this exchange". | The message now names that cause, which a new site also meets between `pack` and `pin`. The clinic still stops until the operator [repeats the append](../docs/guides/backups.md#what-to-repeat). |
 
 ## What it ran
 

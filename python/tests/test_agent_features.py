@@ -130,6 +130,16 @@ def test_features_of_another_backbone_or_preprocessing_are_refused(
     assert roc_auc_score(pilot.reference[1], pilot.labels()) > 0.8
 
 
+def test_an_index_that_is_ahead_of_the_pin_names_that_cause(cluster: Cluster, tmp_path: Path, web: WebServer) -> None:
+    """A restore that undoes an append leaves the archives so too."""
+    pilot = Publisher(cluster, tmp_path, web)
+    pilot.append()
+    pilot.pack()
+    assert "has to run `logitx manifest pin`" in pilot.turn()
+    pilot.pin()
+    assert "all is well" in pilot.turn()
+
+
 def test_a_site_keeps_the_features_that_fit_and_mends_them(cluster: Cluster, tmp_path: Path, web: WebServer) -> None:
     pilot = Publisher(cluster, tmp_path, web)
     web.cut_after_bytes = 100
