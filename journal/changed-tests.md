@@ -1103,36 +1103,38 @@ Other tests of that package still upload in real time, and could fail in the sam
 ## The changes since 1a5faed8
 
 This list comes from the authors' reports, and from the differences of every test file that lost or changed a line. Making it was no check: no test was run for it.
-**A change has been checked by someone else only where its row says so.**
+The last column has the verdicts of [an independent check](check-of-passed-reads-and-moves.md#the-tests-that-were-changed), by someone who made none of the changes.
+That check ended at d8e28d419. Of the tests that it does not name, it says that only names, signatures or the size of a cache changed, or that assertions were added.
 
 ### Weaker, easier or not comparable
 
-| test | change | why | checked |
+| test | change | why | independent verdict |
 | --- | --- | --- | --- |
-| `TestVirtualStallOfAnElectionOnSaturatedDisks` | It is now `TestVirtualOpenStallOfAnElectionOnSaturatedDisks`, which may pass, with the same scene and ceiling of 8 s. The new `TestVirtualStallOfAnElectionOnSlowerDisksStill` has syncs of 250 ms and a ceiling of 10 s, and must fail. | The scene now keeps the limit of 3 s at times. | no |
-| `TestVirtualStallBehindPayloadsThatWereQueuedForANarrowLink` | It is now `TestVirtualOpenStallOfAKillBesideANarrowLink`, which may pass, with the same scene and ceiling of 7 s. A new twin keeps the node dead for 9 s. No test of STALL-10 must fail any more. | [A narrow link holds back pushes](sending-again.md#narrow-links), so the scene keeps the limit at times. | no |
-| `TestExchangesChangeWhileNodesFailUnderLoad` | It has a lane of 20 cores, where it was in one of 10. Its seeds and limits are the same. | Under the race detector it needs over four quick cores. It still fails on two. | no |
-| `TestUploadsOverHTTP/windows` | An idle node's window must be at least 4, and not 16. | A quiet window now follows the site's rate. | no |
-| `TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent` | A try whose answer comes after twice the silence timeout must now be kept, where it had to be given up. A new case, after twice the time to refuse, must be given up. | A try that has lost now keeps its connection for up to 5 s, which spares starved nodes a handshake. | no |
-| `TestVirtualRepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers` | Its peers give no order to fetch in, as those of release 0.3 do not. Its limits, payloads and disks are the same. The new `TestVirtualRepairInThePeersOrderCostsTheirSlowDisksFewSeeks` has peers that do. | An ordered repair ends before the 2,000 seeks for which the test waits. | no |
-| `TestVirtualANodeBlendsForAPeerWhileItsOwnReaderOfTheShardWaits` | `TestVirtualAReadThatWaitsForABlenderHoldsNoTurnAndReadsNoPayload` replaces it, and still requires that the asker reads no payload. | Jobs for a peer are gone, and no read holds a turn while it waits for one. | no |
-| the three tests of `node/delegate` | They went with their package. Those of `node/relay` flip every bit of a request and of an answer. `TestAJobThatPanicsEndsOnlyItsConnection` has no successor, though a passed read still catches a panic. | Reads are passed on and relayed. | no |
-| the planted bug "a peer's labels are kept with the previous version's sums" | It is gone, and four bugs of passed reads and earlier versions are new. | Its code is gone. | no |
-| `TestSharesNoRuleCodeWithTheServer` | The checker's list of imports gained `base/multisha` and `base/memory`. | Package `wire` hashes with the first, and the generator of values takes a hint to the cache from the second. Neither has a rule. | no |
-| `TestLongListsAreBlendedAheadWithoutEvictingOneThatIsRead` | Its sums get 256 KiB, and not 1 MiB. | Sums take a quarter of the memory, and the test needs some not to fit. | no |
-| `TestDecodingAlsoAgreesWithoutAVX512` | It runs `TestRowsOfEveryKindComeBack` in place of the two comparisons of kernels with their portable twins, which still run by themselves. | With AVX-512 a row is now decoded in one other kernel. | no |
-| the load generator | It sends all uploads that go again at once, whatever its window, and says so in `Logitx-Again`. | The Python client does the same. | no |
-| the load generator, with 1,000 sites or more | Sites open the connection for their scores before the clock starts. That spares the nodes about a core-second for each thousand sites. | The handshakes made the generator itself late. | no |
+| `TestVirtualStallOfAnElectionOnSaturatedDisks` | It is now `TestVirtualOpenStallOfAnElectionOnSaturatedDisks`, which may pass, with the same scene and ceiling of 8 s. The new `TestVirtualStallOfAnElectionOnSlowerDisksStill` has syncs of 250 ms and a ceiling of 10 s, and must fail. | The scene now keeps the limit of 3 s at times. | The same scene and ceiling, with a harder twin |
+| `TestVirtualStallBehindPayloadsThatWereQueuedForANarrowLink` | It is now `TestVirtualOpenStallOfAKillBesideANarrowLink`, which may pass, with the same scene and ceiling of 7 s. A new twin keeps the node dead for 9 s. No test of STALL-10 must fail any more. | [A narrow link holds back pushes](sending-again.md#narrow-links), so the scene keeps the limit at times. | The same. It did not try the final form of the fix, 92b849e2 |
+| `TestExchangesChangeWhileNodesFailUnderLoad` | It has a lane of 20 cores, where it was in one of 10. Its seeds and limits are the same. | Under the race detector it needs over four quick cores. It still fails on two. | **Easier** |
+| `TestUploadsOverHTTP/windows` | An idle node's window must be at least 4, and not 16. | A quiet window now follows the site's rate. | **Weaker,** on purpose |
+| `TestAnOvertakenReadKeepsItsConnectionUnlessItsNodeIsSilent` | A try whose answer comes after twice the silence timeout must now be kept, where it had to be given up. A new case, after twice the time to refuse, must be given up. | A try that has lost now keeps its connection for up to 5 s, which spares starved nodes a handshake. | It follows the product, and still tests both sides of the limit |
+| `TestVirtualRepairGoesOnAtThePaceOfSlowDisksAndPilesNothingUpAtItsPeers` | Its peers give no order to fetch in, as those of release 0.3 do not. Its limits, payloads and disks are the same. The new `TestVirtualRepairInThePeersOrderCostsTheirSlowDisksFewSeeks` has peers that do. | An ordered repair ends before the 2,000 seeks for which the test waits. | As strict, for peers that give no order |
+| `TestVirtualANodeBlendsForAPeerWhileItsOwnReaderOfTheShardWaits` | `TestVirtualAReadThatWaitsForABlenderHoldsNoTurnAndReadsNoPayload` replaces it, and still requires that the asker reads no payload. | Jobs for a peer are gone, and no read holds a turn while it waits for one. | As strict |
+| the three tests of `node/delegate` | They went with their package. Those of `node/relay` flip every bit of a request and of an answer. `TestAJobThatPanicsEndsOnlyItsConnection` has no successor, though a passed read still catches a panic. | Reads are passed on and relayed. | **A gap:** no test makes a passed read panic at its owner |
+| the planted bug "a peer's labels are kept with the previous version's sums" | It is gone, and four bugs of passed reads and earlier versions are new. | Its code is gone. | Not named |
+| `TestSharesNoRuleCodeWithTheServer` | The checker's list of imports gained `base/multisha` and `base/memory`. | Package `wire` hashes with the first, and the generator of values takes a hint to the cache from the second. Neither has a rule. | **Slightly weaker:** the recorder tells unchanged blocks of a list by digests that `multisha` now makes |
+| `TestLongListsAreBlendedAheadWithoutEvictingOneThatIsRead` | Its sums get 256 KiB, and not 1 MiB. | Sums take a quarter of the memory, and the test needs some not to fit. | Not named |
+| `TestDecodingAlsoAgreesWithoutAVX512` | It runs `TestRowsOfEveryKindComeBack` in place of the two comparisons of kernels with their portable twins, which still run by themselves. | Those two kernels no longer have a form for AVX-512. | Not named |
+| the load generator | It sends all uploads that go again at once, whatever its window, and says so in `Logitx-Again`. | The Python client does the same. | The timed tests that use it no longer show the waits of 0.3's clients |
+| the load generator, with 1,000 sites or more | Sites open the connection for their scores before the clock starts. That spares the nodes about a core-second for each thousand sites. | The handshakes made the generator itself late. | Not named |
+| the load generator's scores and fetches of calibrations | A try that loses keeps its connection, which spares a starved node a handshake. The Python client was neither changed nor compared. | They go the same way as the Go client's reads. | Not named |
 
 ### Stricter
 
-| test | change | checked |
+| test | change | independent verdict |
 | --- | --- | --- |
-| `TestVirtualOpenStallOfOverloadAndAKill` | It is the ordinary `TestVirtualOverloadAndAKillHoldUpNoSite` again, and any gap of over 3 s fails it. In 64 runs the gap was 1.5 to 2.4 s. | no |
-| `TestASiteFarBelowItsShareNeverWaitsInAFlood`, `TestAQueueIsNotTakenForDistance` | They have their earlier figures again: a cluster of 40 MB/s, and a highest limit of 64 MiB. | no |
-| `test_demo_in_small` | It also requires the scored patient. | no |
-| in `test_agent_report.py` and `test_window.py` | They also require the sites' metrics, and `Logitx-Again`. | no |
-| in `uploader/answer_test.go` | It has one more case, an answer with a window. | no |
+| `TestVirtualOpenStallOfOverloadAndAKill` | It is the ordinary `TestVirtualOverloadAndAKillHoldUpNoSite` again, and any gap of over 3 s fails it. In 64 runs the gap was 1.5 to 2.4 s. | Stricter |
+| `TestASiteFarBelowItsShareNeverWaitsInAFlood`, `TestAQueueIsNotTakenForDistance` | They have their earlier figures again: a cluster of 40 MB/s, and a highest limit of 64 MiB. | Confirmed. The replaced figures also pass |
+| `test_demo_in_small` | It also requires the scored patient. | Not named |
+| in `test_agent_report.py` and `test_window.py` | They also require the sites' metrics, and `Logitx-Again`. | Not named |
+| in `uploader/answer_test.go` | It has one more case, an answer with a window. | Not named |
 
 ### With the same assertions
 
