@@ -105,7 +105,7 @@ This is a profile of seconds 44 to 50 of a full run of `small.toml`, on shared c
 | The lab's simulated link, which runs in the nodes | 8 | | |
 | The inspector, the census and the rest | 13 | | |
 
-The headline gains little from all this. Its values are not packed, and its lists have about 50 receipts in eight pools, which are quicker to blend from nothing.
+The headline was not timed on the quiet machine. One pair of 12 s on shared cores took 249 microseconds for 246, so it gains nothing from this entry. Its values are not packed, and its lists have about 50 receipts in eight pools, which are quicker to blend from nothing.
 
 ## The load generator
 
