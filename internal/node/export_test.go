@@ -20,16 +20,10 @@ func TestAnExportKeepsWhatIsFreedBeforeItIsPinned(t *testing.T) {
 	}
 	n := startCluster(t, 1)[0]
 	site := n.principal(siteName)
-	answers := make(answerChannel, 1)
 	var last wire.Content
 	for shard := range uint32(2) {
 		last = wire.NewContent(1, []byte{1}, []byte{byte(shard)})
-		u := new(node.Upload)
-		u.Init(site, 1, wire.Frame{Shard: shard, Revision: 1, Content: last}, answers)
-		n.Submit(u)
-		if a := <-answers; a.refusal != nil {
-			t.Fatal(a.refusal)
-		}
+		n.awaitReceipt(n.send(site, 1, wire.Frame{Shard: shard, Revision: 1, Content: last}))
 	}
 
 	n.exporting.shut()

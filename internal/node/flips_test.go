@@ -98,8 +98,7 @@ func TestABitThatFlipsAfterTheLastTestIsServed(t *testing.T) {
 	c := newCrowd(startCluster(t, 1)[0], 2, 1, oneValue)
 	c.upload(c.sites, 1, 7)
 	read := func(flip byte) (answer []byte, err error) {
-		barrier, err := c.Barrier()
-		require(t, err)
+		barrier := c.barrier()
 		err = c.Version(barrier, node.Caller{Principal: c.sites[0], Of: crowdExchange}, node.Query{Labels: wire.ExactLabels}, func(v *wire.Version) {
 			v.Labels[0] ^= flip
 			answer = wire.AppendVersion(nil, v)

@@ -64,18 +64,14 @@ func (c *crowd) upload(sites []exchange.Principal, revision uint64, value byte) 
 	const atOnce = 4096
 	content := c.contentOf(value)
 	for some := range slices.Chunk(sites, max(atOnce/int(c.shards), 1)) {
-		answers := make(answerChannel, len(some)*int(c.shards))
+		var sent []sentFrame
 		for _, site := range some {
 			for shard := range c.shards {
-				u := new(node.Upload)
-				u.Init(site, c.shape.Classes, wire.Frame{Shard: shard, Revision: revision, Content: bytes.Clone(content)}, answers)
-				c.Submit(u)
+				sent = append(sent, c.send(site, c.shape.Classes, wire.Frame{Shard: shard, Revision: revision, Content: content}))
 			}
 		}
-		for range cap(answers) {
-			if a := <-answers; a.refusal != nil {
-				c.t.Fatal(a.refusal)
-			}
+		for _, frame := range sent {
+			c.awaitReceipt(frame)
 		}
 	}
 }
@@ -98,8 +94,7 @@ func (c *crowd) recordWithoutPayload(sites []exchange.Principal, revision uint64
 
 // read returns the parts of a version that outlast the read.
 func (c *crowd) read(q node.Query) (kept wire.Version, err error) {
-	barrier, err := c.Barrier()
-	require(c.t, err)
+	barrier := c.barrier()
 	err = c.Version(barrier, node.Caller{Principal: c.sites[0], Of: crowdExchange}, q, func(v *wire.Version) {
 		kept = wire.Version{Number: v.Number, Receipts: v.Receipts, Labels: bytes.Clone(v.Labels)}
 	})
@@ -175,8 +170,7 @@ func TestNothingOfALongListOutlivesAStateThatIsReplaced(t *testing.T) {
 	other.upload(other.sites, 2, 90)
 	want := other.mustRead(node.Query{Labels: wire.ExactLabels})
 
-	barrier, err := c.Barrier()
-	require(t, err)
+	barrier := c.barrier()
 	c.applying.shut()
 	waitUntil(t, "the node has stopped applying", c.applying.holdsSomeone)
 	_, rows, err := other.Machine.Snapshot()
@@ -196,8 +190,7 @@ func TestNothingOfALongListOutlivesAStateThatIsReplaced(t *testing.T) {
 // blendedAgain reads every shard twice, and counts those whose labels were not the very same memory the second time.
 func (c *crowd) blendedAgain(q node.Query) (again int) {
 	labelsOf := func(shard uint32) (first *byte) {
-		barrier, err := c.Barrier()
-		require(c.t, err)
+		barrier := c.barrier()
 		q.Shard = shard
 		require(c.t, c.Version(barrier, node.Caller{Principal: c.sites[0], Of: crowdExchange}, q, func(v *wire.Version) { first = &v.Labels[0] }))
 		return first

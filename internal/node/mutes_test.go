@@ -18,8 +18,8 @@ func TestMutesAndANewRuleReachThoseWhoFollowALongList(t *testing.T) {
 	c.upload(loud, 1, 100)
 	held := new(wire.SharedList)
 	read := func(q node.Query) (v *wire.Version) {
-		barrier, err := c.Barrier()
-		require(t, err)
+		var err error
+		barrier := c.barrier()
 		q.Labels, q.List = wire.ExactLabels, true
 		require(t, c.Version(barrier, node.Caller{Principal: c.sites[0], Of: crowdExchange}, q, func(given *wire.Version) {
 			v, err = wire.ParseVersion(wire.AppendVersion(nil, given))

@@ -81,12 +81,11 @@ func TestEachKindOfReadKeepsToItsPermits(t *testing.T) {
 				c.upload(c.sites[:k.changed], revision, byte(revision))
 				counted := countedPermits{t: t}
 				q.Permit = counted.take
-				barrier, err := c.Barrier()
-				require(t, err)
+				barrier := c.barrier()
 				var before, after runtime.MemStats
 				runtime.ReadMemStats(&before)
 				began := time.Now()
-				err = c.Version(barrier, node.Caller{Principal: c.sites[0], Of: crowdExchange}, q, func(*wire.Version) {
+				err := c.Version(barrier, node.Caller{Principal: c.sites[0], Of: crowdExchange}, q, func(*wire.Version) {
 					if counted.held != 1 {
 						t.Errorf("%s: the answer is used under %d permits", k.name, counted.held)
 					}

@@ -17,18 +17,12 @@ import (
 // scatteredCrowd has three clinics, each of which is absent from one of the three shards.
 func scatteredCrowd(t *testing.T) *crowd {
 	c := newCrowd(startNodes(t, 1, node.ListThresholds{})[0], 3, 3, oneValue)
-	answers := make(answerChannel, 1)
 	for i, site := range c.sites {
 		for shard := range c.shards {
 			if int(shard) == i {
 				continue
 			}
-			u := new(node.Upload)
-			u.Init(site, 1, wire.Frame{Shard: shard, Revision: 1, Content: c.contentOf(byte(10 * i))}, answers)
-			c.Submit(u)
-			if a := <-answers; a.refusal != nil {
-				t.Fatal(a.refusal)
-			}
+			c.awaitReceipt(c.send(site, 1, wire.Frame{Shard: shard, Revision: 1, Content: c.contentOf(byte(10 * i))}))
 		}
 	}
 	return c
@@ -36,8 +30,7 @@ func scatteredCrowd(t *testing.T) *crowd {
 
 // published gives what any participant can read of each shard: its labels, and the names in its list.
 func (c *crowd) published() (labels [][]byte, names [][]string) {
-	barrier, err := c.Barrier()
-	require(c.t, err)
+	barrier := c.barrier()
 	for shard := range c.shards {
 		q := node.Query{Shard: shard, Labels: wire.ExactLabels, List: true}
 		var encoded []byte
