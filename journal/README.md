@@ -162,7 +162,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 
 ## Measurements and checks
 
-- Speed: [Lanternway's storm beside release 0.3](lanternway-storm.md), [the bottlenecks in turn](bottlenecks.md), [earlier benchmarks](earlier-benchmarks.md), [separate machines](separate-machines.md), [Flower and FLARE](peers.md), and [the seeds that stalled](stall-runs.md).
+- Speed: [the province and the failovers beside release 0.3](province-and-failover.md), [Lanternway's storm beside release 0.3](lanternway-storm.md), [the bottlenecks in turn](bottlenecks.md), [earlier benchmarks](earlier-benchmarks.md), [separate machines](separate-machines.md), [Flower and FLARE](peers.md), and [the seeds that stalled](stall-runs.md).
 - Learning: [the study](learning-study.md), [real models](real-predictions.md), and [attacks](attacks.md).
 - Independent checks: [the promises](promise-list.md), and then [the first checks](independent-check.md), [the fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md) and [tenth](tenth-check.md).
 - Independent readings: of [the ledger](reading-ledger.md), [the payloads](reading-payloads.md) and [the consensus](reading-consensus.md).
