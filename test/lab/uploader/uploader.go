@@ -86,6 +86,9 @@ func (u *Uploader) Submit(up *Upload) {
 	u.turns++
 	up.turn = u.turns
 	u.queue = append(u.queue, up)
+	if up.HeldUp {
+		u.window.holdUp()
+	}
 	gathering := u.isGathering(time.Now())
 	u.mu.Unlock()
 	if !gathering {
