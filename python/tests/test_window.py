@@ -99,23 +99,6 @@ def test_both_clients_add_the_same_to_a_window(clock: Clock) -> None:
         assert abs(window.limit(round_trip_s) - case["about"]) <= case["about"] // 20, case["what"]
 
 
-def test_both_clients_widen_a_window_alike_after_a_score() -> None:
-    for case in BOTH_CLIENTS["scores"]:
-        window = Window()
-        window.hear({"index": 0, "window": case["told"]}, 7000, 0.0)
-        assert window.hold_up(case["made"], 4, case["took_s"]) == case["more"], case["what"]
-        for answers in range(case["more"] + 2):
-            assert window.limit(0.0) == case["told"] + max(case["more"] - answers, 0), case["what"]
-            window.hear({"index": 1}, 7000, 0.0)
-
-
-def test_a_failure_ends_what_a_score_has_added() -> None:
-    window = Window()
-    window.hold_up(10, 4, 0.1)
-    window.carry_over()
-    assert window.limit(0.0) == DEFAULT
-
-
 def test_a_nodes_word_is_held_to_its_range_and_carried_over_in_part() -> None:
     window = Window()
     window.hear({"index": 0, "window": 300, "gather_ms": 10**6}, 7000, 0.0)
@@ -229,29 +212,6 @@ def test_a_score_stays_while_its_node_pulses(
         drain(site)
         assert not proxy.bodies("/generation")
         assert site.standing().scored_revision == model.revision
-
-
-def test_uploads_that_are_made_during_a_score_go_beside_the_window(
-    cluster: Cluster, tmp_path: Path, proxy: Proxy, clock: Clock
-) -> None:
-    truth = true_logits(200, 3)
-    file = cluster.enrol(create_exchange(cluster, tmp_path, truth), tmp_path / "clinic.json")
-    limits: list[int] = []
-
-    def meddle(request: httpx.Request, forward: Forward) -> httpx.Response:
-        if request.method == "PUT":
-            submit(site, 1, range(1, 8), model)
-        elif is_upload(request):
-            limits.append(site._link.window.limit(0.0))
-        return forward()
-
-    proxy.meddle = meddle
-    with logitx.Site(file) as site:
-        model = site.new_model(1, validation_logits=truth)
-        submit(site, 1, [0], model)
-        clock.wait_for("the first upload", lambda: limits)
-        assert len(drain(site)) == 8
-    assert limits[0] == DEFAULT + 7
 
 
 def test_a_refusal_after_pulses_is_a_refusal() -> None:

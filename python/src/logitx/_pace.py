@@ -134,11 +134,11 @@ class Pace:
             elif took_s > 2 * aim_s or self._batch == 1:
                 self._batch = max(self._batch * 2 // 3, 2)
 
-    def scored(self, took_s: float, held_up: int) -> None:
+    def scored(self, took_s: float) -> None:
         """A score that was answered in time has tested the way for the uploads that have waited for it."""
         with self._lock:
             if took_s < SLACK_S:
-                self._batch = max(self._batch, _BATCH_AFTER_SCORE + held_up // LANES)
+                self._batch = max(self._batch, _BATCH_AFTER_SCORE)
 
     def cut(self, *, timed_out: bool, was_refused: bool = False) -> None:
         """One node's failure says nothing of the link, so the site goes on at its pace."""

@@ -363,7 +363,6 @@ class Sender:
             made_for(model["identity"], model["reference"], model["is_fixed"], checked_in),
         )
         predicted = {"set": model["validation_set"], "mark": str(model["validation_mark"] or 0)}
-        newest_before, _ = self._backlog.newest_upload()
         began = _clock.now()
         try:
             answer = self._link.put(path, content, predicted, origin)
@@ -377,10 +376,7 @@ class Sender:
             log.warning("revision %d was not scored on the validation set: %s", revision, error)
             self._backlog.scored(model["id"])
             return
-        took_s = _clock.now() - began
-        newest, frame_bytes = self._backlog.newest_upload()
-        held_up = self._link.window.hold_up(newest - newest_before, len(content) / max(frame_bytes, 1), took_s)
-        self._link.pace.scored(took_s, held_up)
+        self._link.pace.scored(_clock.now() - began)
         standing = parse_standing(answer.json())
         # The cluster learns a model's positives only from its uploads, which are still to come.
         self._adviser.log_weights(standing, model["positives"])

@@ -85,19 +85,13 @@ func (s *site) scoreModels(ctx context.Context) {
 			continue
 		}
 		m := history.Model{Site: s.index, Revision: waiting[0].Revision, Generation: waiting[0].Generation}
-		began := time.Now()
 		if s.score(ctx, m) != nil {
 			return // the site has gone offline, and will send the same again
 		}
-		most := s.group.path.MostHeldUp(s.group.scoreBytes, s.l.frameBytes(), time.Since(began))
 		if s.frugal {
 			s.client.Close()
 		}
 		q.mu.Lock()
-		made := q.waiting[len(waiting):]
-		for _, u := range made[:min(len(made), most)] {
-			u.heldUp = true
-		}
 		q.answered = m.Revision
 		s.sendScored()
 		q.mu.Unlock()

@@ -20,7 +20,6 @@ type upload struct {
 	untimed func(*wire.Answer)
 	damage  damage
 	backlog bool
-	heldUp  bool // it was made while its site waited for a score
 	resend  bool // it is to be sent again once it has its receipt
 	repeat  bool // it is such a second sending
 
@@ -45,7 +44,7 @@ const (
 func (l *Load) frameBytes() int { return l.shape.ContentBytes() + 28 }
 
 func (u *upload) submit(to interface{ Submit(*uploader.Upload) }) {
-	u.sending = uploader.Upload{Shard: u.Shard, Revision: u.Revision, Generation: u.Generation, Verbatim: u.Flaw == history.Malformed, HeldUp: u.heldUp, Body: u}
+	u.sending = uploader.Upload{Shard: u.Shard, Revision: u.Revision, Generation: u.Generation, Verbatim: u.Flaw == history.Malformed, Body: u}
 	to.Submit(&u.sending)
 }
 

@@ -20,12 +20,6 @@ type bothClients struct {
 		Told         int
 		MostInFlight int `json:"most_in_flight"`
 	}
-	// Scores are of four frames' bytes.
-	Scores []struct {
-		What             string
-		Told, Made, More int
-		TookS            float64 `json:"took_s"`
-	}
 	Limits []struct {
 		What         string
 		Answers      []wire.Answer
@@ -70,21 +64,6 @@ func TestBothClientsAddTheSameToAWindow(t *testing.T) {
 		}
 		if w.limit() != c.About {
 			t.Errorf("%s: the limit is %d, and not %d", c.What, w.limit(), c.About)
-		}
-	}
-}
-
-func TestBothClientsWidenAWindowAlikeAfterAScore(t *testing.T) {
-	for _, c := range loadBothClients(t).Scores {
-		w := window{frameBytes: 7000, told: c.Told}
-		for range min(c.Made, w.path.MostHeldUp(4*7000, 7000, time.Duration(c.TookS*float64(time.Second)))) {
-			w.holdUp()
-		}
-		for answers := range c.More + 2 {
-			if want := c.Told + max(c.More-answers, 0); w.limit() != want {
-				t.Errorf("%s: after %d answers the limit is %d, and not %d", c.What, answers, w.limit(), want)
-			}
-			w.hear(&wire.Answer{Index: 1}, time.Time{})
 		}
 	}
 }

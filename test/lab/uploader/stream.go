@@ -95,7 +95,6 @@ func (u *Uploader) stream(ctx context.Context, n *conn) (*conn, error) {
 	defer u.mu.Unlock()
 	for _, f := range s.flight {
 		u.putBack(f.up)
-		u.window.heldUp = 0
 	}
 	if s.advised {
 		u.advisedToLeave = n.node

@@ -15,9 +15,7 @@ type Upload struct {
 	Generation uint32
 	// Verbatim is for testing a cluster with bad input: the frame is never looked up, and any answer to it is the last.
 	Verbatim bool
-	// HeldUp widens the window for an upload that was made while its site waited for a score. See Path.MostHeldUp.
-	HeldUp bool
-	Body   Body
+	Body     Body
 
 	turn uint64 // its place in the order of submission
 }
@@ -81,15 +79,6 @@ func (p Path) isLong() bool { return p.RTT >= 100*time.Millisecond }
 
 // isQuickerToResend says whether the link takes no longer over so many bytes than over a question about them.
 func (p Path) isQuickerToResend(bytes int) bool { return p.Time(bytes) <= p.RTT }
-
-// MostHeldUp is how many uploads may be HeldUp after a score that took so long: as many as that has shown the link to carry
-// in a second. A score that came late may have met a fault, and a slow link is kept busy without them.
-func (p Path) MostHeldUp(scoreBytes, frameBytes int, took time.Duration) int {
-	if took >= client.SilenceTimeout || p.BytesPerS > 0 {
-		return 0
-	}
-	return int(float64(scoreBytes) / float64(frameBytes) / max(took, time.Millisecond).Seconds())
-}
 
 // slowAnswer is longer than a cluster takes to answer while it keeps up.
 const slowAnswer = 500 * time.Millisecond

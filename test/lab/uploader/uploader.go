@@ -86,9 +86,6 @@ func (u *Uploader) Submit(up *Upload) {
 	u.turns++
 	up.turn = u.turns
 	u.queue = append(u.queue, up)
-	if up.HeldUp {
-		u.window.holdUp()
-	}
 	gathering := u.isGathering(time.Now())
 	u.mu.Unlock()
 	if !gathering {

@@ -29,8 +29,6 @@ type window struct {
 	// told and gather are the node's last word.
 	told   int
 	gather time.Duration
-	// heldUp is added to told. Each answer takes one off.
-	heldUp int
 	// probing is true while probeWindow holds.
 	probing bool
 	// lately counts the answers up to latelyAt, each for less the more round trips ago it came.
@@ -47,24 +45,18 @@ func (w *window) hear(a *wire.Answer, now time.Time) {
 		w.told = defaultWindow
 		w.gather = 0
 	}
-	w.heldUp = min(max(w.heldUp-1, 0), w.told)
 	if w.path.BytesPerS == 0 && w.path.RTT > 0 {
 		w.lately = 1 + w.lately*math.Exp(-now.Sub(w.latelyAt).Seconds()/w.path.RTT.Seconds())
 		w.latelyAt = now
 	}
 }
 
-// holdUp makes room for an upload that was made while its site waited for a score. The node's word covers what a site makes
-// during one receipt, so those of the pause would fill it, and the next would wait for a whole receipt more.
-// The window at most doubles, since a crowded node has asked for a small one.
-func (w *window) holdUp() { w.heldUp = min(w.heldUp+1, w.told, max(mostCarried-w.told, 0)) }
-
 // carryOver is for a new stream.
 func (w *window) carryOver() { w.told = min(w.told, mostCarried) }
 
 // limit is how many uploads may be unanswered.
 func (w *window) limit() int {
-	limit := min(w.told+w.heldUp+w.onThePath(), w.path.Window(w.frameBytes))
+	limit := min(w.told+w.onThePath(), w.path.Window(w.frameBytes))
 	if w.probing {
 		return min(limit, probeWindow)
 	}

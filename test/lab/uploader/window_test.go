@@ -52,27 +52,6 @@ func TestASiteKeepsToTheNodesWindowHoweverLateTheAnswers(t *testing.T) {
 	}
 }
 
-func TestUploadsThatWaitedForAScoreGoBesideTheWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const told, heldUp = 10, 6
-		r := new(router)
-		r.cluster.tells = always(told, 0)
-		r.cluster.afterFrame = func(int, wire.Frame, *http.Request) { time.Sleep(100 * time.Millisecond) }
-		s := r.startSite(t, Path{})
-		s.upload(1)
-		for range heldUp {
-			s.revisions++
-			s.Submit(&Upload{Revision: s.revisions, Generation: 1, HeldUp: true, Body: &testBody{s.revisions, s.last}})
-		}
-		if most := mostInFlight(s.upload(50)); most != told+heldUp {
-			t.Errorf("after the score %d uploads were in flight", most)
-		}
-		if most := mostInFlight(s.upload(50)); most != told {
-			t.Errorf("later %d uploads were in flight", most)
-		}
-	})
-}
-
 func TestASlowLinkRidesOutLostPacketsAndHasNoMoreInFlightThanThatTakes(t *testing.T) {
 	crowded := window{path: Path{BytesPerS: 1e6, RTT: 50 * time.Millisecond}, frameBytes: 7000, told: 1}
 	if crowded.limit()*7000 < 128<<10 {
