@@ -63,6 +63,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Fewer bytes and fewer passes](hot-bytes.md): Sites send the stored form, classes predict each other, a blend unpacks once, and the heap has huge pages.
 - [Cheaper scores](cheaper-scores.md): A fit takes under a third of the time, and what a site still waits for.
 - [Sums that rest](resting-sums.md): Why the storm fell behind late in a run, and how a shard's sums came to take a quarter of the memory.
+- [Bursts of scores](bursts-of-scores.md): Where the time of a burst goes, and a wider window that showed no gain.
 - [Packed predictions](packed-predictions.md): A score's predictions stay in the log, packed.
 - [Reclaiming space](reclaiming-space.md): Compaction waits, because uploads that arrive together expire together.
 - [Blend](blend.md): Sums are exact integers, so an upload can be taken out of them again.
