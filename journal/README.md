@@ -65,6 +65,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Fewer bytes and fewer passes](hot-bytes.md): Sites send the stored form, classes predict each other, a blend unpacks once, and the heap has huge pages.
 - [Cheaper scores](cheaper-scores.md): A fit takes under a third of the time, and what a site still waits for.
 - [Sums that rest](resting-sums.md): Why the storm fell behind late in a run, and how a shard's sums came to take a quarter of the memory.
+- [Bursts of scores](bursts-of-scores.md): Where the time of a burst goes, and a wider window that showed no gain.
 - [Packed predictions](packed-predictions.md): A score's predictions stay in the log, packed.
 - [Reclaiming space](reclaiming-space.md): Compaction waits, because uploads that arrive together expire together.
 - [Blend](blend.md): Sums are exact integers, so an upload can be taken out of them again.
@@ -152,6 +153,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [The first checks of level 3](check-of-level-3.md): What two independent checks found when the new features met, and what else was run.
 - [The later checks of level 3](later-checks-of-level-3.md): Two more independent checks made six main finds, and left much untried.
 - [A check of passed reads and of moves](check-of-passed-reads-and-moves.md): An independent check found no loss and no wrong answer, and judged the tests that were changed.
+- [A check of a pilot](check-of-a-pilot.md): An independent check ran the guide and combined the clinics' features, and found no wrong score, teacher or leak.
 - [Planted bugs](planted-bugs.md): Each safeguard has a deliberate bug that a test must catch.
 - [Suite](suite.md): Tests run in lanes with cores of their own, and an expected failure must have its exact symptom.
 
@@ -163,7 +165,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 
 ## Measurements and checks
 
-- Speed: [Lanternway's storm beside release 0.3](lanternway-storm.md), [the bottlenecks in turn](bottlenecks.md), [earlier benchmarks](earlier-benchmarks.md), [separate machines](separate-machines.md), [Flower and FLARE](peers.md), and [the seeds that stalled](stall-runs.md).
+- Speed: [the province and the failovers beside release 0.3](province-and-failover.md), [Lanternway's storm beside release 0.3](lanternway-storm.md), [the bottlenecks in turn](bottlenecks.md), [earlier benchmarks](earlier-benchmarks.md), [separate machines](separate-machines.md), [Flower and FLARE](peers.md), and [the seeds that stalled](stall-runs.md).
 - Learning: [the study](learning-study.md), [real models](real-predictions.md), and [attacks](attacks.md).
 - Independent checks: [the promises](promise-list.md), and then [the first checks](independent-check.md), [the fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md) and [tenth](tenth-check.md).
 - Independent readings: of [the ledger](reading-ledger.md), [the payloads](reading-payloads.md) and [the consensus](reading-consensus.md).
