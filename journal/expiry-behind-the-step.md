@@ -10,7 +10,14 @@ go test ./internal/exchange -run XXX -bench BenchmarkExpiry -benchtime 1x -cpu 8
 
 Each shard has 10,000 sites and 14 classes, and 99% of the receipts expire in one step. A later step, which ends their payload retention, pauses too.
 
-@@TABLE@@
+These are single runs on a busy machine, and two for the first row.
+
+| receipts | cores | the expiry, s | the end of their payload retention, s |
+| --- | --- | --- | --- |
+| 2 million | 1 | 1.1, 1.4 | 0.28, 0.25 |
+| 4 million | 8 | 0.32 | 0.17 |
+| 10 million | 8 | 0.89 | 0.47 |
+| 40 million | 8 | **2.6** | **1.3** |
 
 A profile of 3 million on one core gave these shares of 650 ns.
 

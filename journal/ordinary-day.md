@@ -10,7 +10,7 @@ DIR=/dev/shm/day ZONES=3 CORES="$(yes 0-10 | head -9 | xargs)" LOAD_CORES=11-15 
 ```
 
 Nine nodes shared 11 cores of a busy machine, with their data in memory, and were profiled as they ran. All the sites were connected, but for lack of sockets not all could keep a standby.
-The leader was killed for 12 s. No generation ended within a run. The waits are those of the worst of the eight parts.
+The leader was killed for 12 s. The first generation was due to end about 8 s after the kill. The waits are those of the worst of the eight parts.
 
 | build | p50, ms | p99, ms | reads' p99, ms | longest gap, s | sustained |
 | --- | --- | --- | --- | --- | --- |
@@ -22,7 +22,7 @@ Each joined record had 161,136 receipts, no miss and no violation. Three runs of
 
 ## What a node spends
 
-These figures are from the first run. The nodes used 8.6 cores in its first seconds, while most sites had a model scored, and 6.2 cores just after the kill.
+These figures are from the first run. The nodes used 8.6 cores in its first seconds, while the sites had their first models scored, and 6.2 cores just after the kill.
 
 | share of the processor time | at first | in the 8 s after the kill |
 | --- | --- | --- |
@@ -37,7 +37,7 @@ These figures are from the first run. The nodes used 8.6 cores in its first seco
 The processor time that grows with the sites is that of the passes over all of them, for `status`, the census and the news of activity.
 
 **Redialling is spread out.** An idle site dials only when it next has something to send. After the kill, handshakes took 0.4 cores in all, against 0.3 before it.
-The new leader gained 3,000 connections, and no other node gained as many as 900. We have not found out why.
+The new leader gained 3,000 connections, and no other node gained as many as 900. Most came after the generation was due to end, and we have not found out why.
 
 ## The status holds the lock
 

@@ -46,7 +46,7 @@ func beforeExpiry(sites, shards uint32) *State {
 }
 
 // BenchmarkExpiry times the two steps of the clock for which every node pauses: the one that ends 99% of the receipts, and the one
-// that ends their payload retention. With -benchtime 1x -expiry-shards 4000 it has 40 million, and needs 12 GB.
+// that ends their payload retention. With -benchtime 1x -expiry-shards 4000 it has 40 million, and takes two minutes.
 func BenchmarkExpiry(b *testing.B) {
 	var expiring, releasing time.Duration
 	var expired int
