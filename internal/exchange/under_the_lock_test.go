@@ -135,3 +135,19 @@ func BenchmarkUnderTheLock(b *testing.B) {
 	s = newNightlyNetwork(b, sites, shards, 1)
 	command("`exchange delete`", AdminOp{Delete: &struct{}{}, KeepsMuted: true})
 }
+
+// BenchmarkAPassOverTheSites times the test with which each of the status's notes, the metrics and the census begin.
+// Between two passes a node's other work empties the processor's caches.
+func BenchmarkAPassOverTheSites(b *testing.B) {
+	e := enrolledState(32_000, 1, []string{"a"}).Exchanges[0]
+	otherWork := make([]byte, 512<<20)
+	for b.Loop() {
+		b.StopTimer()
+		for i := 0; i < len(otherWork); i += cacheLineBytes {
+			otherWork[i]++
+		}
+		b.StartTimer()
+		e.TestSitesBriefly()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(e.Sites)), "ns/site")
+}
