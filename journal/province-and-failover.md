@@ -1,12 +1,12 @@
 # The province and the failovers, measured beside release 0.3
 
 These runs follow the work on [passed reads](passing-reads.md), [the cost of more nodes](cost-of-more-nodes.md), [spare time](spare-time.md) and [sums that rest](resting-sums.md).
-**Nine nodes now sustain the province's 30,000 uploads a second, in three runs of three.** Three small nodes count all of 15,000 a second through the leader's death, but the slowest 1% wait 1.5 to 3.7 s, so that goal is missed.
+**Nine nodes now sustain the province's 30,000 uploads a second, in three runs of three,** also with a zone lost or a node slowed. Three small nodes count all of 15,000 a second through the leader's death, but the slowest 1% wait 1.5 to 3.7 s, so that goal is missed.
 
 ## The method
 
 It is that of [the last measurement](lanternway-storm.md#the-method). A 32-core VM (AMD EPYC) ran the nodes and the load and nothing else, with the data in memory and the lab's limits on cores, disks and links. Each section had a fresh VM. Those that were asked had no AVX-512.
-Release 0.3 (80eb5a67) and the newest commit ran in turn, three times each, and every run is below. Each pair had a new seed. The checker was on, and found no violation in any run.
+Release 0.3 (80eb5a67) and the newest commit ran in turn, three times each, and every run is below. Each pair had a new seed. The checker was on, and found no violation. One run of release 0.3 was cut short, and its record was not checked.
 
 ```sh
 make bin/logitx
@@ -42,6 +42,45 @@ It offers 29,800 uploads a second from 3,540 sites for 30 s, to nine nodes in th
 - The limit on open files was too low for every site to keep a standby connection, in both builds.
 
 The new build's third run took 27 s longer than the others after its load had ended. The cause was not looked for.
+
+## The province through faults
+
+The load and the three cautions above are the same, but the new generator never reported itself as a limit. The seeds were 1031 to 1033. Release 0.3 was given the new workload files, with the drain cut from 60 s to 5, so its misses mostly show its backlog.
+
+In `province-zone-lost.toml` a whole zone is dead from second 10 to 20.
+
+| | release 0.3 | 8f580e81 |
+| --- | --- | --- |
+| sustained | no · no · no | yes · yes · yes |
+| counted a second | 18,990 · 25,960 · 27,977 | 29,710 · 29,713 · 29,723 |
+| missed | 186,899 · 11,621 · 0 | 0 · 0 · 0 |
+| median wait, s | never · 2.17 · 0.36 | 0.10 · 0.09 · 0.09 |
+| p99, s | never · never · 7.3 | 0.55 · 0.38 · 0.33 |
+| p99 of the worst group, s | never · never · 7.5 | 0.60 · 0.42 · 0.34 |
+| p99 of the busiest shard, s | never · 15.6 · 7.5 | 0.84 · 0.44 · 0.41 |
+| p99 of reads, s | never · never · 5.0 | 0.49 · 0.34 · 0.32 |
+| longest gap, s | 20.7 · 11.6 · 6.5 | 0.83 · 0.69 · 0.59 |
+| microseconds an upload | 706 · 887 · 803 | 592 · 573 · 561 |
+
+Release 0.3's first run ended early with an error, after 572,081 of 894,000 uploads had been offered. The error's text was not kept. The VM waited 166 CPU-seconds for its host during that run and the one after it, and at most 13 during any other two.
+The new build's longest gap came in the first tenth of a second each time, and not at the fault. The workload does not pick the leader's zone, and which zone died was not recorded, so these runs may include no election.
+
+In `province-slow-node.toml` one node has a single core from second 10 on.
+
+| | release 0.3 | 8f580e81 |
+| --- | --- | --- |
+| sustained | no · no · no | yes · yes · yes |
+| counted a second | 15,890 · 19,133 · 20,935 | 29,728 · 29,726 · 29,736 |
+| missed | 325,255 · 225,492 · 152,852 | 0 · 0 · 0 |
+| median wait, s | never · 15.1 · 14.3 | 0.08 · 0.08 · 0.08 |
+| p99, s | never · never · never | 0.34 · 0.40 · 0.41 |
+| p99 of the worst group, s | never · never · never | 0.45 · 0.51 · 0.47 |
+| p99 of the busiest shard, s | never · never · never | 0.47 · 0.57 · 0.58 |
+| p99 of reads, s | never · never · never | 0.39 · 0.31 · 0.37 |
+| longest gap, s | 29.8 · 24.9 · 25.4 | 0.83 · 1.03 · 0.90 |
+| microseconds an upload | 1,123 · 984 · 932 | 578 · 583 · 590 |
+
+Here the longest gap came as the node slowed. Both faults are too short for [a move of partitions](balancing-zones.md), so they show what the other zones hide.
 
 ## `small-failover.toml`
 
@@ -88,10 +127,11 @@ The host disturbed the first two pairs. In the third, an upload takes 78% of rel
 | goal | result |
 | --- | --- |
 | `province.toml` is sustained | **Met** in three runs of three, with the connections opened beforehand. |
+| It is sustained with a zone killed and back, and with a slow node | **Met** in three runs of three each, on the same condition. |
 | `small-failover.toml` sustains 15,000 a second | **Missed.** All are counted, but the p99 is 1.5 to 3.7 times its limit. |
 | Its gap is at most 1.2 s | **Missed,** by 0.04 to 0.44 s. |
 | `small.toml` sustains 22,000 a second | **Missed:** it did in [two runs of three](resting-sums.md#beside-release-03) at 82b3f92d, and was not run again. |
 | An upload of the headline takes half of release 0.3's time | **Missed.** It takes 68 to 78%. |
 | No workload is worse than in release 0.3 by more than a tenth | No rate is. The headline's waits are, by about 50 ms at the median. |
 
-These were not run here: `province-zone-lost.toml`, `province-slow-node.toml`, `small-full.toml`, `storm-on-disk-failover.toml`, `peak-failover.toml`, `crowd.toml`, `small-real.toml`, `storm-on-disk.toml`, `lanternway.toml`, `storm.toml`, the wipe and the restart on disks, failover on four cores, overload, 32,000 sites, fifteen machines, and the comparison with FLARE.
+These were not run here: `small-full.toml`, `storm-on-disk-failover.toml`, `peak-failover.toml`, `crowd.toml`, `small-real.toml`, `storm-on-disk.toml`, `lanternway.toml`, `storm.toml`, the wipe and the restart on disks, failover on four cores, overload, 32,000 sites, fifteen machines, and the comparison with FLARE.
