@@ -53,3 +53,8 @@ We ran the second on three nodes of two cores, with 29,600 sites of which 1,640 
 In the large run the passes took half as much processor time again, and the waits were longer. That may have been the machine's noise, but it showed no gain.
 
 The cure is probably to go through the sites once, [a stretch at a time](state-at-national-size.md#the-inspector-and-the-census), for all the notes together.
+
+## The question for fifteen machines
+
+One machine cannot offer `country.toml`'s 60,000 uploads and 10,000 reads a second, since the province's half of that nearly fills its cores. Nor has it real disks or a real network.
+Once this day holds on a quiet machine too, fifteen machines are to answer this: what is the highest rate that they sustain with all 32,000 sites, and which resource or stage limits it?

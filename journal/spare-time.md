@@ -46,7 +46,7 @@ A node that is still fetching now says so in its reports. Before, each read of i
 
 | design | `wipe-on-disk.toml`, where copying takes 9.5 s | a return in a storm |
 | --- | --- | --- |
-| by step of the ledger, and then by shard | 11 s, in an earlier sitting | seeks |
+| by step of the ledger, and then by shard | 11 s, measured earlier | seeks |
 | in the order of the uses (9a07d338, removed in d7777518) | **30 s** | reads together |
 | each peer says the order of its share (d7777518) | 13 s, on three cores | reads together |
 
@@ -78,8 +78,8 @@ Sorting cannot meet the goal of 60 s. `cold.toml` has 3.1 GB, and reading, writi
 
 | design | all labels, s |
 | --- | --- |
-| release 0.3, in an earlier sitting | 38 |
-| seeks beside sorting, in an earlier sitting | 119 |
+| release 0.3, measured earlier | 38 |
+| seeks beside sorting, measured earlier | 119 |
 | a sweep that stores its sums in the cache (afebe37a) | 68 |
 | one that leaves them for the next blend, and lets one reader seek at a time (245f3007) | **43** |
 
