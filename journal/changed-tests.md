@@ -1126,6 +1126,7 @@ That check ended at d8e28d419. Of the tests that it does not name, it says that 
 | the load generator, with 1,000 sites or more | Sites open the connection for their scores before the clock starts. That spares the nodes about a core-second for each thousand sites. | The handshakes made the generator itself late. | Not named |
 | the load generator's scores and fetches of calibrations | A try that loses keeps its connection, which spares a starved node a handshake. The Python client was neither changed nor compared. | They go the same way as the Go client's reads. | Not named |
 | the helpers of `internal/node`'s tests that upload or pass a barrier | They ask again after `no_quorum`, as the helper for commands did already. Any other refusal still fails the test. | Under the race detector on crowded cores, a cluster can lose touch for 2 s. That failed `TestABitThatFlipsBeforeLabelsOrSumsAreSavedIsFound` once, in its uploads. These tests are not about time. | Not checked |
+| `TestAStudentWhoReadsMoreShardsThanFitFindsSomeSumsAgain` | Its sums get 512 KiB, and not 1 MiB. Its assertions are the same. | It needs some not to fit. On slow cores the sums rest between two passes, and all of them then fitted. It now passes both if they always rest and if they never do. | Not checked |
 
 ### Stricter
 
