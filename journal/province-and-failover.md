@@ -122,6 +122,15 @@ It ran for 18 s at its full 25,360 a second. The seeds were 1021 to 1023. Every 
 
 The host disturbed the first two pairs. In the third, an upload takes 78% of release 0.3's time, as it took 79% at the last measurement. So the headline has gained nothing since, and its median wait is still over twice that of release 0.3.
 
+## Stores that are larger than memory
+
+20cfedb8 ran in turn with release 0.3, missed no upload, and had no violation. The host took over 700 CPU-seconds from the second pair of `small-full.toml`.
+
+| workload | counted a second | p99, s | release 0.3 counted |
+| --- | --- | --- | --- |
+| `storm-on-disk-failover.toml`, with `cache_mb = 500` | 4,328 · 4,350 · 4,353 | 0.97 · 0.66 · 0.56 | about 1,350 |
+| `small-full.toml` | 21,592 · 10,303 · 21,628 | 1.23 · 28.3 · 1.22 | 6,914 · 837 · 6,830 |
+
 ## The goals
 
 | goal | result |
@@ -131,7 +140,9 @@ The host disturbed the first two pairs. In the third, an upload takes 78% of rel
 | `small-failover.toml` sustains 15,000 a second | **Missed.** All are counted, but the p99 is 1.5 to 3.7 times its limit. |
 | Its gap is at most 1.2 s | **Missed,** by 0.04 to 0.44 s. |
 | `small.toml` sustains 22,000 a second | **Missed:** it did in [two runs of three](resting-sums.md#beside-release-03) at 82b3f92d, and was not run again. |
+| `storm-on-disk-failover.toml` is sustained with the memory of 16 GiB | **Met** in three runs of three. |
+| `small-full.toml` is sustained | **Missed.** The p99 is 1.2 s, and 28 s beside busy neighbours. |
 | An upload of the headline takes half of release 0.3's time | **Missed.** It takes 68 to 78%. |
 | No workload is worse than in release 0.3 by more than a tenth | No rate is. The headline's waits are, by about 50 ms at the median. |
 
-These were not run here: `small-full.toml`, `storm-on-disk-failover.toml`, `peak-failover.toml`, `crowd.toml`, `small-real.toml`, `storm-on-disk.toml`, `lanternway.toml`, `storm.toml`, the wipe and the restart on disks, failover on four cores, overload, 32,000 sites, fifteen machines, and the comparison with FLARE.
+These were not run here: `peak-failover.toml`, `crowd.toml`, `small-real.toml`, `storm-on-disk.toml`, `lanternway.toml`, `storm.toml`, the wipe and the restart on disks, failover on four cores, overload, 32,000 sites, fifteen machines, and the comparison with FLARE.
