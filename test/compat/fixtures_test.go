@@ -29,18 +29,24 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// These are the last releases of the earlier levels.
+// These are the last releases of the earlier levels, and the commit that wrote the fixtures of this release's.
 const (
 	level0 = "14aac4f5"
 	level1 = "16fe8aef"
 	level2 = "80eb5a67"
+	level3 = "e1fc4b99"
 )
 
-var levelOf = map[string]wire.Level{level0: wire.Level0, level1: wire.Level1, level2: wire.Level2}
+var levelOf = map[string]wire.Level{level0: wire.Level0, level1: wire.Level1, level2: wire.Level2, level3: wire.Level3}
 
 // forEachLevel runs a test for the last release of each earlier level, in parallel.
 func forEachLevel(t *testing.T, test func(t *testing.T, commit string)) {
 	forEach(t, []string{level0, level1, level2}, test)
+}
+
+// forEachArchive runs a test of fixtures for every level, this release's too.
+func forEachArchive(t *testing.T, test func(t *testing.T, commit string)) {
+	forEach(t, []string{level0, level1, level2, level3}, test)
 }
 
 // forLastRelease runs a test for the one release whose nodes serve beside this one's.
@@ -172,20 +178,25 @@ func serveBackupAt(t *testing.T, path string, level wire.Level) *node {
 }
 
 func serveBackupWith(t *testing.T, path string, level wire.Level, later *wire.Revocations) *node {
-	summary, err := backup.CheckFile(path)
-	require(t, err)
-	if summary.Missing != 0 {
+	if summary := must(backup.CheckFile(path)); summary.Missing != 0 {
 		t.Fatalf("%d uploads are missing", summary.Missing)
 	}
+	n := restoreBackup(t, path, level, later)
+	require(t, n.admin.Open(bounded(t)))
+	return n
+}
+
+// restoreBackup leaves the cluster closed, if its level has that.
+func restoreBackup(t *testing.T, path string, level wire.Level, later *wire.Revocations) *node {
+	summary, err := backup.CheckFile(path)
+	require(t, err)
 	// The machine that made the fixtures may have had a clock that is ahead of this one's.
 	restore := config.Restore{Backup: summary.Checksum, Time: summary.Time.Add(time.Hour), Revocations: config.RevocationsDigest(later)}
 	restore.Incarnation, _ = wire.IncarnationAt(restore.Time, summary.Incarnation)
 	cfg, admin := setUpNode(t, func(n *config.Node) { n.Restore = &restore })
 	cfg.FoundingLevel = level
 	require(t, server.RestoreWithRevocations(cfg, env, bytes.NewReader(must(os.ReadFile(path))), later))
-	n := serve(t, cfg, admin)
-	require(t, n.admin.Open(bounded(t)))
-	return n
+	return serve(t, cfg, admin)
 }
 
 func serve(t *testing.T, cfg *config.Node, admin wire.Credentials) *node {

@@ -28,11 +28,10 @@ import (
 // A backup has the rows that the old release had at one entry of its log, with the hash of all its states until then.
 // "disk" has that log from its first entry, and "restored" has saved rows and the log that follows them.
 func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forEachArchive(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		met := map[string]bool{}
 		for disk, backup := range map[string]string{"disk": "backup", "restored": "backup-of-restored"} {
-			want := snapshotIn(filepath.Join(dir, backup))
 			data := filepath.Join(dir, disk, "data")
 			if commit != level0 { // those releases save their rows when they stop, so they are past the backup
 				if disk == "restored" {
@@ -40,6 +39,7 @@ func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
 				}
 				require(t, os.RemoveAll(filepath.Join(data, server.StateDir)))
 			}
+			want := snapshotIn(filepath.Join(dir, backup))
 			m := &watched{Machine: openMachine(t, vfs.Default, data), met: met, savesFirst: commit != level0}
 			if fromTheStart := m.Mark().Index == 0; fromTheStart != (disk == "disk") {
 				t.Fatalf("the rows of %s stand at entry %d", disk, m.Mark().Index)
@@ -72,6 +72,8 @@ var kindsOfLevel1 = []string{
 	"Create", "Change", "Delete", "Enrol", "Amend", "Join", "Manifest", "Validation", "Audit", "AdminTokenHash", "AddUser", "ChangeUser", "BackedUp", "Staged",
 }
 
+var kindsOfLevel2 = slices.Concat(kindsOfLevel1, []string{"HearSite", "isGivenUp", "KeepsMuted", "RevokeAdmins", "AwaitsUploads"})
+
 func TestRandomLogsOfLevel1GiveTheSameOutcomesRowsAndHashes(t *testing.T) {
 	defer func(slots int) { exchange.FewestSlotsToFree = slots }(exchange.FewestSlotsToFree)
 	exchange.FewestSlotsToFree = 0 // as when the logs were written
@@ -87,7 +89,18 @@ func TestRandomLogsOfLevel2GiveTheSameOutcomesRowsAndHashes(t *testing.T) {
 	defer func(slots int) { exchange.FewestSlotsToFree = slots }(exchange.FewestSlotsToFree)
 	exchange.FewestSlotsToFree = 0 // as when the logs were written
 	met := replayRandomLogs(t, level2)
-	for _, kind := range slices.Concat(kindsOfLevel1, []string{"HearSite", "isGivenUp", "KeepsMuted", "RevokeAdmins", "AwaitsUploads"}) {
+	for _, kind := range kindsOfLevel2 {
+		if !met[kind] {
+			t.Errorf("the logs have no %s", kind)
+		}
+	}
+}
+
+func TestRandomLogsOfLevel3GiveTheSameOutcomesRowsAndHashes(t *testing.T) {
+	defer func(slots int) { exchange.FewestSlotsToFree = slots }(exchange.FewestSlotsToFree)
+	exchange.FewestSlotsToFree = 0 // as when the logs were written
+	met := replayRandomLogs(t, level3)
+	for _, kind := range slices.Concat(kindsOfLevel2, []string{"LogSaved", "StopLogBackup", "Open", "Insists"}) {
 		if !met[kind] {
 			t.Errorf("the logs have no %s", kind)
 		}
@@ -112,8 +125,16 @@ func replayRandomLogs(t *testing.T, commit string) (met map[string]bool) {
 		}
 		members := must(new(ledger.MarkReader).Membership(ledger.Mark{Index: 1, Opaque: log.Mark}))
 		for i, command := range log.Commands {
-			if must(exchange.Decode(command)).SetLevel != nil {
+			decoded := must(exchange.Decode(command))
+			if decoded.SetLevel != nil {
 				m.save()
+			}
+			if decoded.RecordScore != nil { // the level chooses its form, and is not saved
+				m.View(func(s *exchange.State) { decoded.RecordScore.Level = s.Level })
+			}
+			// The release before must be able to read what this one proposes. An override's prefix is not part of that.
+			if again := decoded.Encode(); levelOf[commit] >= wire.Level2 && !isGivenUp(command) && !bytes.HasSuffix(command, again) {
+				t.Fatalf("entry %d of log %d was\n%q\nand is written as\n%q", i, number, command, again)
 			}
 			index := m.Mark().Index + 1
 			entries := []ledger.Entry{{Index: index, Command: command, Membership: members}}
@@ -131,6 +152,8 @@ func replayRandomLogs(t *testing.T, commit string) (met map[string]bool) {
 	}
 	return met
 }
+
+func isGivenUp(command []byte) bool { return bytes.HasPrefix(command, exchange.GivenUp()) }
 
 // describe leaves out the words of a refusal. Where the state remembers those, its hash covers them.
 func describe(o exchange.Outcome) string {

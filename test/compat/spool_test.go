@@ -27,7 +27,7 @@ var python = sync.OnceValues(func() (string, error) {
 })
 
 func TestAnOldSpoolKeepsItsReceiptsAndSendsTheRest(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forEachArchive(t, func(t *testing.T, commit string) {
 		if testing.Short() {
 			t.Skip("slow")
 		}
@@ -43,7 +43,7 @@ func TestAnOldAgentsFolderKeepsItsModels(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	forEach(t, []string{level1, level2}, func(t *testing.T, commit string) {
+	forEach(t, []string{level1, level2, level3}, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		n, _ := serveDisk(t, commit, filepath.Join(dir, "disk"))
 		n.finalizeIfBelowLevel2(t, commit)

@@ -21,13 +21,17 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for _, fixture := range []string{level0 + "/disk", level0 + "/restored", level0 + "-thin/disk", level1 + "/disk", level1 + "/restored", level2 + "/disk", level2 + "/restored"} {
+	fixtures := []string{level0 + "-thin/disk"}
+	for commit := range levelOf {
+		fixtures = append(fixtures, commit+"/disk", commit+"/restored")
+	}
+	for _, fixture := range fixtures {
 		t.Run(fixture, func(t *testing.T) {
 			t.Parallel()
 			archive, disk, _ := strings.Cut(fixture, "/")
 			n, old := serveDisk(t, archive, filepath.Join(unpack(t, archive), disk))
-			// The backup was taken after the answers, and is in the audit log.
-			n.expect(t, old, everything, "acts")
+			// The backup was taken after the answers, and is in the audit log. What release a site runs is not saved.
+			n.expect(t, old, everything, "acts", "release")
 			n.expectAuditEntries(t, old)
 			n.expectVerified(t)
 
@@ -43,7 +47,7 @@ func TestAnOldDiskGivesTheSameAnswers(t *testing.T) {
 
 // A version that is asked for by its number comes without labels by default.
 func TestTheFixturesHaveTheLabelsOfEarlierVersions(t *testing.T) {
-	for _, archive := range []string{level0, level0 + "-thin", level1, level2, beforeLevels} {
+	for _, archive := range []string{level0, level0 + "-thin", level1, level2, level3, beforeLevels} {
 		var withLabels int
 		for path, a := range readJSON[recorded](t, unpack(t, archive), "disk/answers.json").Answers {
 			if published(path, a) && strings.Contains(path, "labels=exact") && strings.Contains(string(a.JSON), `"labels"`) {
@@ -57,7 +61,7 @@ func TestTheFixturesHaveTheLabelsOfEarlierVersions(t *testing.T) {
 }
 
 func TestTheOldDiskHasEveryKindOfEnding(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forEachArchive(t, func(t *testing.T, commit string) {
 		var all []byte
 		for _, a := range readJSON[recorded](t, unpack(t, commit), "disk/answers.json").Answers {
 			all = append(all, a.JSON...)
@@ -94,14 +98,14 @@ func (r recorded) renumberNewest(number uint64) {
 }
 
 func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forEachArchive(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		n, old := serveBackupAt(t, filepath.Join(dir, "backup"), wire.NewestLevel), readJSON[recorded](t, dir, "disk/answers.json")
 		n.expectLevel(t, wire.NewestLevel)
 		var now wire.Generation
 		require(t, json.Unmarshal(n.get(bounded(t), "/v1/exchanges/xray/generation").JSON, &now))
 		old.renumberNewest(uint64(now.Incarnation) << 22)
-		n.expect(t, old, inABackup, "history", "used_bytes")
+		n.expect(t, old, inABackup, "history", "used_bytes", "release")
 		n.expectAuditEntries(t, old)
 		n.expectVerified(t)
 	})
@@ -126,8 +130,11 @@ func TestAnOldBackupIsRestoredWhole(t *testing.T) {
 }
 
 func TestAnOldExportVerifies(t *testing.T) {
-	for commit, exchanges := range map[string][]string{level0: {"xray", "ecg"}, level1: {"xray", "ecg", "grown"}, level2: {"xray", "ecg", "grown"}} {
-		dir := unpack(t, commit)
+	for commit := range levelOf {
+		dir, exchanges := unpack(t, commit), []string{"xray", "ecg"}
+		if commit != level0 {
+			exchanges = append(exchanges, "grown")
+		}
 		for _, exchange := range exchanges {
 			expectExportVerified(t, filepath.Join(dir, "export-"+exchange))
 		}
@@ -148,12 +155,13 @@ func TestAnOldListOfRevocationsIsRepeated(t *testing.T) {
 	n.expectListRepeated(t, dir)
 }
 
-func TestAListOfRevocationsOfLevel2IsRepeated(t *testing.T) {
-	t.Parallel()
-	dir := unpack(t, level2)
-	list := new(wire.Revocations)
-	require(t, strictjson.Unmarshal(must(os.ReadFile(filepath.Join(dir, "revocations.json"))), list))
-	serveBackupWith(t, filepath.Join(dir, "backup"), wire.Level2, list).expectListRepeated(t, dir)
+func TestAListOfRevocationsFromLevel2OnIsRepeated(t *testing.T) {
+	forEach(t, []string{level2, level3}, func(t *testing.T, commit string) {
+		dir := unpack(t, commit)
+		list := new(wire.Revocations)
+		require(t, strictjson.Unmarshal(must(os.ReadFile(filepath.Join(dir, "revocations.json"))), list))
+		serveBackupWith(t, filepath.Join(dir, "backup"), levelOf[commit], list).expectListRepeated(t, dir)
+	})
 }
 
 func (n *node) expectListRepeated(t *testing.T, dir string) {

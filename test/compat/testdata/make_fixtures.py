@@ -30,7 +30,7 @@ import numpy as np
 CHECKOUT = Path(sys.argv[1]).resolve()
 BINARY = CHECKOUT / "bin/logitx"
 COMMIT = subprocess.check_output(["git", "rev-parse", "HEAD"], cwd=CHECKOUT, text=True)
-LEVEL = {"33f31e5": None, "14aac4f": 0, "16fe8ae": 1, "80eb5a6": 2}[COMMIT[:7]]
+LEVEL = {"33f31e5": None, "14aac4f": 0, "16fe8ae": 1, "80eb5a6": 2, "e1fc4b9": 3}[COMMIT[:7]]
 HOSTS = [f"127.0.0.1:{17900 + i},127.0.0.1:{17910 + i}" for i in (1, 2, 3)]
 SHARDS, ITEMS, CLASSES, VALIDATION_ITEMS = 3, 24, 4, 120
 HOSPITALS = [f"hospital-{i}" for i in range(4)]
@@ -111,8 +111,12 @@ class Cluster:
             x = f"/v1/exchanges/{exchange['name']}"
             for site in get(x + "/sites")["sites"]:
                 site.pop("idle_s", None)
+                site.pop("knows_addresses", None)
             for part in ("/readers", "/lost", "/manifest"):
                 get(x + part)
+            if LEVEL == 3 and exchange["name"] == "triage":
+                quality = get(x + "/quality")
+                found[x + "/quality"]["json"] = {part: quality[part] for part in ("triage", "groupings")}
             for shard in range(SHARDS):
                 for number in sorted({r.version + i for r in receipts if r.shard == shard for i in (0, 1)}):
                     version = f"{x}/shards/{shard}/versions/{number}"
@@ -172,13 +176,17 @@ def training(exchange: str, name: str, scored_on: str | None = None, **options: 
         yield site
 
 
+def keep_receipts(exchange: str, site: Any) -> None:
+    for answer in site.flush(timeout_s=60):
+        if isinstance(answer, logitx.Receipt):
+            receipts.append(answer)
+            exchange_of[answer.id] = exchange
+
+
 def upload(exchange: str, names: list[str], scored_on: str | None = None, **options: Any) -> None:
     for name in names:
         with training(exchange, name, scored_on, **options) as site:
-            for answer in site.flush(timeout_s=60):
-                if isinstance(answer, logitx.Receipt):
-                    receipts.append(answer)
-                    exchange_of[answer.id] = exchange
+            keep_receipts(exchange, site)
             site.assignments(capacity=2)
 
 
@@ -264,10 +272,19 @@ def train_agent(c: Cluster) -> None:
     enrol(c, "triage")
     upload("triage", HOSPITALS)
     agent("join", c.run("site", "invite", "clinic-0", *x).strip(), "--credentials", "clinic-0.json")
-    files.write_backbone(folder / "backbone.onnx", "dense")
+    if LEVEL == 3:  # the folder has many copies of it
+        layers = ("Flatten", [], {}), ("MatMul", [rng.normal(size=(64, 12)) / 8], {})
+        files.write_network(folder / "backbone.onnx", (1, 8, 8), *layers)
+    else:
+        files.write_backbone(folder / "backbone.onnx", "dense")
     labels = rng.integers(2, size=(90, 1))
     cases = [files.write_png(folder / f"own/{i}.png", (rng.random((8, 8)) + labels[i]) / 2) for i in range(90)]
     files.write_cases(folder / "cases.csv", cases[:40], ["a"], labels[:40])
+    if LEVEL == 3:
+        c.run("exchange", "set", "triage", "--sensitivity", "0.8")
+        features = ["--features", folder / "backbone.onnx", "--agent", CHECKOUT / ".venv/bin/logitx-site"]
+        c.run("manifest", "pack", folder / "reference", "--out", "archives", *features)
+        c.run("manifest", "pin", folder / "reference", *x)
     agent("init")
     agent("run", "--once")
     files.write_cases(folder / "cases.csv", cases, ["a"], labels)
@@ -285,7 +302,7 @@ def administer_level_1(c: Cluster) -> None:
     c.run("exchange", "set", "xray", "--staleness-bound", 7)
     rows = (f"{i},{','.join(map(str, row))}\n" for i, row in enumerate(truth.reshape(-1, CLASSES).astype(int)))
     (work / "audit.csv").write_text("item,a,b,c,d\n" + "".join(rows))
-    c.run("exchange", "audit", "load", "xray", "audit.csv")
+    c.run("exchange", "audit", "load", "xray", "audit.csv", *["--unchecked"] * (LEVEL == 3))
     for exchange in ("grown", "deleted"):
         small = ["--classes", "a,b,c", "--shards", SHARDS - 1, "--items-per-shard", ITEMS]
         c.run("exchange", "create", exchange, *small, "--window", "100h")
@@ -296,6 +313,37 @@ def administer_level_1(c: Cluster) -> None:
     upload("grown", HOSPITALS[2:] + CLINICS[2:6])
     train_agent(c)
     c.run("backup", "earlier.backup")
+
+
+def administer_level_3(c: Cluster) -> None:
+    c.run("exchange", "set", "grown", "--participation", 20)
+    cases = enumerate(validation["spring"].astype(int))
+    rows = (f"validation/{i:03}.png,{','.join(map(str, row))},{i % 90}\n" for i, row in cases)
+    (work / "grouped.csv").write_text("file,a,b,c,d,age\n" + "".join(rows))
+    table = ["--validation-labels", "grouped.csv", "--manifest", "agent/reference", "--groups", "age:18:65"]
+    c.run("exchange", "replace-validation", "triage", "--set", "initial", *table)
+    # Classes that go together, in shards that are long enough for the tighter form of rows.
+    c.run("exchange", "create", "related", *SHAPE[:4], "--items-per-shard", 400, "--window", "100h")
+    enrol(c, "related")
+    for name in HOSPITALS[:2]:
+        with logitx.Site(work / f"related/{name}.json") as site:
+            for _ in range(2):  # the answer to the first upload asks for rows
+                model = site.new_model(site.generation())
+                site.submit(model, 0, logits=rng.normal(size=(400, 1)) + rng.normal(0, 0.1, (400, CLASSES)))
+                keep_receipts("related", site)
+
+
+def keep_log_backup(c: Cluster) -> None:
+    """A folder whose log has acts and uploads that its full backup lacks, and what a replay makes of it."""
+    follow = [BINARY, "backup", "--follow", out / "log-backup", "--credentials", c.dir / "admin.json"]
+    with subprocess.Popen(follow) as follower:
+        while not json.loads(c.run("status", "--json")).get("log_backup", {}).get("in_use"):
+            time.sleep(1)
+        upload("triage", HOSPITALS[:2])
+        c.run("site", "mute", "hospital-2", "--exchange", "triage", "--class", "c")
+        c.run("site", "revoke", "clinic-5", "--exchange", "triage")
+        follower.terminate()
+    c.run("backup", "--replay", out / "log-backup", out / "replayed", "--revocations", out / "replayed.json")
 
 
 def keep_revocations(c: Cluster) -> None:
@@ -315,6 +363,8 @@ def override(c: Cluster) -> None:
     c.run("node", "override", "node1", "--confirm")
     for name in ("node2", "node3"):
         c.run("node", "remove", name)
+    if LEVEL == 3:
+        c.run("open")
 
 
 def whole(c: Cluster, restored: Cluster) -> None:
@@ -345,6 +395,8 @@ def whole(c: Cluster, restored: Cluster) -> None:
     administer(c)
     if LEVEL:
         administer_level_1(c)
+    if LEVEL == 3:
+        administer_level_3(c)
     regulars = ["hospital-0", "hospital-1", "hospital-2", "clinic-0", "clinic-1", "clinic-3", "clinic-6"]
     c.run("exchange", "replace-validation", "xray", "--set", "autumn", "--validation-labels", "autumn.npy")
     for turn in range(9):  # the others expire
@@ -365,6 +417,8 @@ def whole(c: Cluster, restored: Cluster) -> None:
     if LEVEL:
         shutil.copytree(work / "agent", out / "agent", ignore=shutil.ignore_patterns("logitx-site.*"))
         keep_revocations(c)
+        if LEVEL == 3:
+            keep_log_backup(c)
         c.stop(1)
         source += ["--revocations", out / "revocations.json"]
 
@@ -372,9 +426,12 @@ def whole(c: Cluster, restored: Cluster) -> None:
     restored.run("restore", *source, "--authority", c.dir / "authority.json", *restored.places, HOSTS[0])
     restored.run("create", "--config", restored.file(1), *source)
     restored.start(1)
+    if LEVEL == 3:
+        restored.run("open")
     upload("xray", regulars[1:], "autumn")
     answers = restored.settled_answers()
-    restored.run("backup", out / "backup-of-restored")
+    if LEVEL != 3:
+        restored.run("backup", out / "backup-of-restored")
     restored.keep("restored", answers)
 
 
@@ -426,9 +483,12 @@ def holding_agent(c: Cluster) -> None:
 def write_random_logs() -> None:
     subprocess.run(["git", "clone", "--quiet", "--shared", CHECKOUT, work / "source"], check=True)
     package = "./internal/fsm" if LEVEL else "./internal/machine"
-    for file in [f"random_logs_{LEVEL}_test.go"] + ["random_script_test.go"] * bool(LEVEL):
+    helpers = ["random_script_test.go"] if LEVEL else []
+    if LEVEL == 3:
+        helpers += ["random_logs_2_test.go", "written_logs_3_test.go", "forms_3_test.go"]
+    for file in [f"random_logs_{LEVEL}_test.go", *helpers]:
         shutil.copy(Path(__file__).with_name(file), work / "source" / package)
-    test = ["go", "test", "-trimpath", "-run", "TestWriteRandomLogs", package]
+    test = ["go", "test", "-trimpath", "-run", f"TestWrite(RandomLogsOfLevel{LEVEL}|Forms|Memberships)", package]
     subprocess.run(test, cwd=work / "source", env=os.environ | {"OUT": str(out / "random-logs.gob")}, check=True)
 
 

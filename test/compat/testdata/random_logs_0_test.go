@@ -14,7 +14,7 @@ import (
 
 // make_fixtures.py runs this in a copy of the earlier release. Random logs reach what a real cluster seldom does:
 // full disks, entries in doubt, and commands that come late or are refused.
-func TestWriteRandomLogs(t *testing.T) {
+func TestWriteRandomLogsOfLevel0(t *testing.T) {
 	type log struct {
 		Commands [][]byte
 		Hashes   []uint64

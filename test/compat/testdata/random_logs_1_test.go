@@ -14,7 +14,7 @@ import (
 
 // make_fixtures.py runs this in a copy of the last release of level 1. Each seed gives two logs. The second begins with
 // a backup from the middle of the first, restored with a list of revocations from its end.
-func TestWriteRandomLogs(t *testing.T) {
+func TestWriteRandomLogsOfLevel1(t *testing.T) {
 	exchange.FewestSlotsToFree = 0
 	var logs []*pinnedLog
 	for seed := range uint64(8) {

@@ -20,9 +20,9 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// make_fixtures.py runs this in a copy of the first release of level 2. Each seed gives three logs. Each later one goes on from
+// make_fixtures.py runs this in a copy of the last release of level 2. Each seed gives three logs. Each later one goes on from
 // the middle of the one before, by a restore or an override, with or without a list from its end. Sites then send again what was undone.
-func TestWriteRandomLogs(t *testing.T) {
+func TestWriteRandomLogsOfLevel2(t *testing.T) {
 	exchange.FewestSlotsToFree = 0
 	logs := []*pinnedLog{rareCases(t)}
 	for seed := range uint64(12) {
@@ -179,6 +179,8 @@ type level2Script struct {
 	now time.Time
 	// sent has the commands since the backup, as their senders would repeat them, and undone those that have been lost.
 	sent, undone [][]byte
+	// later, if set, adds what a later level has to a command, or gives another in its place.
+	later func(*exchange.State, exchange.Command) exchange.Command
 }
 
 // setLevel must follow whatever saves the rows. Even where it changes nothing, it tells the replay to save too.
@@ -204,7 +206,7 @@ func (ls *level2Script) goOn(t *testing.T, backup []byte, backupTime time.Time, 
 	}
 	genesis := exchange.Genesis{
 		AdminTokenHash: wire.HashToken(ls.now.String()), Incarnation: ls.incarnation(staged.state.Incarnation), Time: ls.now, BackupTime: backupTime,
-		Level: wire.Level2, LacksRecords: list == nil || list.Level < wire.Level2,
+		Level: ls.level, LacksRecords: list == nil || list.Level < wire.Level2,
 	}
 	first := exchange.Command{Genesis: &genesis}
 	if list != nil && len(list.Exchanges[0].Members) > 1 && ls.oneIn(2) { // as an operator corrects it
@@ -238,6 +240,9 @@ func (ls *level2Script) goOn(t *testing.T, backup []byte, backupTime time.Time, 
 func (ls *level2Script) draw(log *pinnedLog, r *rig, commands int) {
 	for range commands {
 		c := ls.next(r.state)
+		if ls.later != nil {
+			c = ls.later(r.state, c)
+		}
 		before := r.state.ClockMs
 		outcome := log.apply(r, c.Encode())
 		ls.now = ls.now.Add(time.Duration(r.state.ClockMs-before) * time.Millisecond)

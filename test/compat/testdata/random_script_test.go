@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lanternway/logitx/internal/exchange"
@@ -14,7 +15,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// The random logs of levels 1 and 2 are drawn with this file.
+// The random logs from level 1 on are drawn with this file.
 
 type pinnedLog struct {
 	Commands              [][]byte
@@ -136,13 +137,14 @@ func several[T any](n int, draw func() T) (all []T) {
 	return all
 }
 
+func joined[T any](n int, draw func() []T) []T { return slices.Concat(several(n, draw)...) }
+
 func (fs *fullScript) bytesBelow(n, limit int) []byte {
 	return several(n, func() byte { return byte(fs.random.IntN(limit)) })
 }
 
 // fit gives a command the present administrator, and the shape of its exchange.
 func (fs *fullScript) fit(s *exchange.State, c *exchange.Command) {
-	aurocs := func(n int) []exchange.AUROC { return several(n, func() exchange.AUROC { return fs.aurocs()[0] }) }
 	switch {
 	case c.Genesis != nil && s.Admin.Name != "":
 		c.Genesis.Level = s.Level
@@ -191,10 +193,10 @@ func (fs *fullScript) fit(s *exchange.State, c *exchange.Command) {
 		score.Offset = several(n, func() int8 { return int8(fs.random.IntN(3)) })
 		score.Losses = several(n, func() uint32 { return 800 + fs.random.Uint32N(200) })
 		score.Predictions.Positives, score.Predictions.Values = fs.bytesBelow(n, 6), fs.bytesBelow(2*n, 256)
-		score.Predictions.AUROCs = aurocs(n)
+		score.Predictions.AUROCs = joined(n, fs.aurocs)
 	case c.RecordQuality != nil:
 		q, n := c.RecordQuality, len(s.Exchanges[c.RecordQuality.Exchange].Classes)
-		q.Figures.Consensus, q.Figures.Best = aurocs(n), aurocs(n)
+		q.Figures.Consensus, q.Figures.Best = joined(n, fs.aurocs), joined(n, fs.aurocs)
 		q.BestSites = several(n+1, func() uint32 { return q.Sites[0].Site })
 		if s.Level >= wire.Level1 && fs.oneIn(3) {
 			q.Failing = []exchange.SiteClass{{Site: q.Sites[0].Site, Class: uint16(fs.random.IntN(n))}}
@@ -206,8 +208,20 @@ func (fs *fullScript) fit(s *exchange.State, c *exchange.Command) {
 			models.Above, models.AboveIsParent = fs.made/9, fs.oneIn(2)
 		}
 	case c.RecordTriage != nil:
-		c.RecordTriage.AUROCs = aurocs(len(s.Exchanges[c.RecordTriage.By.Exchange].Classes) + fs.random.IntN(8)/7)
+		c.RecordTriage.AUROCs = joined(len(s.Exchanges[c.RecordTriage.By.Exchange].Classes)+fs.random.IntN(8)/7, fs.aurocs)
 	}
+}
+
+// triageScore asks by whichever method the release has.
+func triageScore(e any, of exchange.Principal) exchange.TriageScore {
+	if older, is := e.(interface {
+		TriageScore(exchange.Principal) exchange.TriageScore
+	}); is {
+		return older.TriageScore(of)
+	}
+	return e.(interface {
+		ScoreBefore(*exchange.RecordTriage) exchange.TriageScore
+	}).ScoreBefore(&exchange.RecordTriage{By: of})
 }
 
 func (fs *fullScript) ofLevel1(s *exchange.State, e *exchange.Exchange) exchange.Command {
@@ -297,7 +311,7 @@ func (fs *fullScript) ofLevel1(s *exchange.State, e *exchange.Exchange) exchange
 		return fs.adminOp(s, exchange.AdminOp{BackedUp: &wire.SavedBackup{Time: time.Unix(1_800_000_000+int64(fs.made), 0).UTC(), Checksum: fs.digest()}})
 	case 27, 28:
 		if member.Role != "" {
-			after := e.TriageScore(member).Serial
+			after := triageScore(e, member).Serial
 			return exchange.Command{RecordTriage: &exchange.RecordTriage{By: member, After: after, ValidationSerial: e.Validation.Serial, Digest: fs.digest()}}
 		}
 	case 29:

@@ -3,6 +3,7 @@
 Usage: run_agent.py FOLDER
 """
 
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -10,12 +11,13 @@ from pathlib import Path
 import numpy as np
 import onnxruntime
 
+AGENT = Path(sys.executable).with_name("logitx-site")
 folder = Path(sys.argv[1])
 items = np.random.default_rng(0).random((8, 1, 8, 8), np.float32)
 
 
 def agent(*args: str) -> None:
-    subprocess.run([Path(sys.executable).with_name("logitx-site"), *args], cwd=folder, check=True)
+    subprocess.run([AGENT, *args], cwd=folder, check=True)
 
 
 def outputs(file: str) -> list[list[float]]:
@@ -25,6 +27,10 @@ def outputs(file: str) -> list[list[float]]:
 
 first, second = outputs("triage-models/1.onnx"), outputs("triage.onnx")
 assert first != second
+for record in sorted(folder.glob("*.history/0*.json")):  # from release 0.4 on
+    digest = json.loads(record.read_text())["digest"]
+    card = subprocess.check_output([AGENT, "card", "--json", "--model", digest], cwd=folder)
+    assert json.loads(card)["model"]["thresholds"], card
 agent("rollback")
 assert outputs("triage.onnx") == first, "the rollback has not given the first model"
 agent("run", "--once")
