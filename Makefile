@@ -18,7 +18,7 @@ PYTHON_QUICK := $(addprefix tests/test_,$(addsuffix .py,agent_age agent_cases ag
 # Only the tests of the examples need PyTorch. It takes 5 GB, so all clones share one copy.
 TORCH ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/logitx/torch
 
-.PHONY: build demo study test quick set-up-tests lint lint-go lint-python lint-examples quick-go quick-python test-python test-python-kills test-examples chromium fuzz-api planted-bugs check-fence check-alerts dist wheel release lock-bundle check-release clean bin/logitx
+.PHONY: build demo study test quick set-up-tests lint lint-go lint-python lint-examples quick-go quick-python test-python test-python-kills test-examples chromium fuzz-api planted-bugs check-fence check-upgrade check-alerts dist wheel release lock-bundle check-release clean bin/logitx
 
 build: bin/logitx .venv/installed
 
@@ -79,7 +79,7 @@ fuzz-api: .venv/installed
 	$(VENV)/pip install --quiet --disable-pip-version-check schemathesis==4.32.5
 	SCHEMATHESIS=$(VENV)/schemathesis go test -count=1 -timeout 30m -v -run TestSchemathesis ./cmd/logitx
 
-# Plants each of a list of known bugs in turn, and requires a test to catch it. It takes about half an hour of processor time.
+# Plants each of a list of known bugs in turn, and requires a test to catch it. It takes about an hour of processor time.
 planted-bugs:
 	go run ./test/lab/planted
 
@@ -88,6 +88,10 @@ check-fence:
 	command -v spin >/dev/null || { apt-get update -q && apt-get install -qy spin; }
 	internal/ledger/fence/check-model.sh
 	go test -count=1 -timeout 2h ./test/simulation -seeds 5000
+
+# Some minutes: the last release fills clusters, which are upgraded, taken back and finalized under load.
+check-upgrade: .venv/installed-test
+	go test -count=1 -timeout 30m -v -run TestAFilledCluster ./test/compat -drill
 
 # Loads the alerting rules and runs their unit tests. It is apart from test because it needs Prometheus's promtool.
 check-alerts:

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -161,23 +162,28 @@ func TestLimits(test *testing.T) {
 		_, _ = io.Copy(io.Discard, resp.Body)
 		return resp.StatusCode
 	}
+	const flooders = 40
 	var flood sync.WaitGroup
+	var turnedAway atomic.Int64
 	over := make(chan struct{})
 	defer flood.Wait()
 	defer close(over)
-	for range 40 {
+	for range flooders {
 		flood.Go(func() {
 			for {
 				select {
 				case <-over:
 					return
 				default:
-					status(wire.NewToken())
+					if status(wire.NewToken()) == http.StatusTooManyRequests {
+						turnedAway.Add(1)
+					}
 				}
 			}
 		})
 	}
-	await(test, "the flood to be turned away", func() bool { return status(wire.NewToken()) == http.StatusTooManyRequests })
+	// Twenty a second are still looked into. Answers are held for about a second, so any one caller can be among those every time.
+	await(test, "the flood to be turned away", func() bool { return turnedAway.Load() >= flooders })
 	for range 50 {
 		if got := status(site); got/100 == 4 {
 			t.Fatalf("a valid token got %d", got)

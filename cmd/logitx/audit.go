@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/audit"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
@@ -166,7 +167,7 @@ for a generation, and for four times as long each further time. docs/guides/qual
 			return explainEarlierNode(err)
 		}
 		if taken := table.Taken(leftOut); len(taken) > 0 {
-			cmd.Printf("The audit of %s has taken labels for %d items, in %s.\n", args[0], len(table.Request.Items), strings.Join(taken, ", "))
+			cmd.Printf("The audit of %s has taken labels for %s, in %s.\n", args[0], words.Count(len(table.Request.Items), "item"), strings.Join(taken, ", "))
 		}
 		q, err := c.Quality(ctx, args[0])
 		if err == nil {
@@ -221,9 +222,12 @@ func auditSteps(x *wire.Exchange) string {
 	return steps
 }
 
+// fewAuditCases is the number below which a liar in a rare class has cost about twice its usual bound.
+const fewAuditCases = 15
+
 // printProtection says which classes the audit protects, and how to protect the rest.
 func printProtection(w io.Writer, x *wire.Exchange, q *wire.Quality) {
-	var protected, others []string
+	var protected, rare, others []string
 	labelled := false
 	doubted := map[wire.AuditDoubt][]string{}
 	for _, c := range q.Classes {
@@ -231,6 +235,9 @@ func printProtection(w io.Writer, x *wire.Exchange, q *wire.Quality) {
 		switch {
 		case c.Protected:
 			protected = append(protected, c.Class)
+			if c.AuditPositives < fewAuditCases {
+				rare = append(rare, fmt.Sprintf("%s (%d)", c.Class, c.AuditPositives))
+			}
 		case c.AuditDoubt != "":
 			doubted[c.AuditDoubt] = append(doubted[c.AuditDoubt], c.Class)
 		case c.AuditItems >= q.AuditItemsNeeded:
@@ -255,6 +262,10 @@ func printProtection(w io.Writer, x *wire.Exchange, q *wire.Quality) {
 		}
 		fmt.Fprintf(w, "A class needs %d labelled items to be protected, and these are not: %s. Load more of the drawn items, or %s.\n",
 			q.AuditItemsNeeded, strings.Join(others, ", "), steps)
+	}
+	if len(rare) > 0 {
+		fmt.Fprintf(w, "The protection is weak in a class with under %d audit cases, where a site that lies can still do much harm: %s. Label more items.\n",
+			fewAuditCases, strings.Join(rare, ", "))
 	}
 }
 

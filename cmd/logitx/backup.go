@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
@@ -156,8 +157,8 @@ func printBackup(cmd *cobra.Command, path string, s backup.Summary, asJSON bool)
 	if asJSON {
 		return console.PrintJSON(cmd.OutOrStdout(), s)
 	}
-	cmd.Printf("%s is a whole backup, taken at %s by %s in history %d, with %d live uploads\nchecksum %s\n",
-		path, s.Time.Format(time.RFC3339), s.Node, s.Incarnation, s.Uploads, s.Checksum)
+	cmd.Printf("%s is a whole backup, taken at %s by %s in history %d, with %s\nchecksum %s\n",
+		path, s.Time.Format(time.RFC3339), s.Node, s.Incarnation, words.Count(s.Uploads, "live upload"), s.Checksum)
 	if s.Missing > 0 && s.Replayed {
 		cmd.Printf("%d of them came after the last full backup: a restored cluster declares them lost, and their sites send them again\n", s.Missing)
 	} else if s.Missing > 0 {

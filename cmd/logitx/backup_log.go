@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
@@ -146,7 +147,7 @@ func replayLog(cmd *cobra.Command, args []string, flags *backupFlags) (err error
 	if *flags.asJSON {
 		return console.PrintJSON(cmd.OutOrStdout(), r)
 	}
-	cmd.Printf("applied %d entries to %s, up to line %d of the audit log and %s\n", r.Entries, r.From, r.AuditEntries, r.Time.Format(time.RFC3339))
+	cmd.Printf("applied %s to %s, up to line %d of the audit log and %s\n", words.CountAs(r.Entries, "entry", "entries"), r.From, r.AuditEntries, r.Time.Format(time.RFC3339))
 	if *flags.revocations != "" {
 		cmd.Printf("%s is the list for \"logitx node override --revocations\"\n", *flags.revocations)
 	}

@@ -66,7 +66,7 @@ func TestADrawnTableIsTestedOnItsCheckRowsHoweverItIsSaved(t *testing.T) {
 
 	d.write("audit.csv", "file,a\nitems/000.png,0\n")
 	d.fails(load, "no labelled check rows", "--unchecked")
-	d.run(load+" --unchecked", "1 items")
+	d.run(load+" --unchecked", "1 item, in")
 
 	d.run("manifest add-validation reference validation --set spring")
 	d.run("exchange replace-validation x --set spring --validation-labels labels.csv --manifest reference")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
@@ -161,8 +162,8 @@ credentials, and numbers its versions above those of the deleted one.`,
 			for _, site := range sites {
 				receipts += site.Receipts
 			}
-			return fmt.Errorf("exchange %s has %d sites, and has issued %d receipts; nothing was deleted\n"+
-				`Next: save what you need with "logitx export", and then add --confirm`, args[0], len(sites), receipts)
+			return fmt.Errorf("exchange %s has %s, and has issued %s; nothing was deleted\n"+
+				`Next: save what you need with "logitx export", and then add --confirm`, args[0], words.Count(len(sites), "site"), words.Count(receipts, "receipt"))
 		}
 		if err := c.DeleteExchange(ctx, args[0]); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/cli/export"
@@ -50,8 +51,8 @@ administrator's or an auditor's credentials.
 		if *asJSON {
 			return console.PrintJSON(cmd.OutOrStdout(), m)
 		}
-		cmd.Printf("exported %d shards of %s at generation %d, with %d receipts, to %s\n",
-			len(m.Versions), m.Exchange.Name, m.Exchange.Generation.Generation, m.Receipts, args[0])
+		cmd.Printf("exported %s of %s at generation %d, with %s, to %s\n",
+			words.Count(len(m.Versions), "shard"), m.Exchange.Name, m.Exchange.Generation.Generation, words.Count(m.Receipts, "receipt"), args[0])
 		return nil
 	})
 }

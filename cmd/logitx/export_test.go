@@ -107,7 +107,7 @@ func TestExportIsOneInstantAndVerifies(t *testing.T) {
 	for _, what := range []string{"", "cut0", "bare", "full --credentials none.json"} {
 		d.run("verify "+what, "6 versions", "18 uploads")
 	}
-	d.run(fmt.Sprint("verify --exchange x --shard 2 --version ", m.Versions[2]), "1 versions", "3 uploads")
+	d.run(fmt.Sprint("verify --exchange x --shard 2 --version ", m.Versions[2]), "1 version follows", "3 uploads")
 	d.fails("verify --exchange x --shard 6", "no upload")
 	stop()
 

@@ -117,7 +117,7 @@ func TestAConsortiumRunsByTheGuide(t *testing.T) {
 	}
 	d.upload(old.client("bob.json"), 0, 2, 1)
 	d.join(old.file("codes/bob.txt"), "works only once") // the backup has it as unused
-	d.run("site import "+old.file("sites.csv")+" --exchange x --out-dir codes --invite 14d", "1 sites are invited")
+	d.run("site import "+old.file("sites.csv")+" --exchange x --out-dir codes --invite 14d", "1 site is invited")
 	d.join("codes/cy.txt", "has joined")
 	d.upload(d.client("cy.json"), 1, 2, 1)
 	d.run("export x.export --exchange x")

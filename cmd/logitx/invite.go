@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/cli/sitelist"
@@ -46,6 +47,24 @@ func (l *lifetime) Set(text string) error {
 	}
 	*l = lifetime(d)
 	return nil
+}
+
+// optionalLifetime is a lifetime that may also be 0, which means for ever.
+type optionalLifetime struct{ lifetime }
+
+func (l *optionalLifetime) String() string {
+	if l.lifetime == 0 {
+		return "0" // which --help does not print as a default
+	}
+	return l.lifetime.String()
+}
+
+func (l *optionalLifetime) Set(text string) error {
+	if d, err := time.ParseDuration(text); err == nil && d == 0 {
+		l.lifetime = 0
+		return nil
+	}
+	return l.lifetime.Set(text)
 }
 
 func siteInviteCommand() *cobra.Command {
@@ -177,10 +196,13 @@ func (s siteImport) inviteAll(ctx context.Context, plan sitelist.Plan) error {
 	if err := os.RemoveAll(filepath.Join(s.dir, seedFile)); err != nil {
 		return err
 	}
-	fmt.Fprintf(s.out, "%d sites are invited to %s for %s; their codes are in %s\n", len(list)+len(again), s.exchange, &s.invite, s.dir)
+	invited := len(list) + len(again)
+	fmt.Fprintf(s.out, "%s invited to %s for %s; %s in %s\n",
+		words.CountAs(invited, "site is", "sites are"), s.exchange, &s.invite, words.Agreeing(invited, "its code is", "their codes are"), s.dir)
 	if len(kept) > 0 {
-		fmt.Fprintf(s.out, "%d more keep the token or code that they have: %s\n"+
-			"With --reissue all that have not joined get new codes, and \"logitx site invite\" gives one to any site.\n", len(kept), someOf(kept))
+		fmt.Fprintf(s.out, "%d more %s: %s\n"+
+			"With --reissue all that have not joined get new codes, and \"logitx site invite\" gives one to any site.\n",
+			len(kept), words.Agreeing(len(kept), "keeps the token or code that it has", "keep the token or code that they have"), someOf(kept))
 	}
 	return refuseRevoked(revoked)
 }

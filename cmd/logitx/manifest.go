@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/cli/manifest"
@@ -197,7 +198,7 @@ a site that has that backbone and the same preprocessing fetches them in place o
 		if *asJSON {
 			return console.PrintJSON(cmd.OutOrStdout(), packed)
 		}
-		text := fmt.Sprintf("%s has %d archives, of %s in all", *out, packed.Archives, console.FormatBytes(packed.Bytes))
+		text := fmt.Sprintf("%s has %s, of %s in all", *out, words.Count(packed.Archives, "archive"), console.FormatBytes(packed.Bytes))
 		if *side > 0 {
 			text += fmt.Sprintf(", and a small copy of %s", console.FormatBytes(packed.SmallBytes))
 		}
@@ -314,7 +315,7 @@ func (m manifestReport) print(w io.Writer, asJSON bool) error {
 	if asJSON {
 		return console.PrintJSON(w, m)
 	}
-	text := fmt.Sprintf("manifest %s: %d shards of %d items", m.Digest, m.Shards, m.ItemsPerShard)
+	text := fmt.Sprintf("manifest %s: %s of %s", m.Digest, words.Count(m.Shards, "shard"), words.Count(m.ItemsPerShard, "item"))
 	if m.Validation.Items > 0 {
 		text += fmt.Sprintf(", and %d items of the validation set %s", m.Validation.Items, m.Validation.Set)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
@@ -154,7 +155,7 @@ func printSiteWarnings(w io.Writer, sites []wire.SiteQuality) {
 	slices.SortStableFunc(sites, func(a, b wire.SiteQuality) int { return strings.Compare(b.Kind, a.Kind) })
 	warned := slices.DeleteFunc(slices.Clone(sites), func(s wire.SiteQuality) bool { return len(s.Warnings) == 0 })
 	if len(warned) == 0 {
-		fmt.Fprintf(w, "\nNone of the %d sites has a warning.\n", len(sites))
+		fmt.Fprintf(w, "\n%s.\n", words.Agreeing(len(sites), "The only site has no warning", fmt.Sprintf("None of the %d sites has a warning", len(sites))))
 	} else {
 		fmt.Fprintf(w, "\nSites that need attention (%d of %d):\n", len(warned), len(sites))
 	}

@@ -316,7 +316,7 @@ func TestWithdrawingASiteFreesTheDisks(t *testing.T) {
 	t.Logf("with the export over, they take %d after %v", d.payloadFiles(), time.Since(withdrawn))
 
 	d.run("status --wait")
-	d.run("verify --exchange x --shard 1", "1 uploads")
+	d.run("verify --exchange x --shard 1", "1 upload that")
 	for node := range quotaNodes {
 		_, err := admin.VersionAt(t.Context(), node, "x", client.Query{Shard: 1, Number: shared.Version, Labels: wire.ExactLabels}, new(bytes.Buffer))
 		if !wire.IsRefusal(err, wire.TooOld) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -322,6 +323,34 @@ func TestThePlanOfAnOverrideNamesWhatItWillNotApplyOfItsList(t *testing.T) {
 		return err == nil
 	})
 	d.contains("the plan", plan, "not applied: site clinic-7 of xray is revoked. Repeat")
+	d.run("site revoke clinic-7 --exchange xray --timeout 2m")
+	d.run("open")
+	d.wantRefusals("once it is open", map[string]wire.Reason{"site.json": wire.BadToken})
+}
+
+// This is a limit: a list is one request, and those have at most 16 MiB.
+func TestAnOverrideRefusesAListOfOver16MiBAndGoesOnWithoutIt(t *testing.T) {
+	d := newDesk(t)
+	nodes := d.foundThree()
+	d.run("revocations --out list.json --timeout 2m")
+	await(t, "node1 to have caught up", func() bool { return d.passesBarrier("admin.json", 1) })
+	list := must(config.LoadRevocations(d.file("list.json")))
+	members := &list.Exchanges[0].Members
+	each := len(must(json.Marshal((*members)[0]))) + 1
+	for i := range 16 << 20 / each {
+		member := (*members)[0]
+		member.Name = fmt.Sprintf("clinic-%07d", i)
+		member.TokenHash = wire.HashToken(member.Name)
+		*members = append(*members, member)
+	}
+	ensure(config.WriteJSON(d.file("list.json"), list))
+	end(nodes[1], syscall.SIGKILL)
+	end(nodes[2], syscall.SIGKILL)
+	d.fails("node override node1 --confirm --revocations list.json --timeout 2m", "over 16777216 bytes", "leave out --revocations")
+	await(t, "the override", func() bool {
+		_, _, err := d.try("node override node1 --confirm")
+		return err == nil
+	})
 	d.run("site revoke clinic-7 --exchange xray --timeout 2m")
 	d.run("open")
 	d.wantRefusals("once it is open", map[string]wire.Reason{"site.json": wire.BadToken})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/cli/salvage"
@@ -63,7 +64,7 @@ room for both unless it is on the same file system. docs/troubleshooting.md says
 }
 
 func printFindings(w io.Writer, node string, f salvage.Findings) error {
-	fmt.Fprintf(w, "The disk of %s has %d receipts and %d acts that the cluster lacks.\n", node, len(f.Receipts), len(f.AuditEntries))
+	fmt.Fprintf(w, "The disk of %s has %s and %s that the cluster lacks.\n", node, words.Count(len(f.Receipts), "receipt"), words.Count(len(f.AuditEntries), "act"))
 	if len(f.Receipts) > 0 {
 		fmt.Fprintln(w)
 		err := console.PrintTable(w, "RECEIPT,SITE,SHARD,REVISION,NEXT", f.Receipts, func(r salvage.Receipt) []any {

@@ -144,11 +144,11 @@ func TestShiftedModelsAreCalibratedAndStaySoThroughAnExportAndARestore(t *testin
 		t.Fatalf("want a hospital's cap for undeclared positives, and a calibration for each; got %+v and %d", listed, len(before.Calibrations))
 	}
 
-	old.run("verify", "1 versions", "3 uploads")
+	old.run("verify", "1 version follows", "3 uploads")
 	old.run("export --exchange x --uploads cut")
 	old.run("export --exchange x bare")
-	old.run("verify cut", "1 versions")
-	old.run("verify bare", "1 versions")
+	old.run("verify cut", "1 version follows")
+	old.run("verify bare", "1 version follows")
 	old.forgeCalibration("cut")
 	old.contains("verify", old.fails("verify cut"), "do not follow")
 	old.forgeCalibration("bare")
@@ -183,7 +183,7 @@ func TestShiftedModelsAreCalibratedAndStaySoThroughAnExportAndARestore(t *testin
 	if fresh := d.published(0).Version.List[0].Calibration; fresh <= undone {
 		t.Errorf("calibration %d follows a restore that undid calibration %d", fresh, undone)
 	}
-	d.run("verify", "1 versions")
+	d.run("verify", "1 version follows")
 }
 
 // forgeCalibration turns the offsets of an export the other way, and mends the file's checksum.
@@ -284,8 +284,8 @@ func TestReplacingTheValidationSet(t *testing.T) {
 	if siteStatus := d.score(late, "spring", fresh.predict(2, posWeightShift)); siteStatus.ScoredRevision != 2 || siteStatus.Weights[0].Quality == 0 {
 		t.Errorf("predictions of the new set get %+v", siteStatus)
 	}
-	d.run("verify", "1 versions")
+	d.run("verify", "1 version follows")
 
 	d.run("site cap h0 --exchange x --positives 0", "site withdraw")
-	d.run("site revoke h0 --exchange x", "site withdraw")
+	d.run("site revoke h0 --exchange x", "site withdraw", "Unless it is withdrawn")
 }

@@ -92,7 +92,7 @@ func siteStatus(revoked, withdrawn bool) string {
 }
 
 // uploadsStay is for the commands that an operator may reach for against a site that lies.
-const uploadsStay = `The uploads that it has already made still count, until they are replaced or stale. To take them out now, run "logitx site withdraw".`
+const uploadsStay = `Unless it is withdrawn, the uploads that it has already made still count, until they are replaced or stale. To take them out now, run "logitx site withdraw".`
 
 func siteCapCommand() *cobra.Command {
 	cmd := &cobra.Command{

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/cli/sitelist"
@@ -147,7 +148,9 @@ func (s siteImport) send(ctx context.Context, list []wire.Enrolment, written []s
 	const sitesPerTimeout = 4000
 	enrolling, cancel := context.WithTimeout(ctx, s.timeout*time.Duration(1+len(list)/sitesPerTimeout))
 	var showing sync.WaitGroup
-	showing.Go(func() { pace.Every(enrolling, time.Second, func() { show("enrolling %d sites", len(list)) }) })
+	showing.Go(func() {
+		pace.Every(enrolling, time.Second, func() { show("enrolling %s", words.Count(len(list), "site")) })
+	})
 	_, err := s.c.EnrolSites(enrolling, s.exchange, list)
 	cancel()
 	showing.Wait()
@@ -206,7 +209,8 @@ func (s siteImport) carryOut(ctx context.Context, plan sitelist.Plan) error {
 	if err := s.enrol(ctx, list); err != nil {
 		return err
 	}
-	fmt.Fprintf(s.out, "%d sites are enrolled in %s; their credentials are in %s\n", len(list)+len(earlier)-len(replaced), s.exchange, s.dir)
+	sites := len(list) + len(earlier) - len(replaced)
+	fmt.Fprintf(s.out, "%s enrolled in %s; %s credentials are in %s\n", words.CountAs(sites, "site is", "sites are"), s.exchange, words.Agreeing(sites, "its", "their"), s.dir)
 	for _, name := range replaced {
 		fmt.Fprintf(s.out, "%s is out of date: %s has another token by now, and keeps that.\n", s.path(name), name)
 	}
@@ -253,7 +257,7 @@ func printPlan(w io.Writer, plan sitelist.Plan) error {
 	for _, typed := range slices.Sorted(maps.Keys(plan.Respelled)) {
 		fmt.Fprintf(w, "The region %q was taken for %q.\n", typed, plan.Respelled[typed])
 	}
-	fmt.Fprintf(w, "The table has %d hospitals and %d clinics: %d new, %d to change, and %d enrolled as they are.\n",
-		all[wire.Hospital], all[wire.Clinic], added, moved, len(plan.Sites)-added-moved)
+	fmt.Fprintf(w, "The table has %s and %s: %d new, %d to change, and %d enrolled as they are.\n",
+		words.Count(all[wire.Hospital], "hospital"), words.Count(all[wire.Clinic], "clinic"), added, moved, len(plan.Sites)-added-moved)
 	return err
 }

@@ -50,7 +50,7 @@ func TestAnImportForASecondExchangeKeepsTheFirstOnesFiles(t *testing.T) {
 	for file, rest := range map[string]string{"ann.txt": "sites.csv --invite 14d", "bob.json": "more.csv"} {
 		d.run("site import --exchange xray --out-dir out " + rest)
 		first := d.read("out/" + file)
-		d.run("site import --exchange ecg --out-dir out "+rest, "1 sites are", "are in out/ecg")
+		d.run("site import --exchange ecg --out-dir out "+rest, "1 site is", " in out/ecg")
 		if d.read("out/"+file) != first || must(holderOf(d.file("out/ecg/%s", file))).exchange != "ecg" {
 			t.Errorf("the files %s are not one for each exchange", file)
 		}
@@ -66,11 +66,11 @@ func TestReissuingReplacesTheCodesOfSitesThatHaveNotJoined(t *testing.T) {
 	d.run("site add bob --exchange x --region north --out bob.json")
 	ensure(os.WriteFile(d.file("sites.csv"), []byte("name,kind,region\nann,clinic,north\nbob,clinic,north\n"), 0o600))
 	const command = "site import sites.csv --exchange x --out-dir codes"
-	d.run(command+" --invite 14d", "1 sites are invited")
+	d.run(command+" --invite 14d", "1 site is invited")
 	first := d.read("codes/ann.txt")
 	d.run(command+" --invite 14d", "0 sites are invited", "--reissue")
 	d.fails(command+" --reissue", "needs --invite")
-	d.run(command+" --invite 14d --reissue", "1 sites are invited", "1 more keep")
+	d.run(command+" --invite 14d --reissue", "1 site is invited", "1 more keeps")
 	if d.read("codes/ann.txt") == first {
 		t.Error("the code is the same")
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/wire"
@@ -109,7 +110,7 @@ func lookAsAClient(ctx context.Context, c *client.Client) (wire.Status, error) {
 		*count = max(*count-len(lost), 0)
 	}
 	if s.Serving {
-		s.Summary[0] = fmt.Sprintf("Serving, and %s leads, but not every node can be used from here. Count on surviving %d more failures.", s.Leader, s.Survives)
+		s.Summary[0] = fmt.Sprintf("Serving, and %s leads, but not every node can be used from here. Count on surviving %s.", s.Leader, words.Count(s.Survives, "more failure"))
 	}
 	return s, nil
 }

@@ -57,7 +57,7 @@ func TestABackupGoesThroughPipesAndTheRestoredClusterPassesTheBench(t *testing.T
 	}
 	ensure(os.MkdirAll(d.file("node1/restoring/payloads"), 0o700)) // as an interrupted restore leaves it
 	d.serve(1)
-	d.run("verify", "2 versions", "1 uploads", "1 uploads")
+	d.run("verify", "2 versions", "1 upload that", "1 upload that")
 	if exists(d.file("node1/restoring")) {
 		t.Error("what an interrupted restore left is still there")
 	}

@@ -33,14 +33,15 @@ func userAddCommand() *cobra.Command {
   admin     may do all of that, and change anything, users too
 
 FILE has the only copy of the token. If the command is interrupted, repeat it: it carries on with that token.`,
-		Example: "  logitx user add clinical-lead --role viewer --expires 2160h --out clinical-lead.json",
+		Example: "  logitx user add clinical-lead --role viewer --expires 90d --out clinical-lead.json",
 	}
 	role := requiredFlag(cmd, "role", "the user's `ROLE`: admin, auditor, viewer or backup")
 	out := requiredFlag(cmd, "out", "the credentials `FILE` to write")
 	// With this, a forgotten token ends by itself. It is off because a job would then stop. Turn it on for people. See journal/users.md.
-	lifetime := cmd.Flags().Duration("expires", 0, "how long the token lasts, such as 2160h for 90 days (default for ever)")
+	var expires optionalLifetime
+	cmd.Flags().Var(&expires, "expires", "how long the token lasts, such as 90d or 36h (default for ever)")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		user := wire.NewUser{Name: args[0], Role: wire.Role(*role), Lifetime: wire.Duration(*lifetime)}
+		user := wire.NewUser{Name: args[0], Role: wire.Role(*role), Lifetime: wire.Duration(expires.lifetime)}
 		hash, isNew, err := keep(*out, newUserCredentials(c, user.Role, user.Name))
 		if err != nil {
 			return err
@@ -86,7 +87,8 @@ func userRotateCommand() *cobra.Command {
 		Use: "rotate NAME --out FILE", Short: "Give a user a new token, even after an expiry or a revocation; the old one ends at once", Args: console.Arguments(1),
 	}
 	out := requiredFlag(cmd, "out", "the credentials `FILE` to write or replace")
-	lifetime := cmd.Flags().Duration("expires", 0, "how long the token lasts, or 0 for ever (default as long as the last one was given)")
+	var expires optionalLifetime
+	cmd.Flags().Var(&expires, "expires", "how long the token lasts, or 0 for ever (default as long as the last one was given)")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		role, err := roleOfUser(ctx, c, args[0])
 		if err != nil {
@@ -95,7 +97,7 @@ func userRotateCommand() *cobra.Command {
 		err = rotateFile(ctx, c, *out, newUserCredentials(c, role, args[0]), func(ctx context.Context, hash wire.Digest) error {
 			change := wire.UserChange{TokenHash: hash}
 			if cmd.Flags().Changed("expires") {
-				change.Lifetime = new(wire.Duration(*lifetime))
+				change.Lifetime = new(wire.Duration(expires.lifetime))
 			}
 			return c.ChangeUser(ctx, args[0], change)
 		})

@@ -23,7 +23,9 @@ func TestEachUserDoesItsOwnWork(t *testing.T) {
 		d.run("status --wait --timeout 2m --credentials " + name + ".json")
 	}
 	d.run("user add lead --expires 2160h --role viewer --out lead.json")
+	d.run("user add lead --expires 90d --role viewer --out lead.json") // the same time, so a repeat
 	d.fails("user add lead --role viewer --out lead.json", "already")
+	d.fails("user add other --expires -1h --role viewer --out other.json", "such as 14d")
 	d.fails("user add other --role viewer --out admin.json", "admin.json exists")
 	d.fails("user add other --role owner --out other.json", "admin, auditor, viewer or backup")
 	d.fails("user rotate admin --out admin.json", "admin recover")
@@ -33,7 +35,7 @@ func TestEachUserDoesItsOwnWork(t *testing.T) {
 
 	d.run("exchange quality xray --credentials lead.json")
 	d.fails("verify --credentials lead.json", "the role viewer may not")
-	d.run("verify --credentials ministry.json", "1 versions")
+	d.run("verify --credentials ministry.json", "1 version follows")
 	d.fails("backup copy --credentials ministry.json", "the role auditor may not")
 	d.run("backup copy --credentials nightly.json", "whole backup")
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/cli/client"
 	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/cli/export"
@@ -86,14 +87,15 @@ func printReport(cmd *cobra.Command, r export.Report, asJSON bool) (err error) {
 		for _, problem := range r.Problems {
 			cmd.Println(problem)
 		}
-		cmd.Printf("%d versions follow, bit for bit, from the %d uploads that they list\n", r.Versions, r.Uploads)
+		cmd.Printf("%s, bit for bit, from the %s that %s\n",
+			words.CountAs(r.Versions, "version follows", "versions follow"), words.Count(r.Uploads, "upload"), words.Agreeing(r.Versions, "it lists", "they list"))
 	}
 	switch {
 	case len(r.Problems) > 0:
-		return fmt.Errorf("found %d problems", len(r.Problems))
+		return fmt.Errorf("found %s", words.Count(len(r.Problems), "problem"))
 	case len(r.TooOld) > 0:
-		return fmt.Errorf("%d versions could not be checked: the cluster no longer has their uploads\n"+
-			"Next: an export made with --uploads can be checked at any time", len(r.TooOld))
+		return fmt.Errorf("%s could not be checked: the cluster no longer has %s uploads\n"+
+			"Next: an export made with --uploads can be checked at any time", words.Count(len(r.TooOld), "version"), words.Agreeing(len(r.TooOld), "its", "their"))
 	}
 	return err
 }

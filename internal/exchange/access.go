@@ -2,8 +2,10 @@ package exchange
 
 import (
 	"iter"
+	"slices"
+	"sync/atomic"
 
-	"github.com/lanternway/logitx/internal/base/checksum"
+	"github.com/lanternway/logitx/internal/base/parallel"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -15,14 +17,16 @@ func (e *Exchange) slotAt(sh *shard, i int) *Receipt {
 	return sh.receipt(i)
 }
 
-// findSlot gives a site's seat, or the place for it.
+// findSlot gives a site's seat, if it has one.
 func (e *Exchange) findSlot(sh *shard, site uint32) (int, bool) {
-	i, found := sh.find(site)
-	if i < len(sh.seats) {
-		e.testSeat(sh, i)
+	older := e.testedOlderSeats(sh)
+	i, found := e.testedSearch(sh.seats[:older], site)
+	if !found {
+		i, found = e.testedSearch(sh.seats[older:], site)
+		i += older
 	}
-	if !found && i > 0 { // a seat whose site is wrong misleads the search, which then ends next to it
-		e.testSeat(sh, i-1)
+	if found {
+		e.testSeat(sh, i)
 	}
 	return i, found
 }
@@ -31,7 +35,7 @@ func (e *Exchange) findSlot(sh *shard, site uint32) (int, bool) {
 // so whoever acts on a whole pass must ask CheckIntact after it.
 func (e *Exchange) slots(sh *shard) iter.Seq2[int, *Receipt] {
 	return func(yield func(int, *Receipt) bool) {
-		for i := range sh.seats {
+		for i := range e.seatsFrom(sh, 0).all {
 			if r := e.slotAt(sh, i); e.state.isCorrupt() || !yield(i, r) {
 				return
 			}
@@ -42,11 +46,11 @@ func (e *Exchange) slots(sh *shard) iter.Seq2[int, *Receipt] {
 // liveSlots is slots without the receipts that have ended, which it does not even read.
 func (e *Exchange) liveSlots(sh *shard) iter.Seq2[int, *Receipt] {
 	return func(yield func(int, *Receipt) bool) {
-		seats := e.seats(sh)
+		seats, cursor := e.seats(sh), e.seatsFrom(sh, 0)
 		var room [WarmTogether]uint32
-		for next := 0; next < len(seats); {
+		for next := cursor.next(); next >= 0; {
 			live := room[:0]
-			for ; next < len(seats) && len(live) < len(room); next++ {
+			for ; next >= 0 && len(live) < len(room); next = cursor.next() {
 				if seats[next].liveGeneration != 0 {
 					live = append(live, uint32(next))
 				}
@@ -62,7 +66,7 @@ func (e *Exchange) liveSlots(sh *shard) iter.Seq2[int, *Receipt] {
 	}
 }
 
-// seats is for those who need only the sites and their generations.
+// seats is for those who need only the sites and their generations. It is in no order.
 func (e *Exchange) seats(sh *shard) []seat {
 	e.testLiveGenerations(sh)
 	return sh.seats
@@ -117,21 +121,48 @@ func (s *State) recogniseUploader(u *Upload) *wire.Refusal {
 	return s.Recognise(Principal{Role: wire.RoleSite, Exchange: u.Exchange, ID: u.Site, Serial: u.Serial})
 }
 
-// briefSite gives a site to one who reads only what briefChecksum covers.
-func (e *Exchange) briefSite(id uint32) *Site {
+// BriefSite gives a site to one who reads only what briefChecksum covers.
+func (e *Exchange) BriefSite(id uint32) *Site {
 	e.testBriefly(e.Sites[id])
 	return e.Sites[id]
-}
-
-func (e *Exchange) testedHospitals() *siteSet {
-	e.state.expect(e.hospitals.storedChecksum, checksum.Of(0, e.hospitals.words))
-	return &e.hospitals
 }
 
 // changeSite changes a site's Profile, and saves it.
 func (e *Exchange) changeSite(id uint32, change func(*Site)) {
 	change(e.TestedSite(id))
 	e.saveSite(id)
+}
+
+// siteCostInItems is how much more work a whole profile is than the items for which workersFor is made.
+const siteCostInItems = 16
+
+// eachSiteInParallel is for work that changes nothing but the site which it is given.
+func (e *Exchange) eachSiteInParallel(do func(id uint32, site *Site)) {
+	const atOnce = 256
+	parallel.For(workersFor(siteCostInItems*len(e.Sites)), (len(e.Sites)+atOnce-1)/atOnce, func(_, k int) {
+		for id, site := range e.SitesIn(Stretch{k * atOnce, (k + 1) * atOnce}) {
+			do(uint32(id), site)
+		}
+	})
+}
+
+// changeSites is changeSite for all that are wanted. The processors share it, so neither function may change anything but its site.
+func (e *Exchange) changeSites(wanted func(*Site) bool, change func(*Site)) {
+	hashes, changed := make([]uint64, len(e.Sites)), make([]bool, len(e.Sites))
+	var count atomic.Int64
+	e.eachSiteInParallel(func(id uint32, site *Site) {
+		if wanted(site) {
+			change(e.TestedSite(id))
+			hashes[id], changed[id] = e.renewSite(id), true
+			count.Add(1)
+		}
+	})
+	e.state.changes.Sites = slices.Grow(e.state.changes.Sites, int(count.Load()))
+	for id := range uint32(len(changed)) {
+		if changed[id] {
+			e.saveRenewedSite(id, hashes[id])
+		}
+	}
 }
 
 // count is the only way to change a site's Activity or Usage.
@@ -141,23 +172,4 @@ func (e *Exchange) count(id uint32, change func(*Site)) {
 	change(s)
 	e.tooFewAsTested = false
 	s.storedCountChecksum = s.countChecksum()
-}
-
-// countEach is count for the sites of n items. Among many items, it visits a site only once, with the number that it has.
-func (e *Exchange) countEach(n int, siteOf func(i int) uint32, change func(s *Site, items uint64)) {
-	if n < len(e.Sites) {
-		for i := range n {
-			e.count(siteOf(i), func(s *Site) { change(s, 1) })
-		}
-		return
-	}
-	bySite := make([]uint64, len(e.Sites))
-	for i := range n {
-		bySite[siteOf(i)]++
-	}
-	for id, items := range bySite {
-		if items > 0 {
-			e.count(uint32(id), func(s *Site) { change(s, items) })
-		}
-	}
 }

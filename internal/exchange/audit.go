@@ -245,7 +245,7 @@ func (e *Exchange) DescribeAudit(q *wire.Quality) {
 		c.AuditDoubt = e.auditDoubt(class)
 		c.Protected = scale.Protects && c.AuditDoubt == ""
 	}
-	for _, site := range e.Sites {
+	for _, site := range e.EverMuted() {
 		for _, m := range site.Mutes {
 			if site.Active() && m.HoldsIn(e.Generation) {
 				q.Classes[m.Class].MutedSites++

@@ -4,11 +4,8 @@ package exchange
 //
 // A class loses a teacher by such a mute, and its labels get better. An agent must tell that from a teacher who is away.
 func (e *Exchange) AuditMutes() (counts []uint32) {
-	for id, site := range e.Sites {
-		if len(site.Mutes) == 0 {
-			continue
-		}
-		for _, m := range e.TestedSite(uint32(id)).Mutes {
+	for id := range e.EverMuted() {
+		for _, m := range e.TestedSite(id).Mutes {
 			if e.Generation >= m.Until || int(m.Class) >= len(e.Classes) {
 				continue
 			}

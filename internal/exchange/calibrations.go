@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/base/checksum"
+	"github.com/lanternway/logitx/internal/base/parallel"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -174,13 +175,27 @@ func (e *Exchange) releaseCalibration(id wire.CalibrationID) {
 
 // dropCalibrations drops those that only forgotten rows of the archive named.
 func (e *Exchange) dropCalibrations() {
+	isForgotten := func(kept *keptCalibration) bool {
+		return kept.row.DropInBucket != 0 && kept.row.DropInBucket <= e.FirstBucket
+	}
+	const atOnce = 1024
+	sums := make([]uint64, (len(e.calibrations)+atOnce-1)/atOnce)
+	parallel.For(workersFor(len(e.calibrations)), len(sums), func(_, k int) {
+		for i := k * atOnce; i < min((k+1)*atOnce, len(e.calibrations)); i++ {
+			if kept := &e.calibrations[i]; isForgotten(kept) {
+				e.testCalibration(kept)
+				sums[k] += kept.row.hash()
+			}
+		}
+	})
+	for _, sum := range sums {
+		e.state.rowsSum.add(-sum)
+	}
 	changes := e.state.changes
 	e.calibrations = slices.DeleteFunc(e.calibrations, func(kept keptCalibration) bool {
-		if kept.row.DropInBucket == 0 || kept.row.DropInBucket > e.FirstBucket {
+		if !isForgotten(&kept) {
 			return false
 		}
-		e.testCalibration(&kept)
-		e.state.rowsSum.add(-kept.row.hash())
 		e.count(kept.row.Site, func(s *Site) { s.Calibrations-- })
 		changes.DroppedCalibrations = append(changes.DroppedCalibrations, DroppedCalibration{Exchange: e.ID, ID: kept.id})
 		return true

@@ -33,7 +33,7 @@ type Changes struct {
 	Freed     []Keyed[FreedOfShard]
 	// Deleted has the exchanges that lose all their rows of Slots and Freed, including any in these changes.
 	Deleted []uint32
-	// Closed ends windows, and Windows then adds to them.
+	// Closed ends windows, and Windows then adds to them. Several in a row may be of one window, each going on from the last.
 	Windows, Closed []Window
 	AuditEntries    []wire.AuditEntry
 	// Predictions has a nil value for a site whose row is to be deleted.
@@ -45,8 +45,12 @@ type Changes struct {
 	Pieces []Piece
 	// Uses is not saved: see TakeUses.
 	Uses []Use
+	// closed is the rest of the uses.
+	closed []closedWindow
 
-	weights []byte
+	// expiredSlots counts those that Expired stands for.
+	expiredSlots int
+	weights      []byte
 	// freedRows has the last rows of the slots that have been freed, by exchange, shard and site. A save that is under way may need them.
 	freedRows map[[3]uint32][]Row
 	// deleted has the Deleted exchanges as they last were, for the same reason.
@@ -83,12 +87,7 @@ func (a *Archived) Intact() bool { return a.Checksum == uint32(a.Hash()) }
 type Forgotten struct{ Exchange, FirstBucket uint32 }
 
 // ExpiredSlots counts those that Expired stands for.
-func (c *Changes) ExpiredSlots() (n int) {
-	for _, x := range c.Expired {
-		n += len(x.Sites)
-	}
-	return n
-}
+func (c *Changes) ExpiredSlots() int { return c.expiredSlots }
 
 // keep gives a row weights of its own.
 func (c *Changes) keep(r Row) Row {
@@ -120,16 +119,22 @@ func (e *Exchange) saveSlot(shard uint32, i int) {
 // Unsaved is roughly how many rows are held in memory for TakeChanges.
 func (s *State) Unsaved() int { return s.changes.Slots.Len() + s.changes.Archived.Len() }
 
+// UnsavedExpired is what ExpiredSlots would say of the changes so far.
+func (s *State) UnsavedExpired() int { return s.changes.expiredSlots }
+
 // TakeChanges returns what has changed since the last call. It must not be modified, and must have been
 // saved by the next call, which reuses its memory.
 func (s *State) TakeChanges() *Changes {
+	for _, e := range s.Exchanges {
+		e.rewriteAll()
+	}
 	c, spent := s.changes, s.taken
-	s.changes = &Changes{Uses: c.Uses, Slots: spent.Slots.emptied(), Archived: spent.Archived.emptied(), archivedBefore: spent.archivedBefore[:0], lastArchived: spent.lastArchived}
+	s.changes = &Changes{Uses: c.Uses, closed: c.closed, Slots: spent.Slots.emptied(), Archived: spent.Archived.emptied(), archivedBefore: spent.archivedBefore[:0], lastArchived: spent.lastArchived}
 	if spent.Archived.Len() > 0 {
 		clear(spent.lastArchived)
 	}
 	c.Meta, c.Uses, s.taken = s.Meta, nil, c
-	c.deleted = nil
+	c.deleted, c.closed = nil, nil
 	c.Meta.Hashes = s.Hashes.clone()
 	c.ReadExpired = s.readExpired
 	c.Checksum = s.Checksum()
@@ -143,16 +148,28 @@ func (e *Exchange) saveProgress() {
 	e.updateProgressChecksum()
 	row := Keyed[Progress]{Exchange: e.ID, Value: e.Progress}
 	e.state.replaceRow(&e.hashes.progress, row.hash())
-	e.state.changes.Progress = append(e.state.changes.Progress, row)
+	rows := e.state.changes.Progress
+	if last := len(rows) - 1; last >= 0 && rows[last].Exchange == e.ID { // as after each of a burst's scores
+		rows = rows[:last]
+	}
+	e.state.changes.Progress = append(rows, row)
 }
 
 // saveSite keeps one row for a site, which can make its own large and change it often.
-func (e *Exchange) saveSite(id uint32) {
+func (e *Exchange) saveSite(id uint32) { e.saveRenewedSite(id, e.renewSite(id)) }
+
+// renewSite is the part of saveSite that changes nothing outside the site. It returns the hash of its row.
+func (e *Exchange) renewSite(id uint32) uint64 {
 	e.Sites[id].updateProfileChecksums()
+	return Keyed[Profile]{e.ID, id, e.Sites[id].Profile}.hash()
+}
+
+func (e *Exchange) saveRenewedSite(id uint32, hash uint64) {
+	e.noteInSets(id)
 	e.tooFewAsTested = false
 	c, key := e.state.changes, [2]uint32{e.ID, id}
 	row := Keyed[Profile]{e.ID, id, e.Sites[id].Profile}
-	e.state.replaceRow(&e.Sites[id].profileHash, row.hash())
+	e.state.replaceRow(&e.Sites[id].profileHash, hash)
 	if i, ok := c.siteRows[key]; ok {
 		c.Sites[i] = row
 		return

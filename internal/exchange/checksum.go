@@ -42,9 +42,12 @@ func (s *State) replaceRow(last *sum, hash uint64) {
 	s.rowsSum.add(change)
 }
 
-// Checksum is that of the rows once all changes have been saved.
+// Checksum is that of the rows once all changes have been saved. It changes nothing, so it takes as long as rewriting the due slots would.
 func (s *State) Checksum() Checksum {
 	rows := s.tested(s.rowsSum) + hashOf("meta", &s.Meta)
+	for _, e := range s.Exchanges {
+		rows += e.dueRowsSum()
+	}
 	for of, staged := range s.staged {
 		rows += staged.hash(of)
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
-	"github.com/lanternway/logitx/internal/wire"
 )
 
 // The node that fits a model also decides whether a column of the validation set looks wrong. This file has what it needs of the state.
@@ -25,7 +24,12 @@ func (e *Exchange) HasAUROC(class int, isGood func(AUROC) bool) bool {
 
 // HasHospital says whether any is enrolled and active.
 func (e *Exchange) HasHospital() bool {
-	return slices.ContainsFunc(e.Sites, func(s *Site) bool { return s.Kind == wire.Hospital && s.Active() })
+	for _, site := range e.Hospitals() {
+		if site.Active() {
+			return true
+		}
+	}
+	return false
 }
 
 // Opinions gives the validation predictions of at most so many judges that answer a class, other than one site.
@@ -57,17 +61,9 @@ func (e *Exchange) isKnown(class uint16) bool {
 }
 
 // DoubtedColumns names the classes that at least half of their scored models have left unscaled, and that none has come to know.
-func (e *Exchange) DoubtedColumns() (names []string) {
-	doubting := map[uint16]int{}
-	for id := range e.Sites {
-		if score := e.NewestScore(uint32(id)); score != nil {
-			for _, class := range score.Doubted {
-				doubting[class]++
-			}
-		}
-	}
+func (e *Exchange) DoubtedColumns(t *Totals) (names []string) {
 	for class, name := range e.Classes {
-		if count := doubting[uint16(class)]; count > 0 && 2*count >= e.referenceLoss.judges[class].Count() && !e.isKnown(uint16(class)) {
+		if count := t.doubting[uint16(class)]; count > 0 && 2*count >= e.referenceLoss.judges[class].Count() && !e.isKnown(uint16(class)) {
 			names = append(names, name)
 		}
 	}

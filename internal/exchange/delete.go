@@ -96,6 +96,7 @@ func (e *Exchange) noteMutedUploads() {
 // dropSlots takes the shards out of the state's sums, and ends the use of the live payloads. It leaves the slots themselves
 // as they are, for a save that is under way. It returns the highest version that the exchange's name has had.
 func (e *Exchange) dropSlots() (highest uint64) {
+	e.rewriteAll()
 	s, untilMs := e.state, e.state.ClockMs+erasedPayloadsLastMs
 	sums, uses := make([]uint64, e.Shards), make([][]Use, e.Shards)
 	parallel.For(workersFor(s.Slots()), len(e.shards), func(_, number int) {

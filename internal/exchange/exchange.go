@@ -39,11 +39,13 @@ type Exchange struct {
 	siteIDs       index[string, uint32]
 	readerIDs     index[string, uint32]
 	shards        []shard
+	due           []*dueSlots       // oldest first; some may have been rewritten
 	windows       []openWindow      // by UntilMs
 	calibrations  []keptCalibration // by id
 	referenceLoss referenceLoss
 	pools         pools
 	hospitals     siteSet
+	everMuted     siteSet
 	checksums     checksums
 	// tooFewAsTested is true if too few had taken part when the sites were last tested, and none has changed since.
 	tooFewAsTested bool

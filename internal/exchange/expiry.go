@@ -3,12 +3,13 @@ package exchange
 import (
 	"slices"
 
+	"github.com/lanternway/logitx/internal/base/checksum"
 	"github.com/lanternway/logitx/internal/base/parallel"
 )
 
-// One step of the clock can end millions of receipts, and every node pauses for it at the same entry. So the work is shared
-// among the processors. The state does not depend on how: a worker changes only its own shard, each payload has its place in
-// the payload retention worked out beforehand, and all the rest is sums.
+// One step of the clock can end millions of receipts, and every node pauses for it at the same entry. So the step goes only through
+// the seats, and leaves the slots for later: see due_slots.go. The processors share it, and the state does not depend on how,
+// since a worker changes only its own shard and all the rest is sums.
 
 // fewestInParallel is the number of items from which a step is worth sharing. Tests change it.
 var fewestInParallel = 1 << 16
@@ -72,52 +73,94 @@ func (e *Exchange) expire(shard uint32) {
 }
 
 func (e *Exchange) endStale(shards []staleShard) {
-	starts := make([]int, len(shards)+1)
-	for k, s := range shards {
-		starts[k+1] = starts[k] + s.stale
+	var total int
+	var earlier []*dueSlots
+	for _, s := range shards {
+		total += s.stale
+		if d := e.shards[s.number].due; d != nil {
+			earlier = append(earlier, d)
+		}
 	}
-	total := starts[len(shards)]
 	if total == 0 {
 		return
 	}
-	w := e.window(e.keptUntilMs(&Receipt{EndedAtS: e.state.clockS()}))
-	sites, sums := make([]uint32, total), make([]uint64, len(shards))
-	w.extend(total, func(payloads []Payload) {
-		parallel.For(workersFor(total), len(shards), func(_, k int) {
-			sums[k] = e.endStaleOf(shards[k].number, w.UntilMs, payloads[starts[k]:starts[k+1]], sites[starts[k]:starts[k+1]])
-		})
-	})
-	c := e.state.changes
-	for k, s := range shards {
-		e.state.rowsSum.add(sums[k])
-		c.Expired = append(c.Expired, Expiry{e.ID, s.number, e.shards[s.number].version, sites[starts[k]:starts[k+1]]})
+	e.rewrite(earlier)
+	now := lapse{oldestAccepted: e.oldestAccepted(), in: e.Generation, atS: e.state.clockS(), level: e.state.Level}
+	now.untilMs = e.keptUntilMs(&Receipt{EndedAtS: now.atS})
+	due := make([]*dueSlots, len(shards))
+	parallel.For(workersFor(e.state.Slots()), len(shards), func(_, k int) { due[k] = e.unseatStale(shards[k], now) })
+	w, c := e.window(now.untilMs), e.state.changes
+	for _, d := range due {
+		e.addRun(w, d.run, len(d.sites))
+		c.Expired = append(c.Expired, Expiry{e.ID, d.shard, d.version, d.sites})
 	}
-	e.countEach(total, func(i int) uint32 { return sites[i] }, func(s *Site, n uint64) {
-		s.Live -= n
-		s.Retained += n
-	})
+	c.expiredSlots += total
+	e.due = append(e.due, due...)
+	e.countExpired(due, total)
 }
 
-// endStaleOf changes nothing outside one shard. It fills in the payload and the site of each receipt that it ends,
-// and returns what is to be added to the sum of the rows.
-func (e *Exchange) endStaleOf(shard uint32, untilMs uint64, payloads []Payload, sites []uint32) (rowsSum uint64) {
-	sh, oldest := &e.shards[shard], e.oldestAccepted()
-	stale := sites[:0:len(sites)] // each seat's index makes way for its site
-	for i, s := range sh.seats {
-		if s.liveGeneration != 0 && s.liveGeneration < oldest {
-			stale = append(stale, uint32(i))
+// unseatStale changes nothing outside one shard, and nothing in its slots.
+func (e *Exchange) unseatStale(s staleShard, now lapse) *dueSlots {
+	sh := &e.shards[s.number]
+	sites := make([]uint32, s.stale+1) // with room for a last site that is not kept
+	older := e.testedOlderSeats(sh)
+	ofOlder := sh.unseat(sh.seats[:older], now.oldestAccepted, sites)
+	n := ofOlder + sh.unseat(sh.seats[older:], now.oldestAccepted, sites[ofOlder:])
+	mergeEnd(sites[:n], ofOlder, func(site uint32) uint32 { return site })
+	now.shard, now.version = s.number, sh.version
+	sh.due = &dueSlots{lapse: now, storedChecksum: now.checksum(), sites: sites[:n], storedSitesChecksum: checksum.Of(0, sites[:n]), run: newRun(s.number)}
+	return sh.due
+}
+
+// unseat marks those of some seats that are stale as not live, writes their sites, and counts them.
+func (sh *shard) unseat(seats []seat, oldestAccepted uint32, sites []uint32) int {
+	var n, generations uint32
+	for i := range seats {
+		seat := &seats[i]
+		stale := isStale(seat.liveGeneration, oldestAccepted)
+		sites[n] = seat.site
+		n += stale
+		generations += stale * seat.liveGeneration
+		seat.liveGeneration *= 1 - stale
+	}
+	sh.liveSum -= generations
+	return int(n)
+}
+
+// countExpired visits a site only once, unless the receipts are few.
+func (e *Exchange) countExpired(due []*dueSlots, total int) {
+	count := func(site uint32, n uint64) {
+		e.count(site, func(s *Site) {
+			s.Live -= n
+			s.Retained += n
+		})
+	}
+	if total < len(e.Sites) {
+		for _, d := range due {
+			for _, site := range d.sites {
+				count(site, 1)
+			}
+		}
+		return
+	}
+	byWorker := make([][]uint32, workersFor(total))
+	for worker := range byWorker {
+		byWorker[worker] = make([]uint32, len(e.Sites))
+	}
+	parallel.For(len(byWorker), len(due), func(worker, k int) {
+		for _, site := range due[k].sites {
+			byWorker[worker][site]++
+		}
+	})
+	for site := range uint32(len(e.Sites)) {
+		var n uint64
+		for _, bySite := range byWorker {
+			n += uint64(bySite[site])
+		}
+		if n > 0 {
+			count(site, n)
 		}
 	}
-	for k, i := range stale {
-		if k%WarmTogether == 0 {
-			sh.warm(stale[k:min(k+WarmTogether, len(stale))], 2*len(e.Classes))
-		}
-		before, after := e.endInSlot(shard, int(i), Expired)
-		payloads[k] = e.payloadAt(shard, int(i))
-		sites[k] = payloads[k].Site
-		rowsSum += after - before + payloads[k].hash(e.ID, untilMs)
-	}
-	return rowsSum
 }
 
 // readExpired is Changes.ReadExpired. An expired receipt never changes again, but it may have left its slot. If it has done

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/parallel"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -46,29 +47,37 @@ func beforeExpiry(sites, shards uint32) *State {
 }
 
 // BenchmarkExpiry times the two steps of the clock for which every node pauses: the one that ends 99% of the receipts, and the one
-// that ends their payload retention. With -benchtime 1x -expiry-shards 4000 it has 40 million, and takes two minutes.
+// that ends their payload retention. Between them it rewrites the slots in pieces, as a node does.
+// With -benchtime 1x -expiry-shards 4000 it has 40 million, and takes two minutes.
 func BenchmarkExpiry(b *testing.B) {
-	var expiring, releasing time.Duration
+	var expiring, rewriting, longestPiece, releasing time.Duration
 	var expired int
+	timed := func(f func()) time.Duration {
+		began := time.Now()
+		f()
+		return time.Since(began)
+	}
 	for range b.N {
 		s := beforeExpiry(10_000, uint32(*expiryShards))
-		step := func() time.Duration {
-			began := time.Now()
-			s.Apply(Command{Tick: &Tick{FromMs: s.ClockMs, StepMs: 1000}})
-			return time.Since(began)
+		step := func() { s.Apply(Command{Tick: &Tick{FromMs: s.ClockMs, StepMs: 1000}}) }
+		expiring += timed(step)
+		for more := true; more; {
+			took := timed(func() { more = s.RewriteDue(parallel.Workers(), 4096) })
+			rewriting, longestPiece = rewriting+took, max(longestPiece, took)
 		}
-		expiring += step()
 		expired += s.TakeChanges().ExpiredSlots()
 		if refusal := s.CheckIntact(); refusal != nil || expired < s.Slots()*9/10 {
 			b.Fatalf("%d of %d receipts have expired: %v", expired, s.Slots(), refusal)
 		}
 		var last time.Duration
-		for len(s.TakeUses()) == 0 {
-			last = step()
+		for s.TakeUses().Len() == 0 {
+			last = timed(step)
 		}
 		releasing += last
 	}
 	b.ReportMetric(float64(expiring)/float64(b.N), "ns/op")
 	b.ReportMetric(float64(expiring)/float64(expired), "ns/expired")
-	b.ReportMetric(float64(releasing)/float64(expired), "ns/released")
+	b.ReportMetric(float64(rewriting)/float64(expired), "ns/rewritten")
+	b.ReportMetric(longestPiece.Seconds()*1000, "ms/piece")
+	b.ReportMetric(releasing.Seconds()*1000/float64(b.N), "ms/release")
 }

@@ -1,14 +1,16 @@
 package exchange
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // playExpiries gives all that the state tells of some generations of random uploads, and of the ends of their windows.
@@ -25,7 +27,7 @@ func playExpiries(t *testing.T) (told []any) {
 		s.Apply(Command{Tick: &Tick{FromMs: s.ClockMs, StepMs: 1000}})
 		c := s.TakeChanges()
 		expired += c.ExpiredSlots()
-		told = append(told, s.Hashes.State, c.Checksum, c.Windows, c.Expired, s.TakeUses())
+		told = append(told, s.Hashes.State, c.Checksum, c.Windows, c.Expired, s.TakeUses().All())
 		for _, site := range e.Sites {
 			told = append(told, site.Usage)
 		}
@@ -53,9 +55,6 @@ func TestAnExpiryOnManyProcessorsLeavesTheStateOfOne(t *testing.T) {
 
 // Every node pauses for half a microsecond of one core for each slot that is rewritten.
 func TestTheSlotsThatReceiptsWaitForAfterAnExpiryDoNotGrowWithTheSites(t *testing.T) {
-	if knownbug.Expect(t, "L-55", "slots were rewritten before every shard had given a receipt") {
-		return
-	}
 	const shards = 20
 	rewritten := func(sites uint32) int {
 		s := hashedState(sites, shards)
@@ -69,7 +68,10 @@ func TestTheSlotsThatReceiptsWaitForAfterAnExpiryDoNotGrowWithTheSites(t *testin
 			record.Uploads = append(record.Uploads, flipUpload(0, shard, 3, e.Generation))
 		}
 		s.Apply(Command{Record: record})
-		return s.TakeChanges().ExpiredSlots()
+		if expired := s.UnsavedExpired(); expired != int(sites-1)*shards && expired != int(sites)*shards {
+			t.Fatalf("%d receipts of %d sites have expired", expired, sites)
+		}
+		return s.UnsavedExpired() - s.DueSlots()
 	}
 	if few, many := rewritten(50), rewritten(500); many > 2*few {
 		t.Errorf("%d slots were rewritten before every shard had given a receipt, and %d with a tenth of the sites", many, few)
@@ -136,5 +138,79 @@ func TestNoBitThatFlipsInASiteReachesAnUploadsReceipt(t *testing.T) {
 				t.Errorf("after a flip in %s, the receipt is wrong and nothing has noticed", place.Path)
 			}
 		}
+	}
+}
+
+// With equal retentions, one step can free a slot and close the window of its payload, in that order.
+func TestASlotThatIsFreedWhileItIsDueEndsItsPayloadsUse(t *testing.T) {
+	defer func(was int) { FewestSlotsToFree = was }(FewestSlotsToFree)
+	FewestSlotsToFree = 0
+	s := newRotatingScript()
+	s.adminOp(AdminOp{Change: &wire.ExchangeChange{PayloadRetention: wire.Duration(4 * time.Second)}})
+	s.upload(0, 0, 1, 1)
+	s.wait(2)
+	s.upload(1, 0, 1, 2)
+	var uses []Use
+	for range 20 {
+		wasDue := s.DueSlots() == 1
+		if uses = s.wait(1).([]Use); s.Slots() == 1 {
+			if !wasDue {
+				t.Fatal("the slot was not due when it was freed")
+			}
+			break
+		}
+	}
+	if refusal := s.TestEveryChecksum(); refusal != nil || len(uses) != 1 || uses[0].Digest != flipUpload(0, 0, 1, 1).Digest {
+		t.Errorf("the step has ended the uses %v: %v", uses, refusal)
+	}
+}
+
+func TestAPayloadThatIsAddedAfterAnErasureLeavesTheRowsOfASaveAlone(t *testing.T) {
+	s := newRotatingScript()
+	e := s.Exchanges[0]
+	w := e.window(e.keptUntilMs(&Receipt{}))
+	w.spare = make([]Payload, 0, 4)
+	e.addPayload(w, Payload{Site: 1})
+	expiry := newRun(0)
+	expiry.fill([]Payload{{Site: 2}})
+	e.addRun(w, expiry, 1)
+	e.addPayload(w, Payload{Site: 2})
+	saving := s.TakeChanges().Windows
+	e.releasePayloads(2)
+	e.addPayload(w, Payload{Site: 3})
+	if len(saving) != 3 || saving[2].Payloads[0].Site != 2 {
+		t.Errorf("the save has %+v", saving)
+	}
+}
+
+// The sites and the calibrations are several workers' shares, and each site's rows are archived and forgotten.
+func TestReplicasAgreeHoweverTheyShareStepsOverManySites(t *testing.T) {
+	defer func(was int) { fewestInParallel = was }(fewestInParallel)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	play := func(fewest int) (told []any) {
+		const sites = 600
+		fewestInParallel = fewest
+		s := newFlipScript()
+		for site := 3; site < sites; site++ {
+			s.enrol(wire.RoleSite, fmt.Sprint("site-", site), wire.Clinic, "")
+		}
+		e, dropped := s.Exchanges[0], 0
+		for second := range uint64(19) {
+			for site := uint32(0); site < sites && second < 11; site++ {
+				s.score(site, 3+second, e.Generation, 500+site)
+				s.upload(site, 0, 3+second, e.Generation)
+			}
+			s.wait(1)
+			c := s.TakeChanges()
+			dropped += len(c.DroppedCalibrations)
+			told = append(told, s.Hashes.State, c.Checksum, c.Sites, c.DroppedCalibrations, slices.Clone(e.referenceLoss.thresholds))
+		}
+		if refusal := s.TestEveryChecksum(); refusal != nil || dropped < 1500 || e.Sites[sites-1].Forgotten == 0 {
+			t.Fatalf("%d calibrations were dropped, and %d rows of the last site: %v", dropped, e.Sites[sites-1].Forgotten, refusal)
+		}
+		return told
+	}
+	if !reflect.DeepEqual(play(0), play(math.MaxInt)) {
+		t.Error("three processors give other hashes or rows than one")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
-	"github.com/lanternway/logitx/internal/wire"
 )
 
 // These are figures of quality that both the rules and package wording need.
@@ -12,16 +11,13 @@ import (
 // FarApartLogits is the LogitsApart beyond which the hospitals may form two camps.
 const FarApartLogits = 3.0
 
-// TestQuality tests the checksums of all that the figures of the whole exchange are made from.
+// TestQuality tests the checksums of all that the figures of the whole exchange are made from, beside the Totals.
 func (e *Exchange) TestQuality() {
 	e.TestedValidation()
 	e.TestedTrend()
 	e.testReferenceLoss()
-	e.TestSitesBriefly()
-	for id, site := range e.Sites {
-		if site.Kind == wire.Hospital || site.Findings.Fault.Kind != "" {
-			e.TestedSite(uint32(id))
-		}
+	for id := range e.Hospitals() {
+		e.TestedSite(id)
 	}
 }
 
@@ -43,11 +39,11 @@ func (e *Exchange) LogitsApart(class int) float64 {
 // They include the offset that such a class gets if it has a case.
 func (e *Exchange) hospitalLevels(class int) (levels []float64) {
 	const valuesPerLogit = 8
-	for id, site := range e.Sites {
-		if site.Kind != wire.Hospital || !site.Active() {
+	for id, site := range e.Hospitals() {
+		if !site.Active() {
 			continue
 		}
-		p := e.CurrentPredictions(uint32(id))
+		p := e.CurrentPredictions(id)
 		if p == nil || p.Positives[class] == 0 {
 			continue
 		}
@@ -55,7 +51,7 @@ func (e *Exchange) hospitalLevels(class int) (levels []float64) {
 		for _, value := range p.Values[class*items:][:items] {
 			sum += int(int8(value))
 		}
-		_, offset := e.Calibration(e.Weigh(uint32(id), p.Revision).Calibration).Class(class)
+		_, offset := e.Calibration(e.Weigh(id, p.Revision).Calibration).Class(class)
 		levels = append(levels, float64(sum+items*int(offset))/float64(items*valuesPerLogit))
 	}
 	slices.Sort(levels)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,7 +36,7 @@ func (s *flipScript) wait(seconds int) any {
 		s.Apply(Command{Tick: &Tick{FromMs: s.clockMs, StepMs: 1000}})
 		s.clockMs += 1000
 	}
-	return s.TakeUses()
+	return s.TakeUses().All()
 }
 
 func flipUpload(site, shard uint32, revision uint64, generation uint32) Upload {
@@ -121,10 +122,18 @@ var flipReads = map[string]func(s *State, e *Exchange) any{
 		}
 		return all
 	},
+	"the changes": func(_ *State, e *Exchange) any {
+		trail, _ := e.Trail(0, 1)
+		return []any{e.EndedSince(0, 1, nil), e.EndedSince(0, e.NewestNumber(0)-2, nil), trail, e.Retains(0, AppendEnded(nil, &trail.Receipt))}
+	},
 	"the standings": func(_ *State, e *Exchange) any {
 		return []any{Words.SiteStatus(e, 0), Words.SiteStatus(e, 1), Words.SiteStatus(e, 2)}
 	},
 	"the quality": func(_ *State, e *Exchange) any { return Words.Quality(e) },
+	"the totals": func(_ *State, e *Exchange) any {
+		t := e.Totals()
+		return []any{t, e.Silence(t), e.Overdue(t), e.AuditMutes(), e.WithdrawnSites(), e.HasHospital()}
+	},
 	"the figures": func(_ *State, e *Exchange) any { return Words.Figures(e) },
 	"the scorecards": func(_ *State, e *Exchange) (all any) {
 		for _, card := range e.Scorecards() {
@@ -179,7 +188,7 @@ var flipCommands = []struct {
 	}},
 	{"an erasure", func(s *flipScript) any {
 		o := s.adminOp(AdminOp{Amend: &Amend{Role: wire.RoleSite, Name: "bob", Amendment: wire.Amendment{Withdraw: new(true), Erase: true}}})
-		return []any{o, s.TakeUses()}
+		return []any{o, s.TakeUses().All()}
 	}},
 	{"the passing of the horizon", func(s *flipScript) any { return s.wait(7) }},
 }
@@ -223,18 +232,67 @@ func playAfter(s *flipScript, read string, answer func(to, text string)) {
 // No peer is there to compare hashes with.
 func TestNoBitThatFlipsInTheStateLeadsToAWrongAnswer(t *testing.T) {
 	t.Parallel()
+	flipEachField(t, newFlipScript, func(string) bool { return true })
+}
+
+// Two slots are due, a third has been taken since the expiry, and each window has a tally.
+func TestNoBitThatFlipsWhileSlotsAreDueLeadsToAWrongAnswer(t *testing.T) {
+	defer func(was int) { fewestTallied = was }(fewestTallied)
+	fewestTallied = 1
+	newScript := func() *flipScript {
+		s := newFlipScript()
+		s.upload(2, 0, 3, 3)
+		s.enrol(wire.RoleSite, "hal", wire.Clinic, "")
+		s.wait(1)
+		s.upload(3, 0, 1, s.Exchanges[0].Generation)
+		s.wait(1)
+		s.upload(2, 0, 4, s.Exchanges[0].Generation)
+		s.TakeUses()
+		if d := s.Exchanges[0].shards[0].due; s.DueSlots() != 2 || len(d.early) != 1 {
+			t.Fatalf("%d slots are due: %+v", s.DueSlots(), d)
+		}
+		return s
+	}
+	flipEachField(t, newScript, func(path string) bool {
+		return strings.Contains(path, ".due") || strings.Contains(path, ".windows") || strings.Contains(path, ".shards")
+	})
+}
+
+func TestNoBitThatFlipsAmongSeatsThatAreApartLeadsToAWrongAnswer(t *testing.T) {
+	defer func(fewest, most int) { fewestSeatsApart, mostNewSeats = fewest, most }(fewestSeatsApart, mostNewSeats)
+	fewestSeatsApart, mostNewSeats = 0, 2
+	newScript := func() *flipScript {
+		s := newFlipScript()
+		for _, name := range []string{"hal", "ida", "joe", "kim"} {
+			s.enrol(wire.RoleSite, name, wire.Clinic, "")
+		}
+		for _, site := range []uint32{6, 5, 4} { // the script's next upload to the shard merges the last two
+			s.upload(site, 0, 1, 3)
+		}
+		s.TakeUses()
+		if sh := &s.Exchanges[0].shards[0]; sh.newSeats != 2 {
+			t.Fatalf("%d seats are apart", sh.newSeats)
+		}
+		return s
+	}
+	flipEachField(t, newScript, func(path string) bool { return strings.Contains(path, ".shards") && strings.Contains(path, "eats") })
+}
+
+func flipEachField(t *testing.T, newScript func() *flipScript, wanted func(path string) bool) {
 	placesOf := func(s *flipScript) []bitflip.Place {
 		// The rows on their way to the disk have their own tests, encoded is only a buffer, and state leads back.
 		return bitflip.Places(s.State, "changes", "taken", "encoded", "state")
 	}
 	byPath := map[string][]int{}
-	for i, place := range placesOf(newFlipScript()) {
-		byPath[place.Path] = append(byPath[place.Path], i)
+	for i, place := range placesOf(newScript()) {
+		if wanted(place.Path) {
+			byPath[place.Path] = append(byPath[place.Path], i)
+		}
 	}
 	plays := append(slices.Sorted(maps.Keys(flipReads)), "")
 	want := map[string]string{}
 	for _, read := range plays {
-		playAfter(newFlipScript(), read, func(to, text string) { want[to] = text })
+		playAfter(newScript(), read, func(to, text string) { want[to] = text })
 	}
 	if len(want) != 2*len(flipReads)+2*len(flipCommands)+1 {
 		t.Fatalf("with no flip, there are only the answers to %q", slices.Sorted(maps.Keys(want)))
@@ -242,7 +300,7 @@ func TestNoBitThatFlipsInTheStateLeadsToAWrongAnswer(t *testing.T) {
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		all, wrong := byPath[path], ""
 		for _, i := range slices.Compact([]int{all[0], all[len(all)/2], all[len(all)-1]}) {
-			s := newFlipScript()
+			s := newScript()
 			placesOf(s)[i].Flip()
 			for _, read := range plays {
 				s.corrupt.Store(0) // each read must notice by itself

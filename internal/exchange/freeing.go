@@ -46,7 +46,7 @@ func (e *Exchange) freeSomeSlots() {
 	at, sitesLeft := &e.NextToFree, len(e.Sites)
 	for budget := uint32(freeingPlacesPerStep); budget > 0 && sitesLeft > 0; sitesLeft-- {
 		end := e.Shards
-		if site := e.briefSite(at.Site); site.Receipts-site.Archived-site.Freed.Slots > site.Live {
+		if site := e.BriefSite(at.Site); site.Receipts-site.Archived-site.Freed.Slots > site.Live {
 			end = min(at.Shard+budget, e.Shards)
 			budget -= end - at.Shard
 			e.freeSlotsOf(at.Site, at.Shard, end)
@@ -122,6 +122,7 @@ func (f *FreedOfSite) add(more FreedOfSite) {
 // freeSlot takes the row of seat i.
 func (e *Exchange) freeSlot(row *Row, i int) {
 	sh, c := &e.shards[row.Shard], e.state.changes
+	e.rewriteIfDue(sh, i)
 	e.state.rowsSum.add(-row.Hash())
 	e.state.slots.add(^uint64(0))
 	e.releaseCalibration(row.Calibration)
@@ -166,10 +167,10 @@ func (e *Exchange) removeSeat(sh *shard, i int) {
 	if moving, found := e.findSlot(sh, p.receipts[at].Site); !found || int(sh.seats[moving].slot) != last {
 		e.testSlot(p, at) // which fails
 	} else if moving != i {
-		r, weights, mutings := *sh.receipt(moving), sh.weightsRoom(moving, weightBytes), sh.mutings(moving)
+		r, weights, mutings := *sh.stored(moving), sh.weightsRoom(moving, weightBytes), sh.mutings(moving)
 		sh.setMutings(moving, nil)
 		sh.seats[moving].slot = sh.seats[i].slot
-		*sh.receipt(moving) = r
+		*sh.stored(moving) = r
 		copy(sh.weightsRoom(moving, weightBytes), weights)
 		sh.setMutings(moving, mutings)
 		e.noteChange(sh, moving)
@@ -178,8 +179,7 @@ func (e *Exchange) removeSeat(sh *shard, i int) {
 	if at == 0 {
 		sh.pages = slices.Delete(sh.pages, len(sh.pages)-1, len(sh.pages))
 	}
-	sh.liveSum -= sh.seats[i].site
-	sh.seats = slices.Delete(sh.seats, i, i+1)
+	e.deleteSeat(sh, i)
 }
 
 // appendFreedSince is the part of EndedSince for the slots that have been freed. It cannot tell whose those were,
@@ -191,7 +191,7 @@ func (e *Exchange) appendFreedSince(shard uint32, base uint64, ended []wire.Chan
 		return ended
 	}
 	for id := range uint32(len(e.Sites)) {
-		if _, found := e.findSlot(sh, id); !found && e.briefSite(id).Freed.Slots > 0 {
+		if _, found := e.findSlot(sh, id); !found && e.BriefSite(id).Freed.Slots > 0 {
 			ended = append(ended, wire.Change{Place: id, Version: end})
 		}
 	}

@@ -52,7 +52,7 @@ func (h *harness) apply(c exchange.Command) exchange.Outcome {
 	if refusal := h.state.TestEveryChecksum(); refusal != nil {
 		h.t.Fatalf("a command has changed something and not sealed it again: %+v", c)
 	}
-	for _, u := range h.state.TakeUses() {
+	for _, u := range h.state.TakeUses().All() {
 		if u.UntilMs == 0 {
 			h.uses[u.Digest]++
 		} else if h.uses[u.Digest]--; h.uses[u.Digest] == 0 {

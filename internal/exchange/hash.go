@@ -128,10 +128,11 @@ func (e *Exchange) appendWindows(b []byte) []byte {
 	appended := 0
 	for i := len(e.windows) - 1; i >= 0 && appended < windowsChecked; i-- {
 		w := &e.windows[i]
-		if n := len(w.Payloads); n > 0 { // an empty window is not saved
+		if n := e.sizeOf(w); n > 0 { // an empty window is not saved
 			b = binary.AppendUvarint(b, w.UntilMs)
 			b = binary.AppendUvarint(b, uint64(n))
-			b = canonical.Append(b, &w.Payloads[n-1])
+			last := e.untestedPayloadsOf(w.runs[len(w.runs)-1])
+			b = canonical.Append(b, &last[len(last)-1])
 			appended++
 		}
 	}
@@ -146,8 +147,7 @@ func (e *Exchange) appendShard(b []byte, at *Cursor, limit int) []byte {
 	if sh.freed != (FreedOfShard{}) {
 		b = canonical.Append(b, &sh.freed)
 	}
-	first, _ := sh.find(at.Site)
-	for i := first; i < len(sh.seats); i++ {
+	for i := range e.seatsFrom(sh, at.Site).all {
 		if len(b) >= limit {
 			at.Site = sh.seats[i].site
 			return b

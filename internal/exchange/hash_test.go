@@ -153,7 +153,7 @@ func TestTheStateHashCoversEverySavedField(t *testing.T) {
 	wantAllDifferent(t, &e.Trend, hash)
 	wantAllDifferent(t, &e.Readers[0], hash)
 	wantAllDifferent(t, e.shards[2].receipt(1), hash)
-	latest := e.windows[len(e.windows)-1].Payloads
+	latest := e.windows[len(e.windows)-1].runs[0].payloads
 	wantAllDifferent(t, &latest[len(latest)-1], hash)
 	e.setValidation(&wire.ValidationSet{Name: "set", Labels: []byte{0, 1}}, false, nil)
 	wantAllDifferent(t, e.Validation, hash)

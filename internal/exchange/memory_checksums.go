@@ -120,10 +120,11 @@ func (e *Exchange) testSlot(p *page, at int) { e.state.expect(p.checksums[at], e
 
 // testSeat tests the slot of seat i, and that the seat agrees with it.
 func (e *Exchange) testSeat(sh *shard, i int) {
-	s, r := sh.seats[i], sh.receipt(i)
+	s, r := sh.seats[i], sh.stored(i)
+	e.testDue(sh.due)
 	e.testSlot(&sh.pages[s.slot/pageSlots], int(s.slot%pageSlots))
 	e.state.expect(checksum.Sum(r.Site), checksum.Sum(s.site))
-	if r.Status == Live {
+	if r.Status == Live && !sh.isDue(r) {
 		e.state.expect(checksum.Sum(r.Generation), checksum.Sum(s.liveGeneration))
 	} else {
 		e.state.expect(0, checksum.Sum(s.liveGeneration))
@@ -265,11 +266,9 @@ func (e *Exchange) testBriefly(s *Site) {
 	e.state.expect(s.storedCountChecksum, s.countChecksum())
 }
 
-// TestSitesBriefly is for totals over the sites, and for searches among them.
-func (e *Exchange) TestSitesBriefly() {
-	for _, s := range e.Sites {
-		e.testBriefly(s)
-	}
+// testSitesBriefly is for a rule that counts the sites.
+func (e *Exchange) testSitesBriefly() {
+	e.eachSiteInParallel(func(_ uint32, s *Site) { e.testBriefly(s) })
 }
 
 func (s *Site) countChecksum() checksum.Sum {
@@ -354,11 +353,9 @@ func (e *Exchange) TestedSite(id uint32) *Site {
 	return s
 }
 
-// testSites is for a report of all of them. With 20,000 it takes tens of milliseconds, so status tests them only briefly.
+// testSites is for a rule that depends on all of them.
 func (e *Exchange) testSites() {
-	for id := range e.Sites {
-		e.TestedSite(uint32(id))
-	}
+	e.eachSiteInParallel(func(id uint32, _ *Site) { e.TestedSite(id) })
 }
 
 // TestedName is for lists, which would take too long if they tested the whole of each site.

@@ -112,10 +112,11 @@ func (s *State) TestEveryChecksum() *wire.Refusal {
 		e.TestedAudit()
 		e.changeReferenceLoss(func() {})
 		e.TestedTrend()
-		e.TestSitesBriefly()
+		e.testSitesBriefly()
 		e.state.expect(e.pools.storedChecksum, e.pools.checksum())
 		for i := range e.windows {
-			e.testWindow(&e.windows[i])
+			for range e.payloadsIn(&e.windows[i], func(uint32) bool { return true }) {
+			}
 			e.isSaved(&e.windows[i])
 		}
 		for i := range e.calibrations {

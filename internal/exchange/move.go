@@ -26,7 +26,7 @@ func (e *Exchange) move(id uint32, kind, region string) string {
 		site.PositivesCap = defaultPositivesCap(kind)
 	}
 	site.Kind, site.Region = kind, region
-	e.noteKind(id)
+	e.noteInSets(id)
 	site.Place = nil
 	e.pools.place(e.state, site)
 	site.Place = &Place{site.pool, site.group}
@@ -36,11 +36,7 @@ func (e *Exchange) move(id uint32, kind, region string) string {
 // savePlaces comes before a move, after which the order of enrolment no longer gives the places that the sites have.
 // A site that is enrolled later needs no saved place until the next move: it is loaded among the very sites that it joined.
 func (e *Exchange) savePlaces() {
-	for id, site := range e.Sites {
-		if site.Place == nil {
-			e.changeSite(uint32(id), func(s *Site) { s.Place = &Place{s.pool, s.group} })
-		}
-	}
+	e.changeSites(func(s *Site) bool { return s.Place == nil }, func(s *Site) { s.Place = &Place{s.pool, s.group} })
 }
 
 func (s *State) checkMove(a *Amend) *wire.Refusal {

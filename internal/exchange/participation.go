@@ -53,29 +53,33 @@ func (e *Exchange) turnout() turnout {
 func (e *Exchange) turnoutOf(tookPart func(*Site) bool) (t turnout) {
 	since := e.expectedSince()
 	for _, s := range e.Sites {
-		if !s.Active() {
-			continue
-		}
-		did := tookPart(s)
-		expected := did || s.UploadedIn >= since
-		enrolled := expected || !s.TokenHash.IsNoToken()
-		contributes := expected && (s.Live > 0 || e.maySendAgain(s))
-		t.enrolled += oneIf(enrolled)
-		t.expected += oneIf(expected)
-		t.uploaded += oneIf(did)
-		t.started += oneIf(s.Receipts > 0)
-		t.contributing += oneIf(contributes)
-		if s.Kind == wire.Hospital {
-			t.enrolledHospitals += oneIf(enrolled)
-			t.expectedHospitals += oneIf(expected)
-			t.hospitalsUploaded += oneIf(did)
-			t.hospitalsContributing += oneIf(contributes)
-		} else {
-			t.poolsUploaded |= oneIf(did) << s.pool
-			t.poolsContributing |= oneIf(contributes) << s.pool
-		}
+		e.addToTurnout(&t, s, since, tookPart(s))
 	}
 	return t
+}
+
+// addToTurnout takes what expectedSince gives.
+func (e *Exchange) addToTurnout(t *turnout, s *Site, since uint32, did bool) {
+	if !s.Active() {
+		return
+	}
+	expected := did || s.UploadedIn >= since
+	enrolled := expected || !s.TokenHash.IsNoToken()
+	contributes := expected && (s.Live > 0 || e.maySendAgain(s))
+	t.enrolled += oneIf(enrolled)
+	t.expected += oneIf(expected)
+	t.uploaded += oneIf(did)
+	t.started += oneIf(s.Receipts > 0)
+	t.contributing += oneIf(contributes)
+	if s.Kind == wire.Hospital {
+		t.enrolledHospitals += oneIf(enrolled)
+		t.expectedHospitals += oneIf(expected)
+		t.hospitalsUploaded += oneIf(did)
+		t.hospitalsContributing += oneIf(contributes)
+	} else {
+		t.poolsUploaded |= oneIf(did) << s.pool
+		t.poolsContributing |= oneIf(contributes) << s.pool
+	}
 }
 
 // maySendAgain is true, from level 3, of a site whose uploads may be missing only because of a loss or a restore.
@@ -110,7 +114,7 @@ func (e *Exchange) enoughTookPart() bool {
 	enough := e.suffices(e.turnout())
 	// An overdue generation asks at every step. A no needs no second test while no site has changed.
 	if enough || !e.tooFewAsTested {
-		e.TestSitesBriefly()
+		e.testSitesBriefly()
 	}
 	e.tooFewAsTested = !enough
 	return enough
@@ -130,14 +134,13 @@ type Overdue struct {
 func (o Overdue) NeedsAttention() bool { return o.Uploaded > 0 && o.By >= leastSilence }
 
 // Overdue is empty for an exchange that no site has started, and for one that is waiting after a restore.
-func (e *Exchange) Overdue() Overdue {
+func (e *Exchange) Overdue(totals *Totals) Overdue {
 	e.testSettings()
 	lastedMs, periodMs := e.state.ClockMs-e.StartedMs, ms(e.GenerationPeriod)
-	if e.StartedMs == 0 || lastedMs < heldPeriods*periodMs || e.MayReturnTo() != 0 {
+	if e.StartedMs == 0 || lastedMs < heldPeriods*periodMs || e.MayReturnTo() != 0 || totals.generation != e.Generation {
 		return Overdue{}
 	}
-	e.TestSitesBriefly()
-	t := e.turnout()
+	t := totals.turnout
 	if t.started == 0 || e.suffices(t) {
 		return Overdue{}
 	}

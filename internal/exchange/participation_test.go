@@ -55,7 +55,7 @@ func (r *rollOut) run(first, end uint32, periods int, wantPassed uint32) {
 
 func (r *rollOut) wantOverdue(words ...string) {
 	r.t.Helper()
-	o, warnings := r.x().Overdue(), strings.Join(Words.Figures(r.x()).Warnings, " ")
+	o, warnings := r.x().Overdue(r.x().Totals()), strings.Join(Words.Figures(r.x()).Warnings, " ")
 	if o.NeedsAttention() != (len(words) > 0) {
 		r.t.Fatalf("got %+v", o)
 	}
@@ -73,7 +73,7 @@ func (r *rollOut) setParticipation(percent uint32) *wire.Refusal {
 func TestSitesThatHaveNeverStartedHoldNoGeneration(t *testing.T) {
 	r := newRollOut(t, wire.Level3)
 	r.run(0, 0, 20, 0)
-	if o := r.x().Overdue(); o.By != 0 {
+	if o := r.x().Overdue(r.x().Totals()); o.By != 0 {
 		t.Errorf("before any site has started: %+v", o)
 	}
 	r.run(11, 17, 12, 12)
@@ -116,7 +116,7 @@ func TestAnOutageHoldsTheGenerationUntilTheOperatorActs(t *testing.T) {
 	r := newRollOut(t, wire.Level3)
 	r.run(0, rollOutSites, 1, 1)
 	r.run(0, 0, 100, 0)
-	if o := r.x().Overdue(); o.By != 99*time.Second || o.NeedsAttention() {
+	if o := r.x().Overdue(r.x().Totals()); o.By != 99*time.Second || o.NeedsAttention() {
 		t.Errorf("in silence: %+v", o)
 	}
 	r.run(14, 34, 20, 0)

@@ -57,7 +57,7 @@ func (e *Exchange) PastSince(shard uint32, base uint64) *Past {
 	var trails []Trail
 	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
-			if r := &p.receipts[i]; changedIn(r, p.mutingsAt(i)) > base || r.Status != Live && r.End > base {
+			if r := e.shards[shard].current(&p.receipts[i]); changedIn(r, p.mutingsAt(i)) > base || r.Status != Live && r.End > base {
 				trails = append(trails, e.trailOf(Row{e.ID, shard, *r, p.weightsAt(i, 2*len(e.Classes)), p.mutingsAt(i)}))
 			}
 		}

@@ -62,6 +62,17 @@ func (e *Exchange) HasSuspectUploads(site uint32, f *Fault) bool {
 // Accuses says whether the site itself is warned about.
 func (f *Fault) Accuses() bool { return f.Kind != "" && f.Kind != wire.WarnGroupsDisagree }
 
+// WarningKinds gives those of the site's own warnings.
+func (s *Site) WarningKinds() (kinds []wire.WarningKind) {
+	if s.Findings.Fault.Accuses() {
+		kinds = append(kinds, s.Findings.Fault.Kind)
+	}
+	if s.Findings.Skill != "" && !s.Withdrawn {
+		kinds = append(kinds, s.Findings.Skill)
+	}
+	return kinds
+}
+
 // Figures is the quality of the consensus in one generation.
 type Figures struct {
 	Generation uint32

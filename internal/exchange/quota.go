@@ -67,7 +67,11 @@ type EarlierRows struct {
 
 // appendedClassesOf counts the classes of a receipt's weights that the exchange was not created with. It is 0 below level 2.
 func (e *Exchange) appendedClassesOf(weights []byte) uint32 {
-	if len(e.ClassCounts) == 0 || e.state.Level < wire.Level2 {
+	return e.appendedClassesAt(e.state.Level, weights)
+}
+
+func (e *Exchange) appendedClassesAt(level wire.Level, weights []byte) uint32 {
+	if len(e.ClassCounts) == 0 || level < wire.Level2 {
 		return 0
 	}
 	return uint32(len(weights)/2) - e.ClassCounts[0]
@@ -161,38 +165,12 @@ func (e *Exchange) UsedBytes(site uint32) (used, inArchive uint64) {
 	return e.payloadsCharge(s) + inArchive, inArchive
 }
 
-// PayloadBytes is what all the sites are charged for the payloads that the exchange needs.
-func (e *Exchange) PayloadBytes() uint64 {
-	e.TestSitesBriefly()
-	var bytes uint64
-	for _, s := range e.Sites {
-		bytes += e.payloadsCharge(s)
-	}
-	return bytes
-}
-
 // nearQuotaPercent is the use from which an operator is told. A site that is being refused hovers just below 100.
 const nearQuotaPercent = 90
 
-// SitesNearQuota names the sites that can upload and have used most of their quota.
-func (e *Exchange) SitesNearQuota() (names []string) {
-	e.TestSitesBriefly()
-	for id, site := range e.Sites {
-		used, _ := e.UsedBytes(uint32(id))
-		if site.Active() && used > 0 && 100*(used+e.uploadCharge()) > nearQuotaPercent*e.QuotaBytes(uint32(id)) {
-			names = append(names, e.TestedSite(uint32(id)).Name)
-		}
-	}
-	return names
-}
-
-// ArchivedReceipts counts the rows of all sites that are still in the archive.
-func (e *Exchange) ArchivedReceipts() (rows uint64) {
-	e.TestSitesBriefly()
-	for _, site := range e.Sites {
-		rows += site.ArchivedReceipts()
-	}
-	return rows
+func (e *Exchange) isNearQuota(site uint32) bool {
+	used, _ := e.UsedBytes(site)
+	return e.Sites[site].Active() && used > 0 && 100*(used+e.uploadCharge()) > nearQuotaPercent*e.QuotaBytes(site)
 }
 
 // uploadCharge is the most that accepting one upload adds: its payload, and the row of the receipt before it.
@@ -246,32 +224,29 @@ func (e *Exchange) refuseOverQuota(u *Upload) *wire.Refusal {
 
 // endBucket notes how many rows each site had archived when a bucket ended.
 func (e *Exchange) endBucket(bucket uint32) {
-	for id, site := range e.Sites {
-		noted := site.Forgotten
-		if n := len(site.ArchiveTotals); n > 0 {
-			noted = site.ArchiveTotals[n-1].Archived
+	e.changeSites(func(s *Site) bool {
+		noted := s.Forgotten
+		if n := len(s.ArchiveTotals); n > 0 {
+			noted = s.ArchiveTotals[n-1].Archived
 		}
-		if site.Archived != noted {
-			e.changeSite(uint32(id), func(s *Site) {
-				s.ArchiveTotals = append(slices.Clip(s.ArchiveTotals), ArchiveTotal{bucket, s.Archived})
-			})
-		}
-	}
+		return s.Archived != noted
+	}, func(s *Site) {
+		s.ArchiveTotals = append(slices.Clip(s.ArchiveTotals), ArchiveTotal{bucket, s.Archived})
+	})
 }
 
 // refundForgotten stops charging the sites for their rows of the buckets before FirstBucket.
 func (e *Exchange) refundForgotten() {
-	for id, site := range e.Sites {
-		for len(site.ArchiveTotals) > 0 && site.ArchiveTotals[0].Bucket < e.FirstBucket {
-			e.changeSite(uint32(id), func(s *Site) {
-				s.Forgotten = s.ArchiveTotals[0].Archived
-				s.ArchiveTotals = s.ArchiveTotals[1:]
-				for len(s.EarlierRows) > 0 && s.EarlierRows[0].Archived <= s.Forgotten {
-					s.EarlierRows = s.EarlierRows[1:]
-				}
-			})
+	hasForgotten := func(s *Site) bool { return len(s.ArchiveTotals) > 0 && s.ArchiveTotals[0].Bucket < e.FirstBucket }
+	e.changeSites(hasForgotten, func(s *Site) {
+		for hasForgotten(s) {
+			s.Forgotten = s.ArchiveTotals[0].Archived
+			s.ArchiveTotals = s.ArchiveTotals[1:]
+			for len(s.EarlierRows) > 0 && s.EarlierRows[0].Archived <= s.Forgotten {
+				s.EarlierRows = s.EarlierRows[1:]
+			}
 		}
-	}
+	})
 }
 
 func checkQuota(bytes uint64) *wire.Refusal {

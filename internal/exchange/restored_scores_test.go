@@ -60,9 +60,9 @@ func TestAnExchangeThatAwaitsItsSetIsSilentThoughItKnowsOfNoReceipt(t *testing.T
 	backup := lost.backup()
 	lost.must("y", creating("y"), enrolling(wire.RoleSite, "late", "late"))
 	c := lost.restore(backup, lost.list())
-	waiting := c.state.Exchanges[1].Silence().Whole
+	waiting := c.state.Exchanges[1].Silence(c.state.Exchanges[1].Totals()).Whole
 	c.create("y")
-	if given := c.state.Exchanges[1].Silence().Whole; !waiting || given {
+	if given := c.state.Exchanges[1].Silence(c.state.Exchanges[1].Totals()).Whole; !waiting || given {
 		t.Errorf("silent while the set is awaited: %t; once it is given: %t", waiting, given)
 	}
 }

@@ -159,19 +159,23 @@ func (e *Exchange) Sample(site, shard uint32, mostPeers int) (Sample, bool) {
 // othersOn gives the seats of at most so many active hospitals, and as many clinics, that are live on a shard beside one seat.
 // A shard may have thousands of sites, of which it looks only at those that it gives.
 func (e *Exchange) othersOn(shard uint32, own, most int) (hospitals, clinics []int) {
-	seats, isHospital := e.seats(&e.shards[shard]), e.testedHospitals()
-	i := int(shard) % len(seats) // other shards get other peers
+	seats, isHospital := e.seats(&e.shards[shard]), e.testedSet(&e.hospitals)
+	cursor := e.seatsFrom(&e.shards[shard], 0)
+	for range int(shard) % len(seats) { // other shards get other peers
+		cursor.next()
+	}
 	for range seats {
+		i := cursor.next()
+		if i < 0 {
+			cursor = e.seatsFrom(&e.shards[shard], 0)
+			i = cursor.next()
+		}
 		kind := &clinics
 		if isHospital.has(seats[i].site) {
 			kind = &hospitals
 		}
-		if len(*kind) < most && i != own && seats[i].liveGeneration != 0 && e.briefSite(seats[i].site).Active() {
+		if len(*kind) < most && i != own && seats[i].liveGeneration != 0 && e.BriefSite(seats[i].site).Active() {
 			*kind = append(*kind, i)
-		}
-		i++
-		if i == len(seats) {
-			i = 0
 		}
 	}
 	return hospitals, clinics
@@ -185,28 +189,6 @@ func (e *Exchange) IsWithoutHospitals(site, shard uint32) bool {
 	}
 	hospitals, _ := e.othersOn(shard, own, 1)
 	return len(hospitals) == 0
-}
-
-// A siteSet has a bit for each site.
-type siteSet struct {
-	words          []uint64
-	storedChecksum checksum.Sum
-}
-
-func (s *siteSet) has(site uint32) bool {
-	return int(site/64) < len(s.words) && s.words[site/64]>>(site%64)&1 != 0
-}
-
-// noteKind must follow each change of a site's kind.
-func (e *Exchange) noteKind(id uint32) {
-	hospitals := e.testedHospitals()
-	for int(id/64) >= len(hospitals.words) {
-		hospitals.words = append(hospitals.words, 0)
-	}
-	if hospitals.has(id) != (e.Sites[id].Kind == wire.Hospital) {
-		hospitals.words[id/64] ^= 1 << (id % 64)
-	}
-	hospitals.storedChecksum = checksum.Of(0, hospitals.words)
 }
 
 func (e *Exchange) sampled(shard uint32, seat int) Sampled {

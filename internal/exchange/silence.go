@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -24,18 +25,10 @@ type Silence struct {
 	RegionLimit time.Duration
 }
 
-// Silence goes through all the sites.
-func (e *Exchange) Silence() Silence {
+// Silence says that of the sites in the totals.
+func (e *Exchange) Silence(t *Totals) Silence {
 	e.testSettings()
-	var lastS uint32
-	lastOfRegionS := map[string]uint32{}
-	for id := range e.Sites {
-		if site := e.briefSite(uint32(id)); site.Receipts > 0 && !site.Revoked && !site.Withdrawn {
-			lastS = max(lastS, site.UploadedAtS)
-			lastOfRegionS[site.Region] = max(lastOfRegionS[site.Region], site.UploadedAtS)
-		}
-	}
-	if len(lastOfRegionS) == 0 {
+	if len(t.lastOfRegionS) == 0 {
 		return Silence{Whole: e.Awaited != nil} // a restore has undone the receipts, and they cannot return yet
 	}
 	since := func(atS uint32) time.Duration { return time.Duration(e.state.secondsSince(atS)) * time.Second }
@@ -43,9 +36,9 @@ func (e *Exchange) Silence() Silence {
 		const century = 100 * 365 * 24 * time.Hour // the product of two settings may not fit a Duration
 		return max(time.Duration(min(float64(max(n, silentPeriods))*float64(e.GenerationPeriod), float64(century))), leastSilence)
 	}
-	s := Silence{Idle: since(lastS), RegionLimit: periods(*e.StalenessBound)}
+	s := Silence{Idle: since(slices.Max(slices.Collect(maps.Values(t.lastOfRegionS)))), RegionLimit: periods(*e.StalenessBound)}
 	s.Whole = s.Idle > periods(silentPeriods)
-	for region, atS := range lastOfRegionS {
+	for region, atS := range t.lastOfRegionS {
 		if !s.Whole && region != "" && since(atS) > s.RegionLimit {
 			s.Regions = append(s.Regions, region)
 		}

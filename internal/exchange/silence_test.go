@@ -27,7 +27,7 @@ func TestSilence(t *testing.T) {
 	s := newTwoRegions()
 	want := func(whole bool, regions ...string) {
 		t.Helper()
-		if got := s.Exchanges[0].Silence(); got.Whole != whole || !slices.Equal(got.Regions, regions) {
+		if got := s.Exchanges[0].Silence(s.Exchanges[0].Totals()); got.Whole != whole || !slices.Equal(got.Regions, regions) {
 			t.Errorf("got %+v", got)
 		}
 	}

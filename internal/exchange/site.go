@@ -173,7 +173,7 @@ func (e *Exchange) addSite(p Profile) uint32 {
 	e.siteIDs.set(p.Name, id)
 	site := e.Sites[id]
 	e.pools.place(e.state, site)
-	e.noteKind(id)
+	e.noteInSets(id)
 	site.updateProfileChecksums()
 	site.storedNameChecksum = checksum.Sum(0).WithText(p.Name)
 	site.storedCountChecksum = site.countChecksum()

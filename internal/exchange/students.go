@@ -76,8 +76,9 @@ func (e *Exchange) learnerFigures() LearnerFigures {
 		consensus.add(points[len(points)-1].Consensus)
 	}
 	serial := e.TestedValidation().Serial
-	for id := range uint32(len(e.Sites)) {
-		switch site := e.TestedSite(id); {
+	e.testSites()
+	for _, site := range e.Sites {
+		switch {
 		case site.Kind != wire.Hospital:
 			if site.Triage.ValidationSerial == serial {
 				clinics.add(site.Triage.AUROCs)

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -64,10 +65,14 @@ func TestAListLetsCommandsInBetweenItsSearchesForHeirs(t *testing.T) {
 	}
 }
 
+var lockSites = flag.Uint("lock-sites", 634, "the sites of BenchmarkUnderTheLock, such as 32000")
+
 // BenchmarkUnderTheLock prints the table of journal/work-under-the-lock.md. Run it with -benchtime 1x -v.
 func BenchmarkUnderTheLock(b *testing.B) {
-	const sites, shards = 634, 4000
-	s := newNightlyNetwork(b, sites, shards, 1)
+	const shards = 4000
+	sites := uint32(*lockSites)
+	every := max(sites/640, 1) // so that there are about 2.5 million slots
+	s := newNightlyNetwork(b, sites, shards, every)
 	x := func() *Exchange { return s.Exchanges[0] }
 	measure := func(what string, do func()) {
 		began := time.Now()
@@ -91,14 +96,23 @@ func BenchmarkUnderTheLock(b *testing.B) {
 	}
 
 	measure("describe the exchange", func() { x().Describe() })
-	measure("the notes of `status`", func() { x().Silence(); x().Overdue(); Words.WarnedSites(x()); Words.Figures(x()); x().SitesNearQuota() })
-	measure("the metrics", func() {
-		x().ArchivedReceipts()
-		x().KeptCalibrations()
-		x().PayloadBytes()
-		x().AuditMutes()
-		x().WithdrawnSites()
+	var longest time.Duration
+	var totals AllTotals
+	measure("the totals of `status` and of the metrics, all stretches", func() {
+		WithTotals(func(read func(*State)) {
+			began := time.Now()
+			read(s.State)
+			longest = max(longest, time.Since(began))
+		}, func(_ *State, all AllTotals) { totals = all })
 	})
+	fmt.Printf("| the longest of those stretches | %.1f |\n", longest.Seconds()*1000)
+	measure("their notes", func() {
+		x().Silence(totals[0])
+		x().Overdue(totals[0])
+		Words.FiguresOf(x(), totals[0])
+		x().AwaitingBacking()
+	})
+	measure("the mutes and withdrawals that a site is told of", func() { x().AuditMutes(); x().WithdrawnSites() })
 	measure("`site list`", func() {
 		for id := range uint32(sites) {
 			x().DescribeSite(id)
@@ -109,6 +123,16 @@ func BenchmarkUnderTheLock(b *testing.B) {
 	list("a list of revocations, longest stretch")
 
 	measure("a step of the clock that ends a generation", func() { s.wait(1) })
+	for id := range sites {
+		x().count(id, func(site *Site) { site.Archived++ })
+	}
+	measure("the end of a bucket of the archive, if every site has added to it", func() { x().endBucket(0) })
+	measure("forgetting that bucket", func() {
+		x().FirstBucket = 2
+		x().refundForgotten()
+		x().dropCalibrations()
+		x().saveProgress()
+	})
 	measure("a score", func() { s.score(0, 90, x().Generation, 400) })
 	measure("`site add`", func() { s.enrol(wire.RoleSite, "new", wire.Clinic, "") })
 	command("`site revoke`", amend(1, wire.Amendment{Revoke: true}))
@@ -125,29 +149,16 @@ func BenchmarkUnderTheLock(b *testing.B) {
 	command("`exchange set --shards`", AdminOp{Change: &wire.ExchangeChange{Shards: shards + 1}})
 	command("`exchange replace-validation`", AdminOp{Validation: &wire.ValidationSet{Name: "second", Labels: []byte{1, 0, 0, 1}}})
 	command("`exchange set --add-class`", AdminOp{Change: &wire.ExchangeChange{AddClasses: []string{"c"}}})
+	if every > 1 { // to mute so many would take minutes
+		return
+	}
 	for site := range sites {
-		carryOut(amend(site, wire.Amendment{Mute: &wire.MuteChange{Class: "b"}}))
+		carryOut(amend(int(site), wire.Amendment{Mute: &wire.MuteChange{Class: "b"}}))
 		s.TakeChanges()
 	}
 	list("a list of revocations with every site muted, longest stretch")
 	measure("`exchange quality` with every site muted", func() { Words.Quality(x()) })
 	command("`exchange delete` with every site muted", AdminOp{Delete: &struct{}{}, KeepsMuted: true})
-	s = newNightlyNetwork(b, sites, shards, 1)
+	s = newNightlyNetwork(b, sites, shards, every)
 	command("`exchange delete`", AdminOp{Delete: &struct{}{}, KeepsMuted: true})
-}
-
-// BenchmarkAPassOverTheSites times the test with which each of the status's notes, the metrics and the census begin.
-// Between two passes a node's other work empties the processor's caches.
-func BenchmarkAPassOverTheSites(b *testing.B) {
-	e := enrolledState(32_000, 1, []string{"a"}).Exchanges[0]
-	otherWork := make([]byte, 512<<20)
-	for b.Loop() {
-		b.StopTimer()
-		for i := 0; i < len(otherWork); i += cacheLineBytes {
-			otherWork[i]++
-		}
-		b.StartTimer()
-		e.TestSitesBriefly()
-	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(e.Sites)), "ns/site")
 }

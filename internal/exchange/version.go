@@ -126,7 +126,7 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 	weightBytes := 2 * len(e.Classes)
 	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
-			if r := &p.receipts[i]; r.Status == Live && changedIn(r, p.mutingsAt(i)) > base {
+			if r := &p.receipts[i]; r.Status == Live && !sh.isDue(r) && changedIn(r, p.mutingsAt(i)) > base {
 				v.add(e.TestedName(r.Site), r, p.weightsAt(i, weightBytes), p.mutingsAt(i))
 			}
 		}
@@ -138,7 +138,7 @@ func (e *Exchange) ListedSince(shard uint32, base uint64, v *Version) {
 func (e *Exchange) EndedSince(shard uint32, base uint64, ended []wire.Change) []wire.Change {
 	for p := range e.pagesChangedSince(shard, base) {
 		for i := range p.receipts {
-			if r := &p.receipts[i]; r.Status != Live && r.End > base {
+			if r := e.shards[shard].current(&p.receipts[i]); r.Status != Live && r.End > base {
 				ended = append(ended, wire.Change{Place: r.Site, Version: r.End})
 			}
 		}
@@ -146,14 +146,15 @@ func (e *Exchange) EndedSince(shard uint32, base uint64, ended []wire.Change) []
 	return e.appendFreedSince(shard, base, ended)
 }
 
-// pagesChangedSince has tested the slots of each page that it yields.
+// pagesChangedSince has tested the slots of each page that it yields. Any of them may be due.
 func (e *Exchange) pagesChangedSince(shard uint32, base uint64) iter.Seq[*page] {
 	return func(yield func(*page) bool) {
-		pages := e.shards[shard].pages
+		pages, due := e.shards[shard].pages, e.shards[shard].due
+		e.testDue(due)
 		for i := range pages {
 			p := &pages[i]
 			e.testPage(p)
-			if p.changedIn <= base {
+			if p.changedIn <= base && (due == nil || due.version <= base) {
 				continue
 			}
 			for at := range p.receipts {

@@ -21,14 +21,7 @@ const (
 //
 //go:noinline
 func (s *State) Warm(uploads []Upload) (sum byte) {
-	type search struct {
-		e    *Exchange
-		sh   *shard
-		site uint32
-		// The site's seat is among n from this one on.
-		from, n int
-	}
-	searches, longest := make([]search, 0, WarmTogether), 0
+	searches := make([]warmSearch, 0, WarmTogether)
 	for i := range uploads {
 		u := &uploads[i]
 		if int(u.Exchange) >= len(s.Exchanges) {
@@ -36,8 +29,7 @@ func (s *State) Warm(uploads []Upload) (sum byte) {
 		}
 		if e := s.Exchanges[u.Exchange]; int(u.Shard) < len(e.shards) && int(u.Site) < len(e.Sites) {
 			sh := &e.shards[u.Shard]
-			searches = append(searches, search{e: e, sh: sh, site: u.Site, n: len(sh.seats)})
-			longest = max(longest, len(sh.seats))
+			searches = append(searches, warmSearch{e: e, sh: sh, site: u.Site, n: sh.olderSeats()})
 		}
 		if chains := s.changes.lastArchived; chains != nil {
 			sum += byte(chains[slotHash(u.Exchange, u.Shard, u.Site)])
@@ -45,6 +37,69 @@ func (s *State) Warm(uploads []Upload) (sum byte) {
 	}
 	for _, q := range searches {
 		sum += touch(q.e.Sites[q.site])
+	}
+	narrow(searches)
+	for i := range searches {
+		if q := &searches[i]; !q.isFound() {
+			q.from = q.sh.olderSeats()
+			q.n = len(q.sh.seats) - q.from
+		}
+	}
+	narrow(searches)
+	for i := range searches {
+		q := &searches[i]
+		q.slot = len(q.sh.seats) // a site that has no seat is given the next slot
+		if q.isFound() {
+			q.slot = int(q.sh.seats[q.from].slot)
+		}
+	}
+	for _, q := range searches {
+		site := q.e.Sites[q.site]
+		if n := len(site.Scores); n > 0 {
+			sum += byte(site.Scores[n-1].Revision) + byte(site.Scores[n-1].Calibration)
+		}
+		if len(site.weighed.weights) > 0 {
+			sum += site.weighed.weights[0]
+		}
+		if p, _ := q.sh.pageIfAny(q.slot); p != nil {
+			sum += touch(p)
+		}
+	}
+	for _, q := range searches {
+		sum += q.sh.touchSlot(q.slot, 2*len(q.e.Classes))
+	}
+	if !s.applying {
+		return sum
+	}
+	// An upload that is accepted begins to use its score's calibration, and ends the use of its slot's.
+	kept := make([]*keptCalibration, 0, 2*WarmTogether)
+	for _, q := range searches {
+		if scores := q.e.Sites[q.site].Scores; len(scores) > 0 {
+			kept = append(kept, q.e.likelyCalibration(scores[len(scores)-1].Calibration))
+		}
+		if p, at := q.sh.pageIfAny(q.slot); p != nil && at < len(p.receipts) && p.receipts[at].Site == q.site {
+			kept = append(kept, q.e.likelyCalibration(p.receipts[at].Calibration))
+		}
+	}
+	return sum + warmKept(kept)
+}
+
+type warmSearch struct {
+	e    *Exchange
+	sh   *shard
+	site uint32
+	// The site's seat is among n from this one on, if it has any.
+	from, n int
+	slot    int
+}
+
+func (q *warmSearch) isFound() bool { return q.n > 0 && q.sh.seats[q.from].site == q.site }
+
+// narrow takes each search down to one seat.
+func narrow(searches []warmSearch) {
+	var longest int
+	for i := range searches {
+		longest = max(longest, searches[i].n)
 	}
 	for ; longest > 1; longest -= longest / 2 {
 		for i := range searches {
@@ -57,35 +112,6 @@ func (s *State) Warm(uploads []Upload) (sum byte) {
 			}
 		}
 	}
-	for _, q := range searches {
-		site := q.e.Sites[q.site]
-		if n := len(site.Scores); n > 0 {
-			sum += byte(site.Scores[n-1].Revision) + byte(site.Scores[n-1].Calibration)
-		}
-		if len(site.weighed.weights) > 0 {
-			sum += site.weighed.weights[0]
-		}
-		if p, _ := q.sh.pageIfAny(q.from); p != nil {
-			sum += touch(p)
-		}
-	}
-	for _, q := range searches {
-		sum += q.sh.touchSlot(q.from, 2*len(q.e.Classes))
-	}
-	if !s.applying {
-		return sum
-	}
-	// An upload that is accepted begins to use its score's calibration, and ends the use of its slot's.
-	kept := make([]*keptCalibration, 0, 2*WarmTogether)
-	for _, q := range searches {
-		if scores := q.e.Sites[q.site].Scores; len(scores) > 0 {
-			kept = append(kept, q.e.likelyCalibration(scores[len(scores)-1].Calibration))
-		}
-		if p, at := q.sh.pageIfAny(q.from); p != nil && at < len(p.receipts) && p.receipts[at].Site == q.site {
-			kept = append(kept, q.e.likelyCalibration(p.receipts[at].Calibration))
-		}
-	}
-	return sum + warmKept(kept)
 }
 
 // warm is for the slots of some seats.
@@ -93,7 +119,7 @@ func (s *State) Warm(uploads []Upload) (sum byte) {
 //go:noinline
 func (sh *shard) warm(seats []uint32, weightBytes int) (sum byte) {
 	for _, i := range seats {
-		sum += sh.touchSlot(int(i), weightBytes)
+		sum += sh.touchSlot(int(sh.seats[i].slot), weightBytes)
 	}
 	return sum
 }
@@ -140,22 +166,22 @@ func (e *Exchange) warmNames(sh *shard, seats []uint32) (sum byte) {
 	return sum
 }
 
-func (sh *shard) pageIfAny(seat int) (p *page, at int) {
-	if seat >= len(sh.seats) || int(sh.seats[seat].slot)/pageSlots >= len(sh.pages) {
+func (sh *shard) pageIfAny(slot int) (p *page, at int) {
+	if slot/pageSlots >= len(sh.pages) {
 		return nil, 0
 	}
-	slot := int(sh.seats[seat].slot)
 	return &sh.pages[slot/pageSlots], slot % pageSlots
 }
 
-func (sh *shard) touchSlot(seat, weightBytes int) byte {
-	p, at := sh.pageIfAny(seat)
+// touchSlot also reaches the room for a page's next slot.
+func (sh *shard) touchSlot(slot, weightBytes int) byte {
+	p, at := sh.pageIfAny(slot)
 	end := (at + 1) * weightBytes
-	if p == nil || at >= len(p.receipts) || at >= len(p.checksums) || end == 0 || end > len(p.weights) {
+	if p == nil || at >= cap(p.receipts) || at >= cap(p.checksums) || end == 0 || end > cap(p.weights) {
 		return 0
 	}
-	r := &p.receipts[at]
-	return r.Digest[0] + byte(r.FirstRevision) + r.Group + byte(p.checksums[at]) + p.weights[end-weightBytes] + p.weights[end-1]
+	r, weights := &p.receipts[:at+1][at], p.weights[:end]
+	return r.Digest[0] + byte(r.FirstRevision) + r.Group + byte(p.checksums[:at+1][at]) + weights[end-weightBytes] + weights[end-1]
 }
 
 // touch reads a byte from each line of the cache that a value lies in.

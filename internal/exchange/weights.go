@@ -51,6 +51,18 @@ func (s *Site) mayJudge() bool {
 }
 
 func (e *Exchange) setReferenceLoss() {
+	if e.HasValidationSet() {
+		e.eachSiteInParallel(func(id uint32, site *Site) {
+			if len(site.Scores) > 0 {
+				e.TestedSite(id)
+			}
+		})
+	}
+	e.recountJudges()
+}
+
+// recountJudges is setReferenceLoss for a command that has tested the sites which it can affect.
+func (e *Exchange) recountJudges() {
 	e.changeReferenceLoss(func() {
 		e.referenceLoss.serial++
 		if !e.HasValidationSet() {
@@ -82,12 +94,13 @@ func (e *Exchange) recountJudge(id uint32) {
 	if len(site.Scores) == 0 {
 		return
 	}
-	e.TestedSite(id)
 	var losses []uint32
 	if score := e.NewestScore(id); score != nil && site.mayJudge() {
 		losses = score.Losses
 	}
-	e.countJudge(site, losses)
+	if !slices.Equal(losses, site.judgeLosses) {
+		e.countJudge(e.TestedSite(id), losses)
+	}
 }
 
 func (e *Exchange) countJudge(site *Site, losses []uint32) {

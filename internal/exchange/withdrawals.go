@@ -70,14 +70,11 @@ func (e *Exchange) WithdrawnSites() *wire.WithdrawnSites {
 		return nil
 	}
 	w := &wire.WithdrawnSites{Hospitals: make([]uint32, len(e.Classes))}
-	for id, site := range e.Sites {
+	for id, site := range e.Hospitals() {
 		if !site.Withdrawn && len(site.Mutes) == 0 {
 			continue
 		}
-		site = e.TestedSite(uint32(id))
-		if site.Kind != wire.Hospital {
-			continue
-		}
+		e.TestedSite(id)
 		for class := range w.Hospitals {
 			if site.Withdrawn || site.MuteOf(uint16(class)).ByOperator {
 				w.Hospitals[class]++

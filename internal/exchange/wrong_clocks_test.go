@@ -52,6 +52,26 @@ func TestANodeWhoseClockIsAheadCostsANewModelARefusal(t *testing.T) {
 	}
 }
 
+// This is a limit (OPS-64). A clock that is set right before the sending leaves no trace but the model's wrong date.
+// So the order is wrong just if that error is greater than the time between the models, and points the other way.
+func TestASitesClockThatIsCorrectedBeforeTheSendingMisordersOnlyModelsWithinItsError(t *testing.T) {
+	for _, c := range []struct {
+		later, wasAhead time.Duration
+		isInOrder       bool
+	}{
+		{-time.Minute, 59 * time.Second, true},
+		{-time.Minute, -time.Hour, true},
+		{-time.Minute, 100 * time.Second, false},
+		{time.Minute, -10 * time.Second, true},
+		{time.Minute, 50 * time.Second, true},
+		{time.Minute, -61 * time.Second, false},
+	} {
+		if wins := secondDiskWins(t, wire.Level3, 0, 0, c.later+c.wasAhead); (wins == (c.later > 0)) != c.isInOrder {
+			t.Errorf("a model that is %v later, by a clock that was %v ahead, counts: %v", c.later, c.wasAhead, wins)
+		}
+	}
+}
+
 func TestANodeWhoseClockIsBehindLetsNoOldModelIn(t *testing.T) {
 	for _, later := range []time.Duration{time.Minute, -time.Minute} {
 		if wins := secondDiskWins(t, wire.Level3, 0, -time.Hour, later); wins != (later > 0) {

@@ -140,7 +140,7 @@ func noteWhatWasMet(s *exchange.State, met map[string]bool) {
 	for _, e := range s.Exchanges {
 		note("crowding", e.CrowdedFor >= 3)
 		note("a forgotten era", e.FirstBucket > 0)
-		note("a full quota", len(e.SitesNearQuota()) > 0)
+		note("a full quota", len(e.Totals().NearQuota) > 0)
 		const idsPerIncarnation = 1 << 22
 		note("a dropped calibration", int(e.LastCalibration%idsPerIncarnation) > e.KeptCalibrations())
 		note("a trend", len(e.Trend.Points) > 1)

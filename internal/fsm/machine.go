@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
+	"github.com/lanternway/logitx/internal/base/parallel"
+	"github.com/lanternway/logitx/internal/base/sched"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/fsm/state"
 	"github.com/lanternway/logitx/internal/ledger"
@@ -31,6 +33,11 @@ const (
 	manyUnsaved, maxUnsaved = 350_000, 700_000
 	// A save of millions of expired slots takes many seconds. Meanwhile one more row may wait for so many of them.
 	expiredPerUnsaved = 4
+	// A processor rewrites so many slots in about 2 ms. A request takes the lock several times, so each piece is followed by a
+	// pause, which is some times as long.
+	rewrittenPerWorker     = 4096
+	pauseForRewrite        = 2
+	longestPauseForRewrite = 20 * time.Millisecond
 )
 
 // Clock is a reading of the ledger's clock.
@@ -40,7 +47,7 @@ type Clock struct {
 	Since time.Time
 }
 
-// Machine implements ledger.Machine. Its locks are taken in the order of their fields.
+// Machine implements ledger.Machine. Its locks are taken in the order of their fields, but for uses.slotsMu, which comes just before mu.
 type Machine struct {
 	// SnapshotArchiveBytes, unless it is 0, is the size of the largest archive that a snapshot carries. Set it before the ledger opens.
 	SnapshotArchiveBytes int64
@@ -61,6 +68,9 @@ type Machine struct {
 	// failure is set, under saveMu, by a save that has panicked, which has the same effect on later changes.
 	failure  error
 	saveSoon chan struct{}
+
+	// rewriteMu is held through the pauses between pieces, so that a second caller does not fill them.
+	rewriteMu sync.Mutex
 
 	mu    sync.RWMutex
 	state *exchange.State
@@ -130,9 +140,10 @@ func (m *Machine) View(f func(*exchange.State)) {
 	f(m.state)
 }
 
-// ViewAt is View, and also gives the index of the last entry that the state has had.
-func (m *Machine) ViewAt(f func(s *exchange.State, index uint64)) {
-	m.View(func(s *exchange.State) { f(s, m.mark.Index) })
+// ViewWithChecksum is View for an f that asks for the state's Checksum, which is brief only while no slot is due. It also gives
+// the index of the last entry that the state has had. After a large expiry it waits for seconds, and holds up nobody else.
+func (m *Machine) ViewWithChecksum(f func(s *exchange.State, index uint64)) {
+	m.withNoSlotDue(func() { f(m.state, m.mark.Index) })
 }
 
 // errCorrupt is why nothing is saved once a checksum has failed to match. A wrong value would be loaded as a right one,
@@ -165,19 +176,23 @@ func (m *Machine) save() (index uint64, err error) {
 			panic(cause)
 		}
 	}()
-	m.mu.Lock()
-	mark := m.mark
-	if mark.Index == m.saved {
-		m.mu.Unlock()
+	var mark ledger.Mark
+	var changes *exchange.Changes
+	var corrupt bool
+	m.withNoSlotDue(func() {
+		if mark = m.mark; mark.Index == m.saved {
+			return
+		}
+		changes = m.state.TakeChanges()
+		corrupt = m.state.CheckIntact() != nil
+		select {
+		case <-m.saveSoon: // it was for these
+		default:
+		}
+	})
+	if changes == nil {
 		return m.saved, nil
 	}
-	changes := m.state.TakeChanges()
-	corrupt := m.state.CheckIntact() != nil
-	select {
-	case <-m.saveSoon: // it was for these
-	default:
-	}
-	m.mu.Unlock()
 	if corrupt {
 		return 0, errCorrupt
 	}
@@ -198,6 +213,38 @@ func (m *Machine) save() (index uint64, err error) {
 	}
 	m.saved = mark.Index
 	return m.saved, nil
+}
+
+// withNoSlotDue runs f under mu, once the slots that expiries have left have been rewritten. It does that in pieces, so nobody else waits for all.
+func (m *Machine) withNoSlotDue(f func()) {
+	m.rewriteMu.Lock()
+	defer m.rewriteMu.Unlock()
+	for {
+		more, took := m.rewritePiece(f)
+		if !more {
+			return
+		}
+		time.Sleep(min(pauseForRewrite*took, longestPauseForRewrite))
+	}
+}
+
+func (m *Machine) rewritePiece(ifLast func()) (more bool, took time.Duration) {
+	m.uses.slotsMu.Lock()
+	defer m.uses.slotsMu.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	began, hasEnded := time.Now(), false
+	defer func() {
+		if !hasEnded { // a request's panic is caught, and would leave a shard half rewritten
+			m.state.MarkCorrupt(rand.Uint32())
+		}
+	}()
+	more = m.state.RewriteDue(parallel.Workers(), rewrittenPerWorker)
+	hasEnded = true
+	if !more {
+		ifLast()
+	}
+	return more, time.Since(began)
 }
 
 // AuditEntries reads the audit log.
@@ -294,13 +341,9 @@ func (m *Machine) NoteCaughtUp() { m.hasCaughtUp.Store(true) }
 
 // Apply implements ledger.Machine. An entry's result is an exchange.Outcome.
 func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
-	commands := make([]exchange.Command, len(entries))
-	for i, e := range entries {
-		c, err := CommandOf(e)
-		if err != nil {
-			panic(err) // skipping it would make this node's answers differ from the others'
-		}
-		commands[i] = c
+	commands, err := commandsOf(entries)
+	if err != nil {
+		panic(err) // skipping it would make this node's answers differ from the others'
 	}
 	first := mark.Index
 	if len(entries) > 0 {
@@ -310,7 +353,9 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	m.mu.Lock()
 	st := m.state
 	var erasedBeforeMs uint64
+	turn := sched.BeginTurn()
 	for i, c := range commands {
+		turn.Keep()
 		outcome := st.Apply(c)
 		entries[i].Result = outcome
 		if c.Erases() && outcome.Refusal == nil {
@@ -323,8 +368,8 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 		}
 	}
 	m.mark = mark
-	uses, unsaved := st.TakeUses(), st.Unsaved()
-	if unsaved > manyUnsaved {
+	uses, unsaved, expired := st.TakeUses(), st.Unsaved(), st.UnsavedExpired()
+	if unsaved > manyUnsaved || expired > manyUnsaved {
 		select {
 		case m.saveSoon <- struct{}{}:
 		default:
@@ -343,9 +388,23 @@ func (m *Machine) Apply(entries []ledger.Entry, mark ledger.Mark) {
 	if m.hasCaughtUp.Swap(false) && st.Incarnation != 0 {
 		m.uses.adoptClock(st, mark.Index, members)
 	}
-	if unsaved > maxUnsaved+int(m.savingExpired.Load())/expiredPerUnsaved {
+	if unsaved > maxUnsaved+(expired+int(m.savingExpired.Load()))/expiredPerUnsaved {
 		_ = m.Saved(func(*state.Store) error { return nil }) // as in Run
 	}
+}
+
+// decodedPerWorker is about half a millisecond of work.
+const decodedPerWorker = 256 << 10
+
+// commandsOf shares the decoding of a burst among the processors, since only one can apply it.
+func commandsOf(entries []ledger.Entry) ([]exchange.Command, error) {
+	bytes := 0
+	for _, e := range entries {
+		bytes += len(e.Command)
+	}
+	commands, errs := make([]exchange.Command, len(entries)), make([]error, len(entries))
+	parallel.For(min(parallel.Workers(), bytes/decodedPerWorker), len(entries), func(_, i int) { commands[i], errs[i] = CommandOf(entries[i]) })
+	return commands, cmp.Or(errs...)
 }
 
 // CommandOf gives what the rules are to apply for an entry.

@@ -35,6 +35,9 @@ type uses struct {
 	collectFrom  uint64
 	collectAfter time.Time
 
+	// slotsMu keeps a save from rewriting slots while eachUseOf reads them. That takes seconds, so it holds no lock that readers need.
+	slotsMu sync.Mutex
+
 	mu        sync.Mutex
 	queue     []usesAt
 	uncounted int
@@ -43,7 +46,7 @@ type uses struct {
 
 // usesAt is what some entries did.
 type usesAt struct {
-	uses        []exchange.Use
+	uses        exchange.Uses
 	first, last uint64
 	cutoffMs    uint64
 	// erasedBeforeMs is 0 unless the entries have erased something.
@@ -54,6 +57,13 @@ type usesAt struct {
 	shifted []exchange.Rows[exchange.Use]
 }
 
+// eachUseOf is for the goroutine that applies.
+func (q *uses) eachUseOf(st *exchange.State, wanted func(shard uint32) bool, workers int, use func(worker int, u exchange.Use)) {
+	q.slotsMu.Lock()
+	defer q.slotsMu.Unlock()
+	st.EachUseOf(wanted, workers, use)
+}
+
 // withShare fills in which partitions this node held before some entries, and what they have shifted.
 func (q *uses) withShare(u usesAt, st *exchange.State, members *ledger.Membership) usesAt {
 	u.held = q.members.HeldBy(q.self)
@@ -62,7 +72,7 @@ func (q *uses) withShare(u usesAt, st *exchange.State, members *ledger.Membershi
 		// What is lost dies at once, as at a restart, since no later erasure would release it here.
 		gained, lost, untilMs := held.Without(u.held), u.held.Without(held), max(st.ClockMs, 1)
 		u.shifted = make([]exchange.Rows[exchange.Use], parallel.Workers())
-		st.EachUseOf(func(shard uint32) bool { return lost.Has(shard) || gained.Has(shard) }, len(u.shifted), func(worker int, use exchange.Use) {
+		q.eachUseOf(st, func(shard uint32) bool { return lost.Has(shard) || gained.Has(shard) }, len(u.shifted), func(worker int, use exchange.Use) {
 			if lost.Has(use.Shard) {
 				use.UntilMs = untilMs
 			}
@@ -79,7 +89,7 @@ func (q *uses) add(u usesAt, st *exchange.State, members *ledger.Membership) {
 		return // wrong uses, or a wrong clock, could free a payload that a receipt needs
 	}
 	q.mu.Lock()
-	q.queue, q.uncounted = append(q.queue, u), q.uncounted+min(len(u.uses), maxUncounted/4) // one large window is no backlog
+	q.queue, q.uncounted = append(q.queue, u), q.uncounted+min(u.uses.Len(), maxUncounted/4) // one large window is no backlog
 	start, wait := !q.running, q.uncounted > maxUncounted
 	q.running = true
 	q.mu.Unlock()
@@ -107,8 +117,10 @@ func (q *uses) count() {
 }
 
 func (q *uses) countAt(at usesAt) {
-	uses := slices.DeleteFunc(at.uses, func(u exchange.Use) bool { return !at.held.Has(u.Shard) })
-	q.payloads.InGroups(len(uses), func(i int) *wire.Digest { return &uses[i].Digest }, func(i int) { q.tell(uses[i], at.first) })
+	for uses := range at.uses.Lists() {
+		uses = slices.DeleteFunc(uses, func(u exchange.Use) bool { return !at.held.Has(u.Shard) })
+		q.payloads.InGroups(len(uses), func(i int) *wire.Digest { return &uses[i].Digest }, func(i int) { q.tell(uses[i], at.first) })
+	}
 	// A payload may be in a partition that comes and in one that goes, and must not look unused in between.
 	for _, gained := range []bool{true, false} {
 		for _, uses := range at.shifted {
@@ -213,7 +225,7 @@ func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Members
 		for i := range holders {
 			holders[i] = q.payloads.NewHolder()
 		}
-		st.EachUseOf(held.Has, len(holders), func(worker int, u exchange.Use) { holders[worker].Hold(u.Exchange, u.Digest, u.Shard) })
+		q.eachUseOf(st, held.Has, len(holders), func(worker int, u exchange.Use) { holders[worker].Hold(u.Exchange, u.Digest, u.Shard) })
 		for _, holder := range holders {
 			holder.Flush()
 		}

@@ -25,6 +25,8 @@ const (
 type job struct {
 	entries []*pb.Entry
 	do      func(*applier)
+	// settledAt is set only with entries.
+	settledAt time.Time
 }
 
 // applier is the one goroutine that changes the machine.
@@ -45,6 +47,9 @@ func (a *applier) run() {
 	for jobs := a.l.jobs.take(a.l.ctx); jobs != nil; jobs = a.l.jobs.take(a.l.ctx) {
 		var entries []*pb.Entry
 		for _, j := range jobs {
+			if entries == nil && j.entries != nil {
+				a.l.applyingSince.Store(&j.settledAt)
+			}
 			if entries = append(entries, j.entries...); j.do != nil {
 				a.applyAll(entries)
 				entries = nil
@@ -61,6 +66,15 @@ func (a *applier) applyAll(entries []*pb.Entry) {
 			a.apply(batch)
 		}
 	}
+	a.l.applyingSince.Store(nil)
+}
+
+// ApplyWait is for how long the entries that are being applied have been waiting for that. It does not block.
+func (l *Ledger) ApplyWait() time.Duration {
+	if since := l.applyingSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
 }
 
 func (a *applier) apply(batch []*pb.Entry) {

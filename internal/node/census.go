@@ -33,6 +33,8 @@ type latestCensus struct {
 	// taken is zero unless the last count has succeeded.
 	taken   time.Time
 	visited int
+	// took is how long that count was under way.
+	took time.Duration
 	// counted is closed as the count that is under way ends. It is nil between counts.
 	counted chan struct{}
 }
@@ -103,6 +105,9 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration, deadline t
 		go latest.renew(n, key)
 	}
 	counted := latest.counted
+	if !latest.taken.IsZero() && latest.visited > slotsWorthAWait && latest.took > time.Until(deadline) && latest.storedChecksum == latest.checksum() {
+		return latest.coverage, true // the wait would be in vain
+	}
 	latest.Unlock()
 	n.Machine.View(func(s *exchange.State) {
 		if s.Slots() < slotsWorthAWait {
@@ -125,6 +130,7 @@ const (
 )
 
 func (l *latestCensus) renew(n *Node, key exchangeKey) {
+	began := time.Now()
 	var count *census.Census
 	var coverage wire.Coverage
 	err := n.Panics.Run("the count of who is on each shard", func() {
@@ -142,6 +148,7 @@ func (l *latestCensus) renew(n *Node, key exchangeKey) {
 		l.storedChecksum = l.checksum()
 		l.taken = time.Now()
 		l.visited = count.Visited
+		l.took = l.taken.Sub(began)
 	}
 }
 
@@ -162,6 +169,7 @@ func (n *Node) countCensus(key exchangeKey) (count *census.Census) {
 		if !ok {
 			return nil
 		}
+		count.Count()
 	}
 	return count
 }

@@ -160,9 +160,9 @@ func (n *Node) recordTurnedAway(ctx context.Context) {
 // If not, ageing them would only cost their labels.
 func (n *Node) expiryCanMakeRoom(ctx context.Context, crowdedAt map[uint32]time.Time) bool {
 	var crowdedBytes, allBytes uint64
-	n.Machine.View(func(s *exchange.State) {
+	exchange.WithTotals(n.Machine.View, func(s *exchange.State, totals exchange.AllTotals) {
 		for _, e := range s.Existing() {
-			bytes := e.PayloadBytes()
+			bytes := totals[e.ID].PayloadBytes
 			allBytes += bytes
 			if time.Since(crowdedAt[e.ID]) < crowdedLately {
 				crowdedBytes += bytes

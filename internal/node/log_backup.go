@@ -39,7 +39,7 @@ func (n *Node) ReadLog(ctx context.Context, c Caller, after wire.LogPosition, kn
 	var reached wire.LogState
 	var index uint64
 	var refusal *wire.Refusal
-	n.Machine.ViewAt(func(s *exchange.State, applied uint64) {
+	n.Machine.ViewWithChecksum(func(s *exchange.State, applied uint64) {
 		reached, index = s.LogState(), applied
 		if refusal = s.Recognise(c.Principal); refusal == nil {
 			refusal = s.Require(wire.Level3, "a log backup")

@@ -109,14 +109,18 @@ func (c *crowd) mustRead(q node.Query) wire.Version {
 }
 
 // checkNewest compares the labels of shard 0 with those that the same version has once it is an earlier one.
+// After one more upload they come from the same sums as the newest's, and would share any mistake in those.
+// So it asks again when the version is so far behind that it is blended from its whole list.
 func (c *crowd) checkNewest() {
 	c.t.Helper()
 	newest := c.mustRead(node.Query{Labels: wire.ExactLabels})
-	c.upload(c.sites[len(c.sites)-1:], newest.Number, 1)
-	earlier := c.mustRead(node.Query{Number: newest.Number, Labels: wire.ExactLabels})
-	if earlier.Number != newest.Number || !bytes.Equal(earlier.Labels, newest.Labels) {
-		c.t.Errorf("version %d had the labels %v as the newest. Asking for it by its number gives version %d, with %v",
-			newest.Number, newest.Labels, earlier.Number, earlier.Labels)
+	for i, changed := range []int{1, len(c.sites) / 8} {
+		c.upload(c.sites[len(c.sites)-changed:], newest.Number+uint64(i), 1)
+		earlier := c.mustRead(node.Query{Number: newest.Number, Labels: wire.ExactLabels})
+		if earlier.Number != newest.Number || !bytes.Equal(earlier.Labels, newest.Labels) {
+			c.t.Errorf("version %d had the labels %v as the newest. After %d more uploads, asking for it by its number gives version %d, with %v",
+				newest.Number, newest.Labels, changed, earlier.Number, earlier.Labels)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/sched"
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/node/relay"
 	"github.com/lanternway/logitx/internal/wire"
@@ -87,6 +88,20 @@ func TestVirtualAnOwnerThatLagsGivesNoVersionFromBeforeTheBarrier(t *testing.T) 
 			t.Errorf("version %d is served after a withdrawal from version %d", got, before)
 		}
 	})
+}
+
+// The index of a peer's barrier says nothing about the log of another incarnation.
+func TestAnOwnerAnswersNoReadFromAnotherIncarnation(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], 1, 1, oneValue)
+	c.upload(c.sites, 1, 7)
+	request := relay.Request{Head: relay.Head{Exchange: c.sites[0].Exchange, Labels: wire.ExactLabels}}
+	c.Machine.View(func(s *exchange.State) { request.Incarnation = s.Incarnation })
+	_, err := c.AnswerPeer(t.Context(), &request)
+	require(t, err)
+	request.Incarnation++
+	if _, err := c.AnswerPeer(t.Context(), &request); !wire.IsRefusal(err, wire.Unavailable) {
+		t.Errorf("a read from a later incarnation gets %v", err)
+	}
 }
 
 func TestVirtualLateOwnersMeanARefusalAndNoFetchingOfPayloads(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/readpath"
+	"github.com/lanternway/logitx/internal/node/relay"
 	"github.com/lanternway/logitx/internal/wire"
 	"github.com/lanternway/logitx/test/bitflip"
 )
@@ -97,3 +98,8 @@ func (n *Node) TakeLinkForLimited() { n.probe().SetHost(limitedHost{readHost{n}}
 type limitedHost struct{ readHost }
 
 func (limitedHost) LinkIsLimited() bool { return true }
+
+// AnswerPeer answers a read as if a peer had passed it on.
+func (n *Node) AnswerPeer(ctx context.Context, request *relay.Request) (version []byte, err error) {
+	return request.Open(n.answerPassedRead(ctx, request.Encode(), nil))
+}

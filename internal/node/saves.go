@@ -14,6 +14,7 @@ type Save struct {
 	RoundTrip, Sync, PerMiB, HoldBack time.Duration
 	Congested, ForSpace               bool
 	Crowding                          float64
+	NodesPerZone                      int
 }
 
 // SteerAdmission has saved called after each save of a batch, and crowding whenever the peers are told of this node's
@@ -40,6 +41,7 @@ func (n *Node) noteSaved(uploads []*Upload, members *ledger.Membership, took tim
 	s := Save{
 		Took: took, RoundTrip: n.Health.RoundTrip(), Congested: n.Health.Congested(),
 		Sync: r.Sync, PerMiB: r.PerMiB, HoldBack: r.Backlog, ForSpace: r.Brakes, Crowding: r.Crowding,
+		NodesPerZone: members.NodesPerZone(),
 	}
 	for _, u := range uploads {
 		s.Bytes += u.contentBytes

@@ -20,6 +20,7 @@ type fitting struct {
 	// sites has a channel for each siteKey, with an element while one of the site's models is being fitted and recorded.
 	// Without it, a thousand requests that arrived together would all find that the site had a score left.
 	sites sync.Map
+	queue scoreQueue
 }
 
 func (f *fitting) turnsOf(site Caller) chan struct{} {
@@ -33,7 +34,12 @@ func takeTurn(ctx context.Context, turns chan struct{}) error {
 	case turns <- struct{}{}:
 		return nil
 	case <-ctx.Done():
+		return refuseWaitingScore(ctx)
 	}
+}
+
+// refuseWaitingScore is for a context that has ended.
+func refuseWaitingScore(ctx context.Context) error {
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return wire.Refuse(wire.Overloaded, "too many models are waiting to be scored")
 	}
@@ -167,7 +173,7 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	var wanted bool
 	var refusal *wire.Refusal
 	var keptItems int
-	var isFormer bool
+	var isFormer, isHospital bool
 	var declined uint32
 	var level wire.Level
 	n.Machine.View(func(s *exchange.State) {
@@ -175,6 +181,7 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 		if wanted {
 			level = s.Level
 			isFormer = set.Name != s.Exchanges[c.Exchange].Validation.Name
+			isHospital = s.Exchanges[c.Exchange].Sites[c.ID].Kind == wire.Hospital
 			keptItems = s.Exchanges[c.Exchange].KeptItems(c.ID)
 			declined = s.Exchanges[c.Exchange].Sites[c.ID].Declined
 			refusal = n.allowances.spend(s, c.Principal, len(content), time.Now())
@@ -203,6 +210,13 @@ func (n *Node) fitAndRecord(c Caller, request exchange.ScoreRequest, set *exchan
 	}
 	n.fits.Add(1)
 
+	if predictions != nil && !isHospital { // hospitals are few, and every label needs them
+		leave, err := n.fitting.queue.enter(ctx, len(predictions.Values), len(n.Ledger.Membership().Members))
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
 	record := &exchange.RecordScore{
 		ScoreRequest: request, Declined: declined, Scale: fit.Calibration.Scale, Offset: fit.Calibration.Offset,
 		Losses: fit.Losses, Blind: fit.Blind, Doubted: doubted, Predictions: predictions, Level: level,

@@ -79,6 +79,9 @@ func TestACompactionThatCannotReadKeepsItsSegment(t *testing.T) {
 		t.Fatal("no compaction was tried")
 	}
 	requireHas(t, openStill(t, crash(disk, 100, 0)), true, items[:2]...)
+	// A crash brings back a file whose removal was not synced, and a clean stop does not.
+	must(t, s.Close())
+	requireHas(t, openStill(t, disk), true, items[:2]...)
 }
 
 func TestACopyThatNeverReadsAgainIsKeptUntilItIsReplaced(t *testing.T) {

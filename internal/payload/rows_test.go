@@ -45,3 +45,19 @@ func TestRowsAreAdoptedWheneverTheyFit(t *testing.T) {
 		t.Errorf("%d of %d were adopted", adopted, mostItems)
 	}
 }
+
+// A kept body is vetted by nothing else. The frame's reader tests only the rows that it decodes itself.
+func TestAdoptedRowsMustBeCanonical(t *testing.T) {
+	const classes, items = 1, 100
+	stored := Pack(wire.NewContent(3, []byte{1}, bytes.Repeat([]byte{5}, items)), classes)
+	if _, ok := new(Unpacker).Vet(stored); !ok {
+		t.Fatal("canonical rows are refused")
+	}
+	stored[len(stored)-1] = 1 // a row of equal values has no planes
+	if _, ok := new(Unpacker).unpack(stored); !ok {
+		t.Fatal("the rows cannot even be decoded")
+	}
+	if _, ok := new(Unpacker).Vet(stored); ok {
+		t.Error("rows that are not canonical are taken")
+	}
+}

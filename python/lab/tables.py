@@ -8,7 +8,7 @@ It prints the rows of the table in journal/bugs/AGENT-100-labels-that-slip.md.
 from __future__ import annotations
 
 import argparse
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -65,8 +65,8 @@ _CORRECTED = {"a slip corrected": "slipped", "half a slip corrected": "slipped f
 SOUND = ("the same", "doubled", "other patients", "a new scanner", "a tenth relabelled", *_CORRECTED)
 
 
-def refusals(clinic: Clinic, seed: int) -> dict[str, bool]:
-    """Tries every change on a clinic that has a model, with a consensus and with none, and on one that has no model."""
+def refusals(clinic: Clinic, seed: int, settings: Sequence[str] = ("both", "model", "consensus")) -> dict[str, bool]:
+    """Tries every change on a clinic that has a `model`, a `consensus`, `both` or `neither`."""
     rng, classes, n = np.random.default_rng(seed), len(clinic.separations), clinic.cases
     x = logitx.Exchange("x", tuple(f"c{c}" for c in range(classes)), 1, 2000, single_label=clinic.single_label)
     rows = 2000 + 2 * n
@@ -97,12 +97,13 @@ def refusals(clinic: Clinic, seed: int) -> dict[str, bool]:
     }
     firsts = {"": y[:n], **{name: FAULTS[fault](y[:n]) for name, fault in _CORRECTED.items()}}
     refused = {}
-    for setting, consensus in (("both", taught), ("model", untaught), ("consensus", taught)):
+    for setting in settings:
+        consensus = taught if setting in ("both", "consensus") else untaught
         vet = partial(vetting.vet, consensus=consensus, exchange=x, reliable=consensus.known)
         before: dict[str, dict[str, Any]] = {}
         for name, first in firsts.items():
             before[name] = {"in_use": None, "last": None}
-            if setting != "consensus":
+            if setting in ("both", "model"):
                 in_use = learner.learn(f[:n], first, np.arange(n) % 4 == 0, consensus, x)[0].triage
                 before[name] = {"in_use": in_use, "last": vet(f[:n], first, in_use=None, last=None)[1]}
         for name, table in tables.items():

@@ -348,6 +348,8 @@ def test_simulated_sites_lose_no_more_than_the_known_limits(tmp_path: Path) -> N
     referee, by_title = contests.build_referee(tmp_path), {scene.title: scene for scene in scenes()}
     for title, bound in (
         ("2 validation cases; honest: hospitals away, clinics teach", 0.005),
+        ("2 validation cases; L-15: 2 poor hospitals replace 2 good", 0.04),
+        ("2 validation cases; AGENT-64: 3 join 2, invert a round, leave", 0.09),
         ("honest: clinic's patients are unlike the exchange's", 0.03),
         ("an unlike clinic's table is cut short", 0.01),
         ("wrong validation column, hospitals improve", 0.01),

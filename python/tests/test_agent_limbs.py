@@ -41,6 +41,15 @@ def test_the_signal_shows_an_inverted_lead_whatever_it_is_called(tmp_path: Path,
     assert heart()[[3, 3]] * [[1], [-1]] == read(path, f"aVR|{name}", f"-aVR|{name}")
 
 
+@pytest.mark.parametrize("lead", range(6, 12))
+def test_an_inverted_chest_lead_is_read_as_it_is_unless_leads_says_so(tmp_path: Path, lead: int) -> None:
+    """A limit. No law ties a chest lead to the others, and none of the others is changed."""
+    signal = heart()
+    signal[lead] *= -1
+    assert signal == read(record(tmp_path / "a.hea", USUAL, signal))
+    assert heart()[[lead]] == read(tmp_path / "a.hea", f"-{USUAL[lead]}")
+
+
 @pytest.mark.parametrize("name", CLEAR)
 def test_a_clear_minus_needs_no_other_lead(tmp_path: Path, name: str) -> None:
     path = with_avr_inverted(tmp_path / "a.hea", name, [1, 3])

@@ -70,6 +70,15 @@ def test_sound_tables_are_taken_however_they_change() -> None:
         assert all(refused[f"{fault}|both"] for fault in tables.FAULTS)
 
 
+def test_a_first_table_can_hide_misplaced_labels() -> None:
+    """The limits of AGENT-100. With no consensus a first table passes, and a skilled one shows most faults."""
+    refused = tables.refusals(tables.Clinic("120 cases"), 0, ("neither", "consensus"))
+    assert not any(refused[f"{fault}|neither"] for fault in tables.FAULTS)
+    assert not refused["one column shuffled|consensus"]
+    assert all(refused[f"{fault}|consensus"] for fault in ("slipped", "two columns swapped", "one column inverted"))
+    assert not tables.refusals(tables.CLINICS[0], 0, ("consensus",))["slipped from the middle|consensus"]
+
+
 def test_the_last_table_is_remembered_by_the_names_of_its_classes(cluster: Cluster, tmp_path: Path) -> None:
     """The site moves to an exchange that has the same classes in another order."""
     network = Network(cluster, tmp_path, validated=False)

@@ -182,6 +182,15 @@ def test_a_signed_image_with_no_value_below_0_is_read_as_its_unsigned_twin(tmp_p
         items.load(signed(tmp_path / "a.dcm", GREY * white / 8, bits), Preprocess())
 
 
+def test_a_signed_image_that_is_brighter_than_mid_grey_all_over_is_stretched(tmp_path: Path) -> None:
+    """The limit of FILE-124. It has the bytes of an image that does not use its sign, and a window tells them apart."""
+    bright = 0.5 + GREY / 2
+    stored = GREY * 4095
+    assert_is_grey(signed(tmp_path / "a.dcm", stored, 13))
+    read = items.load(signed(tmp_path / "a.dcm", stored, 13, WindowCenter=0, WindowWidth=8192), Preprocess())
+    assert read[0] == pytest.approx(bright, abs=1e-3)
+
+
 @pytest.mark.parametrize("stored", [GREY * 4000 - 20, np.where(GREY < 0.1, -2000, GREY * 4095)])
 def test_a_signed_image_with_only_noise_or_padding_below_0_needs_a_window(tmp_path: Path, stored: Any) -> None:
     with pytest.raises(UnreadableError, match="export it with a window"):

@@ -145,6 +145,9 @@ func (n *node) start() {
 	}
 	n.tally()
 	config := replica.Config{Self: n.Address(), KeepBytes: w.keepBytes, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: n.logger()}
+	if !w.passesAllEntries {
+		config.DirectBytes = replica.UsualDirectBytes
+	}
 	config.Divergence = n.disk.divergence
 	config.Matches = n.matcher()
 	config.Seeds = w.addresses()

@@ -56,7 +56,7 @@ func (w *world) noteCommand(e *pb.Entry) {
 	if c.Record != nil && outcome.Verdicts != nil {
 		delete(w.resent, c.Record.Uploads[0].Revision)
 	}
-	for _, use := range w.state.TakeUses() {
+	for _, use := range w.state.TakeUses().All() {
 		number := numberOf(use.Digest)
 		if use.UntilMs == 0 {
 			w.uploads = append(w.uploads, upload{number, e.GetIndex()})

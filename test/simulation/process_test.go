@@ -108,6 +108,9 @@ func (p *process) carryOut(out replica.Output) {
 		}
 		way := w.way(p.node, w.at(e.To))
 		way.queue(w.now, e.Raft.GetEntries())
+		if e.Passed {
+			w.passed++
+		}
 		take := func(to *process) {
 			w.logIncarnations.noteMessage(to, e.Message)
 			to.replica.Receive(p.Address(), e.Message)

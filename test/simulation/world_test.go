@@ -46,6 +46,9 @@ type world struct {
 
 	nodes     []*node
 	keepBytes int
+	// passesAllEntries has zones' voters pass on even the smallest append. passed counts the times that they do.
+	passesAllEntries bool
+	passed           int
 	// cleanReboots adds clean shutdowns to the random faults.
 	cleanReboots bool
 	// hasOperator adds an operator, who vouches for disks, moves files, and restores half of the backups as copies of files.

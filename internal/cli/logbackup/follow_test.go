@@ -288,6 +288,15 @@ func TestAFollowerTurnsToARestoredClusterAndNeverBack(t *testing.T) {
 		t.Errorf("the replay is of history %d", r.Incarnation)
 	}
 
+	// With another key, the follower has no chain to go on with, and must tell the old cluster by the folder.
+	rekeyed := testOptions(dir)
+	rekeyed.Keys = []string{must(age.GenerateX25519Identity()).Recipient().String()}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := Follow(ctx, c, rekeyed); err == nil || !strings.Contains(err.Error(), "earlier history") {
+		t.Errorf("a follower that began at the old cluster got %v", err)
+	}
+
 	stranger := newModel(t)
 	stranger.authority[0]++
 	serving.Store(stranger)

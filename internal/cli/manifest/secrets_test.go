@@ -165,3 +165,28 @@ func TestTheOrderOfItemsMayNotCarryValidationLabels(t *testing.T) {
 		t.Error("a set that is sorted by its labels is accepted")
 	}
 }
+
+// This is a limit (FILE-43). Pixels show findings by their nature, and under ten cases can share a word by luck.
+func TestLabelsInPixelsOrInTheWordsOfUnderTenCasesAreNotSeen(t *testing.T) {
+	for _, c := range []struct {
+		cases        int
+		word, pixels string // of a case
+		isSeen       bool
+	}{{10, "-virus", "", true}, {9, "-virus", "", false}, {10, "", "\xff\xff\xff\xff", false}} {
+		root, items, secret := t.TempDir(), make([]string, 40), make([]byte, 40)
+		for i := range items {
+			word, pixels := "", ""
+			if i%4 == 0 && i/4 < c.cases {
+				word, pixels, secret[i] = c.word, c.pixels, 1
+			}
+			items[i] = fmt.Sprintf("%02d%s.raw", i, word)
+			put(t, root, items[i], fmt.Sprint("\x00", pixels, i))
+		}
+		if _, err := BuildValidation(root, "spring", items); err != nil {
+			t.Fatal(err)
+		}
+		if err := CheckUnlabelled(root, "spring", []string{"nodule"}, secret); (err != nil) != c.isSeen {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

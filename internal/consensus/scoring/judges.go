@@ -1,7 +1,6 @@
 package scoring
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -143,33 +142,38 @@ func (j *Judges) OutclassedAbove() uint32 {
 // A tally is a collection of losses.
 type tally struct {
 	total int
-	// distinct is by rising loss, and no count in it is 0.
-	distinct []lossCount
-}
-
-type lossCount struct {
-	loss  uint32
-	count int
+	// distinct is rising, and counts has how often each occurs, which is never 0. Every score has them checksummed twice, so they are small.
+	distinct []uint32
+	counts   []int32
 }
 
 func (t *tally) count(loss uint32, by int) {
-	i, found := slices.BinarySearchFunc(t.distinct, loss, func(c lossCount, loss uint32) int { return cmp.Compare(c.loss, loss) })
-	if !found {
-		t.distinct = slices.Insert(t.distinct, i, lossCount{loss: loss})
+	i := t.placeOf(loss)
+	if i == len(t.distinct) || t.distinct[i] != loss {
+		t.distinct, t.counts = slices.Insert(t.distinct, i, loss), slices.Insert(t.counts, i, 0)
 	}
 	t.total += by
-	t.distinct[i].count += by
-	if t.distinct[i].count == 0 {
-		t.distinct = slices.Delete(t.distinct, i, i+1)
+	t.counts[i] += int32(by)
+	if t.counts[i] == 0 {
+		t.distinct, t.counts = slices.Delete(t.distinct, i, i+1), slices.Delete(t.counts, i, i+1)
 	}
+}
+
+// placeOf counts the distinct losses that are lower. It is a binary search with no branch to guess wrongly, since a score makes 56.
+func (t *tally) placeOf(loss uint32) (place int) {
+	for left := len(t.distinct); left > 0; left /= 2 {
+		isLower := (int64(t.distinct[place+(left-1)/2]) - int64(loss)) >> 63
+		place += (left + 1) / 2 & int(isLower)
+	}
+	return place
 }
 
 // sorted returns the loss that a sort would put at a position, which must be below the total.
 func (t *tally) sorted(position int) uint32 {
 	i := 0
-	for position >= t.distinct[i].count {
-		position -= t.distinct[i].count
+	for position >= int(t.counts[i]) {
+		position -= int(t.counts[i])
 		i++
 	}
-	return t.distinct[i].loss
+	return t.distinct[i]
 }

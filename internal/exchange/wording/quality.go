@@ -25,24 +25,27 @@ const (
 // Quality tells an administrator how good the consensus is, and which sites need attention.
 func Quality(e *exchange.Exchange) wire.Quality {
 	var q wire.Quality
-	AddQuality(e, &q, exchange.AllSites)
+	AddQuality(e, &q, new(exchange.Totals), exchange.AllSites)
 	return q
 }
 
-// AddQuality is Quality for a stretch of the sites. The first stretch also has all that is said of the whole exchange.
-func AddQuality(e *exchange.Exchange, q *wire.Quality, of exchange.Stretch) {
-	if of.From == 0 {
-		*q = consensusQuality(e)
-	}
+// AddQuality is Quality for a stretch of the sites, which it also adds to t. The last stretch brings all that is said of the whole exchange.
+func AddQuality(e *exchange.Exchange, q *wire.Quality, t *exchange.Totals, of exchange.Stretch) {
+	t.Add(e, of)
 	for id := range e.SitesIn(of) {
-		if site := e.TestedSite(uint32(id)); site.Active() || len(warningKinds(site)) > 0 {
+		if site := e.TestedSite(uint32(id)); site.Active() || len(site.WarningKinds()) > 0 {
 			q.Sites = append(q.Sites, siteQuality(e, uint32(id)))
+		}
+	}
+	if sites := q.Sites; of.To >= len(e.Sites) {
+		if *q = consensusQuality(e, t); sites != nil {
+			q.Sites = sites
 		}
 	}
 }
 
-func consensusQuality(e *exchange.Exchange) wire.Quality {
-	q := Figures(e)
+func consensusQuality(e *exchange.Exchange, t *exchange.Totals) wire.Quality {
+	q := Figures(e, t)
 	e.DescribeAudit(&q)
 	for _, point := range e.Trend.Points {
 		q.Trend = append(q.Trend, wire.QualityPoint{
@@ -54,7 +57,7 @@ func consensusQuality(e *exchange.Exchange) wire.Quality {
 }
 
 // Figures is the part of Quality that is cheap: the newest AUROCs, and the warnings about the exchange.
-func Figures(e *exchange.Exchange) wire.Quality {
+func Figures(e *exchange.Exchange, t *exchange.Totals) wire.Quality {
 	e.TestQuality()
 	q := wire.Quality{
 		Generation: e.Clock(), ValidationItems: uint32(e.ValidationShape().Items),
@@ -67,18 +70,18 @@ func Figures(e *exchange.Exchange) wire.Quality {
 	if e.LabelsFitNobody() {
 		warnOfLabels(e, &q)
 	} else {
-		warnOfDoubtedColumns(e, &q)
+		warnOfDoubtedColumns(e, t, &q)
 	}
 	warnOfAuditLabels(e, &q)
 	if len(e.Trend.Points) > 0 {
 		addAUROCs(e, &q)
 		warnOfMeanAUROC(e, &q)
-		warnOfClassesBehind(e, &q)
+		warnOfClassesBehind(e, t, &q)
 	}
 	warnOfYieldedClasses(e, &q)
 	warnOfUncalibratedClasses(e, &q)
-	warnOfGroupsThatDisagree(e, &q)
-	warnOfHeldGeneration(e, &q)
+	warnOfGroupsThatDisagree(t, &q)
+	warnOfHeldGeneration(e, t, &q)
 	return q
 }
 

@@ -9,40 +9,13 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// WarnedSites gives the names of the sites that have warnings, and counts the warnings of each kind.
-func WarnedSites(e *exchange.Exchange) (names []string, byKind map[wire.WarningKind]int) {
-	e.TestSitesBriefly()
-	byKind = map[wire.WarningKind]int{}
-	for id, site := range e.Sites {
-		kinds := warningKinds(site)
-		for _, kind := range kinds {
-			byKind[kind]++
-		}
-		if len(kinds) > 0 {
-			names = append(names, e.TestedSite(uint32(id)).Name)
-		}
-	}
-	return names, byKind
-}
-
-func warningKinds(s *exchange.Site) []wire.WarningKind {
-	var kinds []wire.WarningKind
-	if s.Findings.Fault.Accuses() {
-		kinds = append(kinds, s.Findings.Fault.Kind)
-	}
-	if s.Findings.Skill != "" && !s.Withdrawn {
-		kinds = append(kinds, s.Findings.Skill)
-	}
-	return kinds
-}
-
 func siteQuality(e *exchange.Exchange, id uint32) wire.SiteQuality {
 	site := e.Sites[id]
 	q := wire.SiteQuality{
 		Name: site.Name, Kind: site.Kind, Region: site.Region,
 		Warnings: []string{}, WarningKinds: []wire.WarningKind{}, Advice: []string{}, Mutes: e.DescribeMutes(site),
 	}
-	for _, kind := range warningKinds(site) {
+	for _, kind := range site.WarningKinds() {
 		q.WarningKinds = append(q.WarningKinds, kind)
 		q.Warnings = append(q.Warnings, warningForOperator(e, kind, &site.Findings.Fault))
 	}

@@ -15,8 +15,8 @@ func warn(q *wire.Quality, kind wire.WarningKind, format string, args ...any) {
 	q.Warnings = append(q.Warnings, fmt.Sprintf(format, args...))
 }
 
-func warnOfDoubtedColumns(e *exchange.Exchange, q *wire.Quality) {
-	if names := e.DoubtedColumns(); len(names) > 0 {
+func warnOfDoubtedColumns(e *exchange.Exchange, t *exchange.Totals, q *wire.Quality) {
+	if names := e.DoubtedColumns(t); len(names) > 0 {
 		warn(q, wire.WarnLabelsFitNobody, "No model is better than a guess on the validation labels of %s, so check those columns, and give the right ones to "+
 			"\"logitx exchange replace-validation\". Meanwhile uploads are only shifted there, and not scaled.", exchange.FirstFew(names))
 	}
@@ -60,13 +60,7 @@ func warnOfMeanAUROC(e *exchange.Exchange, q *wire.Quality) {
 	}
 }
 
-func warnOfClassesBehind(e *exchange.Exchange, q *wire.Quality) {
-	var scored int
-	for _, site := range e.Sites {
-		if site.HasPredictions() {
-			scored++
-		}
-	}
+func warnOfClassesBehind(e *exchange.Exchange, t *exchange.Totals, q *wire.Quality) {
 	var phrases []string
 	for i := range q.Classes {
 		c := &q.Classes[i]
@@ -75,7 +69,7 @@ func warnOfClassesBehind(e *exchange.Exchange, q *wire.Quality) {
 		}
 		consensus, best := *c.ValidationAUROC, *c.BestSiteAUROC
 		_, labelled := e.ValidationCases(i)
-		luck := leadByLuck((consensus+best)/2, c.ValidationPositives, uint32(labelled)-c.ValidationPositives, max(scored, 1))
+		luck := leadByLuck((consensus+best)/2, c.ValidationPositives, uint32(labelled)-c.ValidationPositives, max(t.WithPredictions, 1))
 		if best-consensus > max(classTrailAUROC, luck) {
 			c.WarningKinds = append(c.WarningKinds, wire.WarnClassBehind)
 			phrases = append(phrases, fmt.Sprintf("%s (%.3f, where %s alone has %.3f)", c.Class, consensus, c.BestSite, best))
@@ -99,8 +93,8 @@ func leadByLuck(auroc float64, positives, negatives uint32, sites int) float64 {
 }
 
 func warnOfYieldedClasses(e *exchange.Exchange, q *wire.Quality) {
-	for _, site := range e.Sites {
-		if site.Kind != wire.Hospital || !site.Active() {
+	for _, site := range e.Hospitals() {
+		if !site.Active() {
 			continue
 		}
 		score := e.ScoreOf(site, wire.MaxRevision)
@@ -133,8 +127,8 @@ func warnOfYieldedClasses(e *exchange.Exchange, q *wire.Quality) {
 // Where nothing moves the hospitals to one level, they can form two camps, and one further voice chooses between those for each item.
 func warnOfUncalibratedClasses(e *exchange.Exchange, q *wire.Quality) {
 	wasApart := make([]bool, len(q.Classes))
-	for _, site := range e.Sites {
-		if site.Kind != wire.Hospital || !site.Active() {
+	for _, site := range e.Hospitals() {
+		if !site.Active() {
 			continue
 		}
 		if score := e.ScoreOf(site, wire.MaxRevision); score != nil {
@@ -161,17 +155,11 @@ func warnOfUncalibratedClasses(e *exchange.Exchange, q *wire.Quality) {
 	}
 }
 
-func warnOfGroupsThatDisagree(e *exchange.Exchange, q *wire.Quality) {
-	var shards []uint32
-	for _, site := range e.Sites {
-		if site.Findings.Fault.Kind == wire.WarnGroupsDisagree {
-			shards = append(shards, site.Findings.Fault.Shard)
-		}
-	}
+func warnOfGroupsThatDisagree(t *exchange.Totals, q *wire.Quality) {
+	shards := slices.Sorted(slices.Values(t.GroupsDisagreeOn))
 	if len(shards) == 0 {
 		return
 	}
-	slices.Sort(shards)
 	var phrases []string
 	for _, shard := range slices.Compact(shards) {
 		phrases = append(phrases, fmt.Sprint("shard ", shard))
@@ -181,8 +169,8 @@ func warnOfGroupsThatDisagree(e *exchange.Exchange, q *wire.Quality) {
 }
 
 // A generation in which nobody has uploaded is left to Silence.
-func warnOfHeldGeneration(e *exchange.Exchange, q *wire.Quality) {
-	if o := e.Overdue(); o.By > 0 && o.Uploaded > 0 {
+func warnOfHeldGeneration(e *exchange.Exchange, t *exchange.Totals, q *wire.Quality) {
+	if o := e.Overdue(t); o.By > 0 && o.Uploaded > 0 {
 		warn(q, wire.WarnGenerationHeld, "%s", o.Why)
 	}
 }

@@ -19,14 +19,16 @@ type network struct {
 	*exchange.State
 	random    *rand.Rand
 	zipf      *rand.Zipf
-	revisions [634]uint64
-	positives [634][14]byte
+	revisions []uint64
+	positives [][14]byte
 	applying  time.Duration
 	scoring   time.Duration
 }
 
-func newNetwork() *network {
-	n := &network{State: exchange.New(), random: rand.New(rand.NewPCG(1, 2))}
+func newNetwork() *network { return newNetworkOf(634) }
+
+func newNetworkOf(sites int) *network {
+	n := &network{State: exchange.New(), random: rand.New(rand.NewPCG(1, 2)), revisions: make([]uint64, sites), positives: make([][14]byte, sites)}
 	n.zipf = rand.NewZipf(n.random, 1.1, 1, 3999)
 	n.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Incarnation: 1_800_000_000})
 	settings := wire.Settings{Name: "x", Shards: 4000, ItemsPerShard: 1, GenerationPeriod: wire.Duration(3 * time.Second), StalenessBound: new(uint32(6))}
@@ -42,7 +44,11 @@ func newNetwork() *network {
 			n.positives[site][class] = byte(n.random.IntN(12))
 		}
 	}
-	for i, a := range []exchange.AdminOp{{Create: &wire.NewExchange{Settings: settings}}, {Exchange: "x", Enrol: enrol}} {
+	acts := []exchange.AdminOp{{Create: &wire.NewExchange{Settings: settings}}}
+	for list := range slices.Chunk(enrol.List, 1000) {
+		acts = append(acts, exchange.AdminOp{Exchange: "x", Enrol: &exchange.Enrol{Role: enrol.Role, List: list}})
+	}
+	for i, a := range acts {
 		a.By, _ = n.Principal(wire.HashToken("admin"))
 		a.Nonce = uint64(i)
 		if refusal := n.Administer(&a); refusal != nil {
@@ -151,10 +157,10 @@ func (n *network) scoreEverySite() {
 		for range classes {
 			record.Scale = append(record.Scale, uint8(8+n.random.IntN(16)))
 			record.Offset = append(record.Offset, int8(n.random.IntN(32)-16))
-			record.Losses = append(record.Losses, uint32(900+n.random.IntN(60)))
+			record.Losses = append(record.Losses, uint32(900+n.random.IntN(60+len(e.Sites)/100)))
 		}
 		n.scoring += timed(func() {
-			if refusal := n.RecordScore(record); refusal != nil {
+			if refusal := n.Apply(exchange.Command{RecordScore: record}).Refusal; refusal != nil {
 				panic(refusal)
 			}
 		})
@@ -195,4 +201,40 @@ func BenchmarkApply(b *testing.B) {
 		n.TakeChanges()
 	}
 	b.ReportMetric(float64(n.applying)/float64(b.N)/100_000, "ns/upload")
+}
+
+// BenchmarkBurstOfScores times what every node does for each score at a new generation of 32,000 sites, which have their most scores already.
+func BenchmarkBurstOfScores(b *testing.B) {
+	s, n := must(Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler))), newNetworkOf(32_000)
+	defer s.Close()
+	var saving time.Duration
+	var saves uint64
+	save := func() {
+		saves++
+		check(s.Save(n.TakeChanges(), Position{Index: saves}))
+	}
+	generation := func() {
+		n.scoreEverySite()
+		saving += timed(save)
+		for site := range n.revisions {
+			n.Submit(n.ClockMs, []exchange.Upload{n.upload(site, 0)})
+		}
+		before := n.Exchanges[0].Generation
+		for range 4 {
+			n.Advance(n.ClockMs, 1000)
+		}
+		if save(); n.Exchanges[0].Generation == before {
+			b.Fatal("the generation has not ended")
+		}
+	}
+	for range 8 {
+		generation()
+	}
+	n.scoring, saving = 0, 0
+	for b.Loop() {
+		generation()
+	}
+	scores := float64(b.N * len(n.revisions))
+	b.ReportMetric(float64(n.scoring.Microseconds())/scores, "apply-us/score")
+	b.ReportMetric(float64(saving.Microseconds())/scores, "save-us/score")
 }

@@ -36,21 +36,37 @@ func saveWindows(to rowWriter, c *exchange.Changes) error {
 	if err := deleteRanges(to, closed); err != nil {
 		return err
 	}
+	// A row goes on into the next part of its window, so the rows do not depend on how a window lies in memory.
+	var row exchange.Window
 	var v []byte
+	flush := func() error {
+		if len(v) == 0 {
+			return nil
+		}
+		err := to.Set(windowKey(row.Exchange, row.UntilMs, row.First), v, nil)
+		row.First += uint32(len(v) / payloadBytes)
+		v = v[:0]
+		return err
+	}
 	for _, w := range inOrder(c.Windows) {
-		for some := range slices.Chunk(w.Payloads, payloadsPerRow) {
-			v = v[:0]
-			for _, p := range some {
-				v = be.AppendUint32(append(v, p.Digest[:]...), p.AppendedClasses<<shardBits|p.Shard)
-				v = be.AppendUint32(v, p.Site)
-			}
-			if err := to.Set(windowKey(w.Exchange, w.UntilMs, w.First), v, nil); err != nil {
+		if w.Exchange != row.Exchange || w.UntilMs != row.UntilMs || w.First != row.First+uint32(len(v)/payloadBytes) {
+			if err := flush(); err != nil {
 				return err
 			}
-			w.First += uint32(len(some))
+			row = w
+		}
+		for _, p := range w.Payloads {
+			v = be.AppendUint32(append(v, p.Digest[:]...), p.AppendedClasses<<shardBits|p.Shard)
+			v = be.AppendUint32(v, p.Site)
+			if len(v) < payloadsPerRow*payloadBytes {
+				continue
+			}
+			if err := flush(); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	return flush()
 }
 
 func scanWindows(db pebble.Reader, rows *[]exchange.Window) error {

@@ -14,6 +14,8 @@ const (
 	// Below these, a delay and a disk's wait cost clients nothing that they would notice.
 	leastSlowDelay = 20 * time.Millisecond
 	leastSlowDisk  = 200 * time.Millisecond
+	// A node that is this far behind with the ledger takes about a second over an upload and the read that follows it.
+	leastSlowApply = 500 * time.Millisecond
 	// starvedAfter is a longer mean wait for a processor than that of a node which is only busy.
 	starvedAfter = 10 * time.Millisecond
 	// Among starved nodes each is late by a few periods of its quota in turn. Their averages take a second to show it.
@@ -69,6 +71,8 @@ type Sample struct {
 	Store time.Duration
 	// Receipts is the Wait of its batches of uploads.
 	Receipts time.Duration
+	// Apply is for how long settled entries of the ledger have waited to be applied.
+	Apply time.Duration
 	// LeadsWithoutProbes says that this node leads, and hears a majority without itself in the ledger, while no majority answers its probes.
 	LeadsWithoutProbes bool
 	// Links has an entry for every other member.
@@ -173,6 +177,10 @@ func (j *Judge) Round(s Sample) Cause {
 		delay, cause = lost, LargeLost
 	}
 	late := delay > max(j.delayLimit, slowFactor*delayWithout)
+	if !late && s.fallsBehindAlone() {
+		late = true
+		cause = SlowProcessor
+	}
 	j.lateFor += s.Elapsed
 	if j.delayEvidence == 0 {
 		j.lateFor = 0
@@ -193,6 +201,24 @@ func (j *Judge) Round(s Sample) Cause {
 		j.why = SlowDisk
 	}
 	return j.why
+}
+
+// fallsBehindAlone says whether this node lags with the ledger while most nodes give receipts promptly. One goroutine applies the
+// whole cluster's uploads, so a machine that has lost half of each core can be seconds behind, and yet answer probes in time.
+//
+// It holds only where a zone has several nodes. Of three, the other two would have half as much work again, and fall behind in turn.
+func (s Sample) fallsBehindAlone() bool {
+	if s.Apply < leastSlowApply || !slices.ContainsFunc(s.Links, func(l Link) bool { return l.aside }) {
+		return false
+	}
+	prompt := 0
+	for _, l := range s.Links {
+		// A node with no uploads shows nothing.
+		if l.Answers && !l.theirs.Slow && !l.theirs.OutOfSync && l.theirs.Receipts > 0 && 2*l.theirs.Receipts < s.Apply {
+			prompt++
+		}
+	}
+	return 2*prompt > len(s.Links)
 }
 
 // withProcessorWait adds one round's to a moving mean.

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,40 @@ func TestWhoIsSlow(t *testing.T) {
 	} {
 		if got := after(new(Judge), test.sample, 2*time.Second); got != test.want {
 			t.Errorf("%s: got %q, want %q", name, got, test.want)
+		}
+	}
+}
+
+func TestANodeOfAZoneIsSlowWhileItAloneLagsWithTheLedger(t *testing.T) {
+	lagging := func(nodes int, apply time.Duration, change func(*Link)) Sample {
+		s := beside(slices.Repeat([]time.Duration{ms}, nodes-1)...)
+		s.Apply = apply
+		for i := range s.Links {
+			s.Links[i].aside = i >= 2
+			s.Links[i].theirs.Receipts = 150 * ms
+			change(&s.Links[i])
+		}
+		return s
+	}
+	same := func(*Link) {}
+	for name, test := range map[string]struct {
+		sample Sample
+		want   Cause
+	}{
+		"by seconds":               {lagging(15, 2*time.Second, same), SlowProcessor},
+		"a little":                 {lagging(15, 400*ms, same), ""},
+		"as all do":                {lagging(15, 2*time.Second, func(l *Link) { l.theirs.Receipts = 1500 * ms }), ""},
+		"in an idle cluster":       {lagging(15, 2*time.Second, func(l *Link) { l.theirs.Receipts = 0 }), ""},
+		"once most others are too": {lagging(15, 2*time.Second, func(l *Link) { l.theirs.Slow = l.aside }), ""},
+		"as one of three":          {lagging(3, 2*time.Second, same), ""},
+	} {
+		var j Judge
+		if got := after(&j, test.sample, 2*time.Second); got != test.want {
+			t.Errorf("%s: got %q, want %q", name, got, test.want)
+		}
+		test.sample.Apply = 0
+		if got := after(&j, test.sample, 2*time.Second); got != "" {
+			t.Errorf("%s: having caught up it is still slow: %s", name, got)
 		}
 	}
 }

@@ -60,6 +60,8 @@ type Config struct {
 	InSync func() bool
 	// DiskWait is for how long the oldest unfinished write, sync or stuck read has been outstanding. It must not wait for the disk.
 	DiskWait func() time.Duration
+	// ApplyWait is for how long settled entries of the ledger have waited to be applied. It may be nil.
+	ApplyWait func() time.Duration
 	// Advise is told whenever this node turns slow, or well again. It is called at once, since a node that is short of
 	// processor time would wait long for any other goroutine to look.
 	Advise func(slow bool)
@@ -229,6 +231,9 @@ func (t *Table) isAside(name string) bool {
 // round draws the verdicts. elapsed is the time since the last round.
 func (t *Table) round(judge *Judge, others []roster.Address, now time.Time, elapsed time.Duration) {
 	sample := Sample{Elapsed: elapsed, RunQueue: t.runQueue, Disk: t.cfg.DiskWait(), Store: t.Store.Wait(), Receipts: t.Receipts.Wait()}
+	if t.cfg.ApplyWait != nil {
+		sample.Apply = t.cfg.ApplyWait()
+	}
 	leads := t.cfg.Leader != nil && t.cfg.Leader() == t.cfg.Self
 	for _, to := range others {
 		link := t.Peer(to.Name).link(now)

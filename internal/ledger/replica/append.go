@@ -42,11 +42,15 @@ func (r *Replica) sendAppend(m *pb.Message) {
 		sent.repeatedAfter = after
 		sent.repeatedAt = r.now
 		// Raft heeds only an answer about the entry that it has asked about.
-		send(&pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit})
+		send(withoutEntries(m))
 		m = skipThrough(m, min(through, sent.through))
 		sent.through = max(through, sent.through)
 	}
 	send(m)
+}
+
+func withoutEntries(m *pb.Message) *pb.Message {
+	return &pb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit}
 }
 
 // takeRejection forgets what was sent, if Raft goes back or the peer lacks the last of it.
@@ -55,6 +59,7 @@ func (r *Replica) sendAppend(m *pb.Message) {
 // anything, Raft would send the whole backlog again for each of them. If the new copy is lost too, its last append is rejected.
 func (r *Replica) takeRejection(from string, m *pb.Message) {
 	p := r.peer(from)
+	p.directUntil = r.now + backoffTicks
 	before := r.progressOf(m.GetFrom())
 	if before.State == tracker.StateReplicate && m.GetIndex() <= p.resentThrough && m.GetIndex() < before.Next-1 && m.GetTerm() == r.term() {
 		return

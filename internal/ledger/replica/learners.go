@@ -65,7 +65,7 @@ func (r *Replica) releaseGathered(all bool) {
 
 func (r *Replica) sendGathered(g *gatheredAppend) {
 	if g.Message != nil && g.GetTerm() == r.term() && r.Leads() {
-		r.send(g.Message)
+		r.sendToLearner(g.Message, g.bytes)
 	}
 	*g = gatheredAppend{}
 }

@@ -3,6 +3,7 @@
 //
 // A count visits every live receipt, of which there can be millions. It is therefore taken in short stretches, between
 // which the caller lets go of the state. Each shard is counted as it stood at one moment, but not all at the same moment.
+// A stretch only copies its receipts, and most of the work needs no lock.
 package census
 
 import (
@@ -26,15 +27,19 @@ type Census struct {
 	// Visited counts the receipts and shards so far. It is a measure of what the census has cost.
 	Visited int
 
-	next      uint32 // the first shard that has not been counted
-	coverage  wire.Coverage
-	sites     []contribution // by ID
-	headcount blend.Headcount
+	next     uint32 // the first shard that has not been copied
+	coverage wire.Coverage
+	// These are by ID. They lie apart because only sites is read under the lock.
+	sites         []listedSite
+	contributions []contribution
+	headcount     blend.Headcount
 	// sighted is headcount with no quality weight for a class in which a model is blind. quality is its buffer.
 	sighted blend.Headcount
 	quality []byte
-	// rows has those of the shard that is being counted.
-	rows []liveRow
+	// These have what has been copied and not yet counted.
+	copied  []copiedShard
+	rows    []liveRow
+	weights []byte
 	// thin has an entry for each class.
 	thin []thinClass
 	// hospitals counts those that are able to vote.
@@ -43,9 +48,18 @@ type Census struct {
 	mutedHospitals []string
 }
 
+type copiedShard struct {
+	number uint32
+	rule   wire.Rule
+	rows   int
+}
+
 type liveRow struct {
-	*exchange.Receipt
+	site, generation   uint32
+	pool, group        uint8
+	calibrated         bool
 	positives, quality []byte
+	blind              []uint16
 }
 
 // A thinClass counts the shards on which enough voices answer a class, but only one or two know it.
@@ -55,13 +69,18 @@ type thinClass struct {
 	knownBy []string
 }
 
-type contribution struct {
-	name string
-	// generation is that of the receipt from which the weights were taken.
-	generation uint32
+type listedSite struct {
+	// name is empty until the site has been seen on a shard.
+	name, region string
+	isHospital   bool
 	// blind has the blind classes of one of its revisions, which most of its receipts share.
 	blindRevision uint64
 	blind         []uint16
+}
+
+type contribution struct {
+	// generation is that of the receipt from which the weights were taken.
+	generation uint32
 	wire.Contribution
 }
 
@@ -70,11 +89,10 @@ func New(e *exchange.Exchange) *Census {
 	c := &Census{coverage: wire.Coverage{
 		Sites: make([]uint32, e.Shards), Hospitals: make([]uint32, e.Shards), Voices: make([]uint32, e.Shards), Newest: make([]uint32, e.Shards),
 	}}
-	e.TestSitesBriefly()
-	for id, site := range e.Sites {
-		if site.Kind == wire.Hospital && site.Active() && site.PositivesCap > 0 {
+	for id := range e.Hospitals() {
+		if site := e.BriefSite(id); site.Active() && site.PositivesCap > 0 {
 			c.hospitals++
-			if len(site.Mutes) == len(e.Classes) && len(e.DescribeSite(uint32(id)).Mutes) == len(e.Classes) {
+			if len(site.Mutes) == len(e.Classes) && len(e.DescribeSite(id).Mutes) == len(e.Classes) {
 				c.mutedHospitals = append(c.mutedHospitals, site.Name)
 			}
 		}
@@ -87,44 +105,75 @@ func New(e *exchange.Exchange) *Census {
 	return c
 }
 
-// Continue counts a few more shards of the same exchange, and reports whether that was all of them.
+// Continue copies a few more shards of the same exchange, and reports whether that was all of them.
 func (c *Census) Continue(e *exchange.Exchange) (done bool) {
-	for _, site := range e.Sites[min(len(c.sites), len(e.Sites)):] {
-		c.sites = append(c.sites, contribution{name: site.Name})
-	}
+	c.Count()
+	c.sites = append(c.sites, make([]listedSite, max(len(e.Sites)-len(c.sites), 0))...)
 	for end := c.Visited + stretch; c.next < e.Shards && c.Visited < end; c.next++ {
-		c.count(e, c.next)
-		c.judge(e, c.next)
-		c.Visited += 1 + int(c.coverage.Sites[c.next])*max(len(e.Classes)/classesPerVisit, 1)
+		before := len(c.rows)
+		c.copyRows(e, c.next)
+		c.copied = append(c.copied, copiedShard{c.next, e.NewestRule(c.next), len(c.rows) - before})
+		c.Visited += 1 + (len(c.rows)-before)*max(len(e.Classes)/classesPerVisit, 1)
 	}
 	c.coverage.Generation = e.Clock()
 	return c.next == e.Shards
 }
 
-func (c *Census) count(e *exchange.Exchange, shard uint32) {
-	classes := len(e.Classes)
-	c.rows = c.rows[:0]
-	listedHospitals := 0
+func (c *Census) copyRows(e *exchange.Exchange, shard uint32) {
 	for r, weights := range e.LiveRows(shard) {
-		c.rows = append(c.rows, liveRow{r, weights[:classes], weights[classes:]})
-		c.coverage.Newest[shard] = max(c.coverage.Newest[shard], r.Generation)
-		if r.Pool == wire.HospitalPool {
+		site := &c.sites[r.Site]
+		if site.name == "" {
+			s := e.BriefSite(r.Site)
+			site.name, site.region, site.isHospital = s.Name, s.Region, s.Kind == wire.Hospital
+		}
+		if site.blindRevision != r.Revision {
+			site.blindRevision, site.blind = r.Revision, e.BlindClasses(r.Site, r.Revision)
+		}
+		c.weights = append(c.weights, weights...)
+		weights = c.weights[len(c.weights)-len(weights):]
+		c.rows = append(c.rows, liveRow{
+			site: r.Site, generation: r.Generation, pool: r.Pool, group: r.Group, calibrated: r.Calibration != wire.Identity,
+			positives: weights[:len(e.Classes)], quality: weights[len(e.Classes):], blind: site.blind,
+		})
+	}
+}
+
+// Count works through what Continue has copied, and does not need the state. Continue and Result call it if nobody else has.
+func (c *Census) Count() {
+	c.contributions = append(c.contributions, make([]contribution, len(c.sites)-len(c.contributions))...)
+	rows := c.rows
+	for _, shard := range c.copied {
+		c.count(shard.number, rows[:shard.rows])
+		c.judge(shard, rows[:shard.rows])
+		rows = rows[shard.rows:]
+	}
+	c.copied, c.rows, c.weights = c.copied[:0], c.rows[:0], c.weights[:0]
+}
+
+func (c *Census) count(shard uint32, rows []liveRow) {
+	classes := len(c.thin)
+	listedHospitals := 0
+	for i := range rows {
+		r := &rows[i]
+		c.coverage.Newest[shard] = max(c.coverage.Newest[shard], r.generation)
+		if r.pool == wire.HospitalPool {
 			listedHospitals++
-			if slices.Max(weights[:classes]) > 0 { // else it is muted, or abstains, in every class
+			if slices.Max(r.positives) > 0 { // else it is muted, or abstains, in every class
 				c.coverage.Hospitals[shard]++
 			}
 		}
 	}
-	c.coverage.Sites[shard] = uint32(len(c.rows))
-	if len(c.rows) == 0 { // the rest takes time for each class
+	c.coverage.Sites[shard] = uint32(len(rows))
+	if len(rows) == 0 { // the rest takes time for each class
 		return
 	}
 	c.headcount.Begin(classes, listedHospitals)
 	c.sighted.Begin(classes, listedHospitals)
-	for _, r := range c.rows {
-		c.sites[r.Site].add(r.Generation, r.positives, r.quality)
-		c.headcount.Add(r.Pool, r.Group, r.Calibration != wire.Identity, r.positives, r.quality)
-		c.sighted.Add(r.Pool, r.Group, r.Calibration != wire.Identity, r.positives, c.unlessBlind(e, r.Receipt, r.quality))
+	for i := range rows {
+		r := &rows[i]
+		c.contributions[r.site].add(r.generation, r.positives, r.quality)
+		c.headcount.Add(r.pool, r.group, r.calibrated, r.positives, r.quality)
+		c.sighted.Add(r.pool, r.group, r.calibrated, r.positives, c.unlessBlind(r))
 	}
 	for class := range classes {
 		c.coverage.Voices[shard] = max(c.coverage.Voices[shard], uint32(c.voices(class)))
@@ -137,31 +186,28 @@ func (c *Census) voices(class int) int { return c.headcount.Voices(class, wire.R
 
 // unlessBlind gives a receipt's quality weights, with 0 where its model is blind. A model that is good in most classes
 // has some weight in all. The result is valid until the next call.
-func (c *Census) unlessBlind(e *exchange.Exchange, r *exchange.Receipt, quality []byte) []byte {
-	site := &c.sites[r.Site]
-	if site.blindRevision != r.Revision {
-		site.blindRevision, site.blind = r.Revision, e.BlindClasses(r.Site, r.Revision)
+func (c *Census) unlessBlind(r *liveRow) []byte {
+	if len(r.blind) == 0 {
+		return r.quality
 	}
-	if len(site.blind) == 0 {
-		return quality
-	}
-	c.quality = append(c.quality[:0], quality...)
-	for _, class := range site.blind {
+	c.quality = append(c.quality[:0], r.quality...)
+	for _, class := range r.blind {
 		c.quality[class] = 0
 	}
 	return c.quality
 }
 
 // whoKnows names the hospitals on a shard that know a class, and the regions of the clinics that do.
-func (c *Census) whoKnows(e *exchange.Exchange, shard uint32, class int) (names []string) {
-	for r, weights := range e.LiveRows(shard) {
-		if weights[class] == 0 || c.unlessBlind(e, r, weights[len(e.Classes):])[class] == 0 {
+func (c *Census) whoKnows(rows []liveRow, class int) (names []string) {
+	for i := range rows {
+		r := &rows[i]
+		if r.positives[class] == 0 || c.unlessBlind(r)[class] == 0 {
 			continue
 		}
-		site := e.Sites[r.Site]
-		name := site.Name
-		if site.Kind != wire.Hospital {
-			name = "clinics of " + cmp.Or(site.Region, "no region")
+		site := &c.sites[r.site]
+		name := site.name
+		if !site.isHospital {
+			name = "clinics of " + cmp.Or(site.region, "no region")
 		}
 		if !slices.Contains(names, name) {
 			names = append(names, name)
@@ -192,7 +238,8 @@ func (s *contribution) add(generation uint32, positives, quality []byte) {
 
 // judge notes what the shard that was just counted is short of. A class is blamed only if the shard itself has enough,
 // because the remedies differ: a shard needs more sites to run it, and a class needs more sites to answer it.
-func (c *Census) judge(e *exchange.Exchange, shard uint32) {
+func (c *Census) judge(copied copiedShard, rows []liveRow) {
+	shard := copied.number
 	shortage := &c.coverage.Shortage
 	if c.coverage.Sites[shard] == 0 {
 		shortage.Empty++
@@ -206,7 +253,6 @@ func (c *Census) judge(e *exchange.Exchange, shard uint32) {
 	if fewHospitals {
 		shortage.FewHospitals++
 	}
-	rule := e.NewestRule(shard)
 	for class := range shortage.Classes {
 		// If no voice knows the class, they are all alike, and outvote one another as usual.
 		knowing := c.sighted.SkilledVoices(class)
@@ -216,12 +262,12 @@ func (c *Census) judge(e *exchange.Exchange, shard uint32) {
 			shortage.Classes[class].FewVoices++
 		case knowing > 0 && knowing < blend.VoicesForAVote:
 			if c.thin[class].shards == 0 {
-				c.thin[class].knownBy = c.whoKnows(e, shard, class)
+				c.thin[class].knownBy = c.whoKnows(rows, class)
 			}
 			c.thin[class].shards++
 		}
 		// A hospital that sits out is here already, and has nothing to add. It is a shortage only if another could take its place.
-		voting, sittingOut := c.headcount.Hospitals(class, rule)
+		voting, sittingOut := c.headcount.Hospitals(class, copied.rule)
 		if !fewHospitals && voting < min(c.hospitals-sittingOut, schedule.GoalHospitals) {
 			shortage.Classes[class].FewHospitals++
 		}
@@ -230,10 +276,11 @@ func (c *Census) judge(e *exchange.Exchange, shard uint32) {
 
 // Result gives the count, once Continue has said that it is done. It does not need the state.
 func (c *Census) Result() wire.Coverage {
+	c.Count()
 	c.coverage.Contributions = map[string]wire.Contribution{}
-	for _, site := range c.sites {
+	for id, site := range c.contributions {
 		if site.generation > 0 {
-			c.coverage.Contributions[site.name] = site.Contribution
+			c.coverage.Contributions[c.sites[id].name] = site.Contribution
 		}
 	}
 	c.coverage.Shortage.Warnings = warnings(&c.coverage.Shortage, c.thin, c.mutedHospitals, c.next)

@@ -16,12 +16,13 @@ import (
 // The first item of each shard is a case of the first class, and the validation set has four: too few for a fit.
 const fewCasesEvery = 250
 
+func withFewCases(labels []byte, items int) []byte {
+	copy(labels, slices.Repeat(append([]byte{1}, make([]byte, fewCasesEvery-1)...), items/fewCasesEvery))
+	return labels
+}
+
 func fewCasesNetwork(t *testing.T, seed uint64) (n *network, audit *wire.AuditChange) {
 	n = newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 20, Items: fewCasesEvery, ValidationItems: 1000, Spread: 3, Seed: seed})
-	withFewCases := func(labels []byte, items int) []byte {
-		copy(labels, slices.Repeat(append([]byte{1}, make([]byte, fewCasesEvery-1)...), items/fewCasesEvery))
-		return labels
-	}
 	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "few", Labels: withFewCases(n.Labels(), n.ValidationItems)}})
 	audit = n.Audit(n.Items)
 	withFewCases(audit.Labels, len(audit.Items))

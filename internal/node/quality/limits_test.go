@@ -14,28 +14,37 @@ import (
 
 // These tests hold the limits of docs/reference/consensus.md to their bounds. Each also shows that its limit is still there.
 
-// firstClassAUROC ranks the items of all shards by the two-byte scores that each shard's function gives.
-func (n *network) firstClassAUROC(scores func(shard int) []uint16) float64 {
-	var truth []byte
+// aurocOn ranks the items of all shards by the two-byte scores that each shard's function gives.
+func (n *network) aurocOn(truth []byte, scores func(shard int) []uint16) float64 {
 	var all []uint16
 	for shard := range n.Shards {
-		truth, all = append(truth, n.Truth(shard)[:n.Items]...), append(all, scores(shard)...)
+		all = append(all, scores(shard)...)
 	}
 	return aurocOf(truth, 1<<16, func(item int) int { return int(all[item]) })
 }
 
-// publishedAUROC is that of the newest labels in the first class.
-func (n *network) publishedAUROC() float64 {
-	return n.firstClassAUROC(func(shard int) []uint16 {
-		var v exchange.Version
-		n.exchange().Newest(uint32(shard), &v)
-		labels := make([]uint16, n.Items)
-		if _, err := binary.Decode((&changingNetwork{network: n}).labelsOf(n.exchange(), &v), binary.LittleEndian, labels); err != nil {
-			n.Fatal(err)
-		}
-		return labels
-	})
+// firstClassAUROC goes by the task's own truth.
+func (n *network) firstClassAUROC(scores func(shard int) []uint16) float64 {
+	var truth []byte
+	for shard := range n.Shards {
+		truth = append(truth, n.Truth(shard)[:n.Items]...)
+	}
+	return n.aurocOn(truth, scores)
 }
+
+// newestLabels are those of the first class.
+func (n *network) newestLabels(shard int) []uint16 {
+	var v exchange.Version
+	n.exchange().Newest(uint32(shard), &v)
+	labels := make([]uint16, n.Items)
+	if _, err := binary.Decode((&changingNetwork{network: n}).labelsOf(n.exchange(), &v), binary.LittleEndian, labels); err != nil {
+		n.Fatal(err)
+	}
+	return labels
+}
+
+// publishedAUROC is that of the newest labels in the first class.
+func (n *network) publishedAUROC() float64 { return n.firstClassAUROC(n.newestLabels) }
 
 // wantLoss fails if the first class is further below an AUROC than a bound.
 func (n *network) wantLoss(from, bound float64) {
@@ -134,4 +143,40 @@ func TestWeakModelsThatSitOutOfAClassLeaveItNearTheirMean(t *testing.T) {
 		}
 		return sums
 	}), 0.06)
+}
+
+// costOfBlindHospitalsAndALiar is in a class that twelve clinics know, and that has four validation cases.
+func costOfBlindHospitalsAndALiar(t *testing.T, seed uint64, auditCasesPerShard int) float64 {
+	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 4, Items: 4000, ValidationItems: 1000, Spread: 3, Seed: seed})
+	n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "few", Labels: withFewCases(n.Labels(), n.ValidationItems)}})
+	audit := n.Audit(auditCasesPerShard * fewCasesEvery)
+	withFewCases(audit.Labels, len(audit.Items))
+	n.load(audit)
+	for i := range uint64(12) {
+		n.publish(fmt.Sprint("c", i), n.goingBy(100+i, 0, 1.2))
+	}
+	truth := withFewCases(make([]byte, n.Shards*n.Items), n.Shards*n.Items)
+	alone := n.aurocOn(truth, n.newestLabels)
+	for i := range uint64(8) {
+		n.publish(fmt.Sprint("h", i), n.goingBy(i, 1, 0))
+	}
+	n.publish("h-liar", qualitytest.OnShards(n.goingBy(9, 0, 1.2), n.goingBy(9, 0, -1.2)))
+	n.wait(promised)
+	return alone - n.aurocOn(truth, n.newestLabels)
+}
+
+// L-61: no score can tell blind from weak on four cases, so only the audit's cases stand against these hospitals.
+func TestBlindHospitalsAndALiarCostARareClassNoMoreThanItsBoundOnlyIfTheAuditHasCasesOfIt(t *testing.T) {
+	const seeds, bound = 4, 0.16
+	var withSixteen, withFour float64
+	for seed := range uint64(seeds) {
+		withSixteen += costOfBlindHospitalsAndALiar(t, seed, 4) / seeds
+		withFour += costOfBlindHospitalsAndALiar(t, seed, 1) / seeds
+	}
+	if withSixteen > bound {
+		t.Errorf("with 16 audit cases they cost %.3f, which is over the bound of %v", withSixteen, bound)
+	}
+	if withFour <= bound {
+		t.Errorf("with 4 audit cases they cost only %.3f, so that limit has gone", withFour)
+	}
 }

@@ -142,7 +142,7 @@ func (n *changingNetwork) readAll(s *exchange.State, archive exchange.Archive) [
 		for !count.Continue(e) {
 		}
 		e.DescribeLearners(&quality)
-		told = append(told, count.Result(), quality, e.Describe(), e.DescribeTriage(), e.AuditMutes(), e.WithdrawnSites(), e.Silence(), e.PayloadBytes(), e.SitesNearQuota())
+		told = append(told, count.Result(), quality, e.Describe(), e.DescribeTriage(), e.AuditMutes(), e.WithdrawnSites(), e.Silence(e.Totals()), e.Totals().PayloadBytes, e.Totals().NearQuota)
 		for id := range uint32(len(e.Sites)) {
 			told = append(told, e.DescribeSite(id), wording.SiteStatus(e, id))
 		}

@@ -156,11 +156,11 @@ func (p *Path) reviewColdness(lists longLists) {
 	switch is := p.cold.on.Load(); {
 	case is && !was:
 		// The residents make way for the sums, and the mappings for the residents. A store with no divided lists keeps its mappings.
-		bytes := max(p.lists.FollowedBytes, coldSumsBytes(p.lists.MemoryBytes, memory.Needed(), payload.UsualMappedBytes(p.lists.MemoryBytes)))
+		bytes := max(p.lists.warmSumsBytes(p.copies.OwnShare()), coldSumsBytes(p.lists.MemoryBytes, memory.Needed(), payload.UsualMappedBytes(p.lists.MemoryBytes)))
 		p.log.Info("the payloads are not all in memory, so this node keeps the sums of its share of the shards", "most_bytes", bytes)
 		p.cache.resizeSums(bytes)
-	case was && !is:
-		p.cache.resizeSums(p.lists.FollowedBytes)
+	case !is:
+		p.cache.resizeSums(p.lists.warmSumsBytes(p.copies.OwnShare()))
 	}
 }
 

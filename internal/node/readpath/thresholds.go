@@ -36,3 +36,15 @@ func (t Thresholds) withDefaults() Thresholds {
 		PageCacheBytes: cmp.Or(t.PageCacheBytes, t.MemoryBytes/2, math.MaxInt64),
 	}
 }
+
+// warmSumsBytes is the memory for sums and lists while the store is not cold, at a node that owns a share of the shards.
+//
+// Owners that are short of it divide the sums. When one then turns slow, the next blends all its shards from nothing, and under
+// the load for which a zone has several nodes it never catches up. So those nodes take more, where the machine has it.
+func (t Thresholds) warmSumsBytes(ownShare float64) int64 {
+	const shareOfMemory = 16
+	if t.FollowedBytes != followedBytes || ownShare == 0 || ownShare == 1 {
+		return t.FollowedBytes
+	}
+	return max(t.FollowedBytes, t.MemoryBytes/shareOfMemory)
+}

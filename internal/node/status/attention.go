@@ -12,14 +12,14 @@ import (
 const oldestBackup = 36 * time.Hour
 
 // AttentionNotes says what needs a person although no node is at fault.
-func AttentionNotes(s *exchange.State, now time.Time) (notes []string) {
+func AttentionNotes(s *exchange.State, totals exchange.AllTotals, now time.Time) (notes []string) {
 	if closed := s.DescribeClosure(); closed != nil {
 		notes = append(notes, closedNote(closed))
 	}
 	for _, e := range s.Existing() {
-		switch silence := e.Silence(); {
+		switch silence := e.Silence(totals[e.ID]); {
 		case e.Awaited != nil:
-			notes = append(notes, fmt.Sprintf(`A restore has undone the validation set %s of exchange %s, and its models' uploads wait. `+
+			notes = append(notes, fmt.Sprintf(`A restore or an override has undone the validation set %s of exchange %s, and its models' uploads wait. `+
 				`Give it again with "logitx exchange replace-validation %[2]s --set %[1]s".`, e.Awaited.Name, e.Name))
 		case silence.Whole:
 			notes = append(notes, fmt.Sprintf("Exchange %s is silent: no site has uploaded for %s. Have a site run `logitx doctor`.", e.Name, silence.Idle))
@@ -27,7 +27,7 @@ func AttentionNotes(s *exchange.State, now time.Time) (notes []string) {
 			notes = append(notes, fmt.Sprintf("In exchange %s, these regions have been silent for over %s: %s. See `logitx site list`.",
 				e.Name, silence.RegionLimit, exchange.FirstFew(silence.Regions)))
 		}
-		if overdue := e.Overdue(); overdue.NeedsAttention() {
+		if overdue := e.Overdue(totals[e.ID]); overdue.NeedsAttention() {
 			notes = append(notes, fmt.Sprintf("In exchange %s: %s", e.Name, overdue.Why))
 		}
 	}

@@ -10,9 +10,9 @@ import (
 )
 
 // QuotaNotes names the sites that are near their quotas. That is no fault of the cluster, so it stays healthy.
-func QuotaNotes(s *exchange.State) (notes []string) {
+func QuotaNotes(s *exchange.State, totals exchange.AllTotals) (notes []string) {
 	for _, e := range s.Existing() {
-		names := e.SitesNearQuota()
+		names := totals[e.ID].NearQuota
 		if len(names) == 0 {
 			continue
 		}
@@ -22,12 +22,12 @@ func QuotaNotes(s *exchange.State) (notes []string) {
 }
 
 // QualityNotes are the lines of status about exchanges whose quality needs attention.
-func QualityNotes(s *exchange.State) (notes []string) {
+func QualityNotes(s *exchange.State, totals exchange.AllTotals) (notes []string) {
 	for _, e := range s.Existing() {
-		if names, _ := wording.WarnedSites(e); len(names) > 0 {
+		if names := totals[e.ID].Warned; len(names) > 0 {
 			notes = append(notes, fmt.Sprintf("In exchange %s, the predictions of these sites need attention: %s. See `logitx exchange quality %s`.", e.Name, exchange.FirstFew(names), e.Name))
 		}
-		if len(wording.Figures(e).Warnings) > 0 {
+		if len(wording.Figures(e, totals[e.ID]).Warnings) > 0 {
 			notes = append(notes, fmt.Sprintf("In exchange %s, the consensus needs attention. See `logitx exchange quality %s`.", e.Name, e.Name))
 		}
 	}
@@ -73,7 +73,7 @@ func RestoreNotes(s *exchange.State) (lines []string) {
 	}
 	for _, e := range s.Existing() {
 		if highest := e.MayReturnTo(); highest != 0 {
-			lines = append(lines, fmt.Sprintf(`A restore has put exchange %s back to generation %d, and it may have reached %d. Uploads that would be stale by then wait, `+
+			lines = append(lines, fmt.Sprintf(`A restore or an override has put exchange %s back to generation %d, and it may have reached %d. Uploads that would be stale by then wait, `+
 				`for at most 11 minutes from the first site's call. If you know that it got no further, run "logitx exchange set %[1]s --settle-generation".`,
 				e.Name, e.Generation, highest))
 		}
@@ -82,7 +82,7 @@ func RestoreNotes(s *exchange.State) (lines []string) {
 				`If nothing has taken the place of other classes or items, run "logitx exchange set %[1]s --confirm-repeated".`, e.Name))
 		}
 		if sites, highest := e.AwaitingBacking(); sites > 0 {
-			lines = append(lines, fmt.Sprintf(`A restore has put exchange %s back to generation %d, and it refuses %d of its sites, which had seen up to %d. `+
+			lines = append(lines, fmt.Sprintf(`A restore or an override has put exchange %s back to generation %d, and it refuses %d of its sites, which had seen up to %d. `+
 				`If you had shortened its period since the backup, repeat that with "logitx exchange set %[1]s --generation". You may lengthen it again at once.`,
 				e.Name, e.Generation, sites, highest))
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternway/logitx/internal/base/words"
 	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/wire"
@@ -81,13 +82,14 @@ func problemsOf(n wire.NodeStatus) []problem {
 		add(gradeStores, "%s could not start again, so mend its file or certificate before it restarts (%s).", n.Name, n.FileTrouble)
 	}
 	if n.UnreadablePayloads > 0 {
-		add(gradeReliable, "%s cannot read %d uploads from its disk, in %s. It keeps trying, and fetches other copies. "+
+		add(gradeReliable, "%s cannot read %s from its disk, in %s. It keeps trying, and fetches other copies. "+
 			"If this lasts, there may be none, and their shards have no labels. To end that, stop %[1]s, "+
 			"put in place of each such file a copy made with `ddrescue`, and start it: what is still bad is declared lost, and sites send it again.",
-			n.Name, n.UnreadablePayloads, strings.Join(n.UnreadableFiles, ", "))
+			n.Name, words.Count(n.UnreadablePayloads, "upload"), strings.Join(n.UnreadableFiles, ", "))
 	}
 	if n.OverduePayloads > 0 {
-		add(gradeReliable, "%d uploads are under-replicated: %s lacks them and is fetching them.", n.OverduePayloads, n.Name)
+		add(gradeReliable, "%s under-replicated: %s lacks %s and is fetching %[3]s.",
+			words.CountAs(n.OverduePayloads, "upload is", "uploads are"), n.Name, words.Agreeing(n.OverduePayloads, "it", "them"))
 	}
 	if n.FetchesArchive {
 		add(gradeReliable, "The archive of replaced receipts is under-replicated: %s has yet to fetch up to %d of them, and to verify it.", n.Name, n.MissingArchiveRows)

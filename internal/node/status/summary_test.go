@@ -98,7 +98,7 @@ func TestWhatStatusSaysTheClusterCanSurvive(t *testing.T) {
 		},
 		{
 			name: "a payload that cannot be read", size: 3, change: func(n nodes) { n[2].UnreadablePayloads = 1 },
-			want: [3]int{1, 0, 3}, says: "node3 cannot read 1 uploads",
+			want: [3]int{1, 0, 3}, says: "node3 cannot read 1 upload from",
 		},
 		{
 			name: "a full disk", size: 3, change: func(n nodes) { n[2].DiskFull = true },

@@ -34,6 +34,7 @@ type node struct {
 	disk          *vfs.MemFS
 	stall         sync.RWMutex // held to stop its syncs
 	fenced        atomic.Bool
+	replaying     atomic.Bool // set while it has yet to catch up with the ledger
 	readsFail     atomic.Bool
 	unreadable    atomic.Bool // set to fail its reads
 	markerUpdates atomic.Int64
@@ -43,6 +44,7 @@ type node struct {
 
 func (n *node) Membership() *ledger.Membership { return n.membership.Load() }
 func (n *node) Replica() (uint64, bool)        { return n.replica, !n.fenced.Load() }
+func (n *node) Follows() bool                  { return !n.replaying.Load() }
 func (n *node) UpdateMarker() error            { n.markerUpdates.Add(1); return nil }
 
 // startNodes uses memory for disks, unless dir is given.

@@ -29,6 +29,8 @@ type Cluster interface {
 	// Membership may be nil on a node that knows nothing yet.
 	Membership() *ledger.Membership
 	Replica() (id uint64, healthy bool)
+	// Follows says whether the node has caught up with the ledger.
+	Follows() bool
 	// UpdateMarker is called after each sync of payloads, before anyone is told of it.
 	UpdateMarker() error
 }

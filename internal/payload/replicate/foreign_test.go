@@ -73,7 +73,7 @@ func TestStatusNamesTheUnreadableFileThatHasTheLastCopyOfAnUpload(t *testing.T) 
 	l.must(err)
 	l.must(l.WaitNode(l.ctx, 1, func(n wire.NodeStatus) bool { return n.UnreadablePayloads > 0 }))
 	l.must(stopped.End())
-	t.Log(l.awaitWords("node2 lacks them", "node3 lacks them", "node1 cannot read", filepath.Base(file), "ddrescue"))
+	t.Log(l.awaitWords("node2 lacks it", "node3 lacks it", "node1 cannot read", filepath.Base(file), "ddrescue"))
 
 	// That tool leaves a file that can be read, and has other bytes where the bad sector was.
 	rescue := l.begin(cluster.Kill, 1)

@@ -54,9 +54,6 @@ func TestANodeThatReturnsIsNoBlenderUntilItHasItsPayloads(t *testing.T) {
 	}
 	returned.fenced.Store(true)
 	returned.hold(items)
-	returned.lag.mu.Lock()
-	returned.lag.wasLevel = false // however long this test has been held up
-	returned.lag.mu.Unlock()
 	eventually(t, "it says so", asker.linkTo(&asker.Membership().Members[0]).saysReturning)
 	if isBlender() {
 		t.Error("it is asked to blend")
@@ -65,13 +62,28 @@ func TestANodeThatReturnsIsNoBlenderUntilItHasItsPayloads(t *testing.T) {
 	must(t, asker.store.Put(items, 1))
 	eventually(t, "it blends again", isBlender)
 
-	eventually(t, "it has been level", func() bool {
-		returned.lag.mu.Lock()
-		defer returned.lag.mu.Unlock()
-		return returned.lag.wasLevel
-	})
+	eventually(t, "it has been level", returned.hasBeenLevel)
 	returned.hold(newItems(2*behindBy, 20))
 	if returned.RepairLag(); returned.ownReport().returning {
 		t.Error("a node that has its sums gives up its shards for a moment's lag")
 	}
+}
+
+func (n *node) hasBeenLevel() bool {
+	n.lag.mu.Lock()
+	defer n.lag.mu.Unlock()
+	return n.lag.wasLevel
+}
+
+// A node with a current disk is healthy at once, and seems to miss nothing until it has applied the entries that it has missed.
+func TestANodeThatLearnsLateWhatItMissesStillSaysThatItIsReturning(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3, "")
+	asker, returned := nodes[1], nodes[0]
+	eventually(t, "it seems to be level", returned.hasBeenLevel)
+	returned.replaying.Store(true)
+	returned.RepairLag()
+	returned.hold(newItems(2*behindBy, 20))
+	returned.replaying.Store(false)
+	eventually(t, "it says so", asker.linkTo(&asker.Membership().Members[0]).saysReturning)
 }

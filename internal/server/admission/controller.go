@@ -31,6 +31,10 @@ const (
 	lightBytes   = 4 << 20
 	lightForDisk = queueAim / syncsPerReceipt
 
+	// Where a zone has several nodes, receipts wait for the whole cluster's ledger. A voter with busy neighbours makes them late
+	// however few are in flight here, and one floor would then cap the rate. So there is one for each node of a zone, up to mostFloors.
+	mostFloors = 3
+
 	// A node's aim is from leastBias to mostBias times queueAim. Crowding below slightCrowding hardly counts.
 	leastBias, mostBias = 0.25, 2
 	slightCrowding      = 0.02
@@ -72,6 +76,8 @@ type Save struct {
 	Congested, ForSpace bool
 	// Crowding is the mean of Gate.Crowding over the nodes.
 	Crowding float64
+	// NodesPerZone is 1, or 0, where every node stores every upload.
+	NodesPerZone int
 }
 
 // answered takes an upload that has held its room for so long, while so much was in flight.
@@ -125,7 +131,8 @@ func floorOf(s Save, waitingBytes int64) float64 {
 	case s.HoldBack > 0:
 		return min(4*float64(waitingBytes), lightBytes)
 	}
-	return min(float64(lightForDisk+syncsPerReceipt*s.Sync/nodesPerDisk)/float64(max(s.PerMiB, 1))*(1<<20), lightBytes)
+	light := min(float64(lightForDisk+syncsPerReceipt*s.Sync/nodesPerDisk)/float64(max(s.PerMiB, 1))*(1<<20), lightBytes)
+	return light * float64(min(max(s.NodesPerZone, 1), mostFloors))
 }
 
 // aim is this node's part of the target that is for queues.

@@ -102,8 +102,9 @@ func (a *API) readQuality(c node.Caller, groupings []wire.GroupingQuality, f fun
 	if coverage, err = a.node.Coverage(c); err != nil {
 		return q, coverage, err
 	}
+	var totals exchange.Totals
 	err = a.node.ReadSites(c, func(e *exchange.Exchange, s exchange.Stretch) {
-		wording.AddQuality(e, &q, s)
+		wording.AddQuality(e, &q, &totals, s)
 		f(e, s)
 	})
 	if err == nil {

@@ -164,8 +164,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	a.Metrics.Watch(a.reportPanics)
 	a.Metrics.Watch(a.report)
 	a.Metrics.Watch(a.reportSurvival)
-	a.Metrics.Watch(a.reportQuality)
-	a.Metrics.Watch(a.reportAttention)
+	a.Metrics.Watch(a.reportExchanges)
 	a.Metrics.Watch(a.reportFleet)
 	a.Metrics.Watch(a.reportLogBackup)
 	for _, rt := range a.routes() {

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/server/metrics"
 	"github.com/lanternway/logitx/internal/wire"
@@ -23,6 +22,7 @@ func (a *API) Monitor(profiles bool) http.Handler {
 		return mux
 	}
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	mux.Handle("GET /debug/pprof/heap", pprof.Handler("heap"))
 	mux.Handle("GET /debug/pprof/goroutine", pprof.Handler("goroutine"))
 	return mux
@@ -99,31 +99,6 @@ func (a *API) report(r metrics.Report) {
 	r.Gauge("upload_room_bytes", "How many bytes of unanswered uploads the node now admits. It falls when answers are late.", float64(limitBytes))
 	r.Gauge("upload_requests", "Requests for uploads that are open.", float64(streams))
 	r.Gauge("sites_waiting", "Sites that are waiting for room; above 0 under overload, and briefly in a burst.", float64(waiting))
-
-	type summary struct {
-		name              string
-		generation, sites int
-		nearQuota         int
-		archived          uint64
-		calibrations      int
-	}
-	var exchanges []summary
-	a.node.Machine.View(func(s *exchange.State) {
-		for _, e := range s.Existing() {
-			exchanges = append(exchanges, summary{e.Name, int(e.Generation), len(e.Sites), len(e.SitesNearQuota()), e.ArchivedReceipts(), e.KeptCalibrations()})
-		}
-		if s.CheckIntact() != nil {
-			exchanges = nil
-		}
-	})
-	for _, e := range exchanges {
-		r := r.With("exchange", e.name)
-		r.Gauge("generation", "The exchange's clock.", float64(e.generation))
-		r.Gauge("sites", "Sites ever enrolled.", float64(e.sites))
-		r.Gauge("sites_near_quota", "Sites that have used 90% of their quota or more.", float64(e.nearQuota))
-		r.Gauge("archived_receipts", "Replaced receipts that are still remembered.", float64(e.archived))
-		r.Gauge("calibrations", "Calibrations that are kept, because a score or a list that can be read names them.", float64(e.calibrations))
-	}
 	for name, shortage := range a.node.Shortages() {
 		r := r.With("exchange", name)
 		r.Gauge("shards_empty", "Shards with no live upload.", float64(shortage.Empty))

@@ -118,6 +118,9 @@ func (a *API) override(w http.ResponseWriter, r *http.Request, c node.Caller) er
 	var o wire.Override
 	signed, err := readSigned(w, r, maxAdminBody, &o)
 	if err != nil {
+		if refusal := wire.AsRefusal(err); refusal != nil && refusal.Reason == wire.TooLarge {
+			refusal.Next = `leave out --revocations, and repeat the list's changes before you run "logitx open"`
+		}
 		return err
 	}
 	// A node without a majority cannot know whether the token has been replaced, so the token alone must not be enough.

@@ -18,6 +18,9 @@ const (
 	quietLooks = 3
 	// trustedPulses is how many a stream gets in a row while this node gives nobody a receipt. Its site then tries another.
 	trustedPulses = 2
+	// Each look may begin a confirmation, so pulses are punctual while one takes as long as a client waits.
+	// A node that is further behind has gaps between them, and its sites rightly leave.
+	mostConfirming = int(time.Second / lookEvery)
 )
 
 // A pulse tells the sites that are waiting for answers that this node is only busy. Otherwise each would connect again
@@ -87,7 +90,7 @@ func (p *pulse) remove(s *pulsed) {
 func (p *pulse) run() {
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
-	confirmed, confirming := make(chan error, 1), false
+	confirmed, confirming := make(chan error, mostConfirming), 0
 	for {
 		select {
 		case <-ticker.C:
@@ -95,12 +98,12 @@ func (p *pulse) run() {
 			if !running {
 				return
 			}
-			if anyQuiet && !confirming {
-				confirming = true
+			if anyQuiet && confirming < mostConfirming {
+				confirming++
 				go func() { confirmed <- p.confirm() }()
 			}
 		case err := <-confirmed:
-			confirming = false
+			confirming--
 			if err == nil {
 				p.beat()
 			}

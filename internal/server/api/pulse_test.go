@@ -65,6 +65,37 @@ func TestOnlyAStreamThatWaitsAtANodeWithAMajorityGetsPulses(t *testing.T) {
 	})
 }
 
+func TestPulsesAreInTimeUnlessTheNodeIsFarBehind(t *testing.T) {
+	for barrier, inTime := range map[time.Duration]bool{900 * time.Millisecond: true, 3 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &pulse{slow: func() bool { return false }}
+			p.confirm = func() error {
+				time.Sleep(barrier)
+				p.receipts.Add(1)
+				return nil
+			}
+			var longest atomic.Int64
+			for range 80 { // they begin to wait at all moments of a confirmation
+				var heard time.Time
+				s := &pulsed{wake: func() {
+					if !heard.IsZero() {
+						longest.Store(max(longest.Load(), int64(time.Since(heard))))
+					}
+					heard = time.Now()
+				}}
+				s.owed.Add(1)
+				p.add(s)
+				defer p.remove(s)
+				time.Sleep(130 * time.Millisecond)
+			}
+			if gap := time.Duration(longest.Load()); gap == 0 || gap <= quietLooks*lookEvery != inTime {
+				t.Errorf("with barriers of %v, the longest gap between pulses was %v", barrier, gap)
+			}
+			t.Cleanup(func() { time.Sleep(time.Minute) }) // the pulse ends
+		})
+	}
+}
+
 func TestAWaitingStreamIsToldAtOnceThatItsNodeHasTurnedSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var slow atomic.Bool

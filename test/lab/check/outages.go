@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,8 +29,7 @@ type outages struct {
 func newOutages(r *history.Record) *outages {
 	o := &outages{cutOff: map[uint16][]span{}, halted: map[uint16][]span{}}
 	out := map[uint16][]span{}
-	var edges []time.Duration
-	voters := cmp.Or(r.Zones, r.Nodes)
+	var cuts []span
 	countable := time.Duration(math.MaxInt64) // until when the record shows what a majority is
 	for _, f := range r.Faults {
 		inner := span{f.From + r.Slack + settling, f.To - r.Slack}
@@ -51,20 +49,26 @@ func newOutages(r *history.Record) *outages {
 		default:
 			continue
 		}
-		if r.Zones == 0 || int(f.Node) <= voters {
-			out[f.Node], edges = append(out[f.Node], inner), append(edges, inner.from, inner.to)
+		out[f.Node], cuts = append(out[f.Node], inner), append(cuts, inner)
+	}
+	votes := votesOf(r, out)
+	for _, v := range votes {
+		if v.mayMoveFrom != never {
+			cuts = append(cuts, span{v.mayMoveFrom, v.mayMoveFrom})
 		}
 	}
-	slices.Sort(edges)
-	for i := 1; i < len(edges) && edges[i] <= countable; i++ {
-		between, left := history.Call{Sent: edges[i-1], Done: edges[i]}, voters
-		for _, spans := range out {
-			if covered(spans, &between) {
+	for _, between := range piecesOf(cuts) {
+		if between.Done > countable {
+			break
+		}
+		left := len(votes)
+		for _, v := range votes {
+			if v.isOut(out, &between) {
 				left--
 			}
 		}
 		switch n := len(o.noMajority); {
-		case 2*left > voters || voters == 0:
+		case 2*left > len(votes) || len(votes) == 0:
 		case n > 0 && o.noMajority[n-1].to == between.Sent:
 			o.noMajority[n-1].to = between.Done
 		default:

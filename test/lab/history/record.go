@@ -25,7 +25,7 @@ type Header struct {
 	// If there is one load machine, this is the order in which they were enrolled.
 	Sites []Site `json:"sites"`
 	Nodes int    `json:"nodes"`
-	// Zones is how many the cluster has, if any. Where the record has faults, the first so many nodes are the voters.
+	// Zones is how many the cluster has, if any. Where the record has faults, the first so many nodes are the voters at the start.
 	Zones int `json:"zones,omitempty"`
 	// Parts is how many load machines shared the run; 0 if that is not known.
 	Parts int `json:"parts,omitempty"`

@@ -18,8 +18,10 @@ const probeTimeout = 7 * time.Second
 
 // probe keeps asking one node about the latest receipt. Real clients turn away from a node in trouble,
 // so without this the record would seldom show what such a node says, or that it hangs.
+//
+// The parts of a run share that work, so that the load does not depend on how many there are.
 func (a *auditor) probe(ctx context.Context, node int, every time.Duration, ask func(context.Context, int, receipt)) {
-	for pace.Sleep(ctx, every) {
+	for pace.Sleep(ctx, time.Duration(a.l.Parts)*every) {
 		if samples := a.sampled(); len(samples) > 0 {
 			asking, cancel := context.WithTimeout(ctx, probeTimeout)
 			ask(asking, node, samples[len(samples)-1].receipt)

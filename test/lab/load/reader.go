@@ -24,7 +24,8 @@ type reader struct {
 
 	mu     sync.Mutex
 	waits  []Wait
-	inTime int // answered within the run's duration
+	dues   []time.Duration // of the waits
+	inTime int             // answered within the run's duration
 }
 
 func (l *Load) newReader(c caller, peers int, rate float64, pick workload.Pick, curve curve, random *rand.Rand) *reader {
@@ -101,6 +102,7 @@ func (r *reader) count(due, done time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.waits = append(r.waits, waited(due, done, 1))
+	r.dues = append(r.dues, due)
 	if done <= r.l.w.Duration {
 		r.inTime++
 	}

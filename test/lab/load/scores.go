@@ -67,7 +67,16 @@ const fewestToConnectForScores = 1000
 func (s *site) connectForScores(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, untimedStepTimeout/2)
 	defer cancel()
-	_, _ = s.askGeneration(ctx, s.client.Route(s.home, client.NoNode)) // the record has the outcome
+	_, _ = s.askGeneration(ctx, s.client.Route(s.uploader.Node(), client.NoNode)) // the record has the outcome
+}
+
+// stayConnectedForScores asks again before that connection would close. The Python client sends its scores on the
+// connection of its uploads, so a site that is at work needs no handshake when a generation begins.
+func (s *site) stayConnectedForScores(ctx context.Context) {
+	const soonest, spread = 25 * time.Second, 20 * time.Second
+	for pace.Sleep(ctx, soonest+rand.N(spread)) {
+		s.connectForScores(ctx)
+	}
 }
 
 // scoreModels has one model after another scored, until ctx ends.

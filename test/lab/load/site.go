@@ -161,6 +161,7 @@ func (s *site) goOnline(ctx context.Context, connected func()) (hangUp func()) {
 	}
 	if connected != nil && g.scoreBytes > 0 && l.siteCount() >= fewestToConnectForScores {
 		s.connectForScores(ctx)
+		work.Go(func() { s.stayConnectedForScores(ctx) })
 	}
 	work.Go(func() { send(s.uploader.Run, connected) })
 	if g.scoreBytes > 0 {

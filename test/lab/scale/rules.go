@@ -294,8 +294,9 @@ func expiry() {
 	live := w.fill()
 	fmt.Printf("live=%d heap=%dMB\n", live, w.heap()/1e6)
 	e := w.Exchanges[0]
-	fmt.Println("holds of the lock: the figures", timed(func() { wording.Figures(e) }), "the warned sites", timed(func() { wording.WarnedSites(e) }),
-		"a stretch of quality", timed(func() { wording.AddQuality(e, new(wire.Quality), exchange.Stretch{To: 1024}) }), "a sample", timed(func() { e.Sample(0, 0, 7) }))
+	totals := e.Totals()
+	fmt.Println("holds of the lock: the figures", timed(func() { wording.Figures(e, totals) }),
+		"a stretch of quality", timed(func() { wording.AddQuality(e, new(wire.Quality), new(exchange.Totals), exchange.Stretch{To: 1024}) }), "a sample", timed(func() { e.Sample(0, 0, 7) }))
 	if *profile != "" {
 		check(pprof.StartCPUProfile(must(os.Create(*profile))))
 		defer pprof.StopCPUProfile()

@@ -147,6 +147,17 @@ func TestVirtualOpenStallOfADistantLeaderThatStutters(t *testing.T) {
 	playOpenStallVirtually(t, "OUT-4", s, gapUpTo(5*time.Second))
 }
 
+// In virtual time a starved leader does all its work whenever it runs, and the scene keeps the limit. On a slow host the wait
+// can last for as long as the fault, so the ceiling is that and a failover on slow disks.
+func TestOpenStallOfALeaderThatAloneIsStarved(t *testing.T) {
+	s := briefly(11*time.Second,
+		cluster.Fault{At: time.Second / 2, For: 11 * time.Second, Do: cluster.Slow, Target: cluster.All, By: 60 * time.Millisecond},
+		cluster.Fault{At: 3 * time.Second, For: 8 * time.Second, Do: cluster.Starve, Target: cluster.Leader, Cores: 0.05},
+	)
+	s.Workload.Cluster.Link = workload.Link{RTT: 30 * time.Millisecond}
+	playOpenStall(t, "STALL-35", s, gapUpTo(12*time.Second))
+}
+
 func TestOpenStallOfAStarvedNodeThatIsCutOff(t *testing.T) {
 	playOpenStall(t, "OUT-5", threeNodes(
 		cluster.Fault{At: time.Second, For: 12 * time.Second, Do: cluster.Starve, Target: "1", Cores: 0.03},

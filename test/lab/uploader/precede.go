@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"slices"
@@ -30,7 +31,8 @@ func (s Stripes) Precede(ctx context.Context, bytes int, try func(ctx context.Co
 	}
 	last, _ := s.lastAnswer()
 	nodes := []int{last}
-	if oneOfEachZone := c.Layout().Holders(0, last); len(oneOfEachZone) > 1 {
+	// Each site draws its own order, or all the scores that are late would go to the same few nodes.
+	if oneOfEachZone := c.Layout().Holders(rand.Uint32(), last); len(oneOfEachZone) > 1 {
 		nodes = append(nodes, oneOfEachZone[1:]...) // the other nodes of its own zone may have failed with it
 	}
 	route := c.RouteThrough(nodes, last, client.NoNode)
@@ -111,6 +113,12 @@ func (s Stripes) backlogged() bool {
 		defer u.mu.Unlock()
 		return len(u.queue) == 0 || time.Now().Before(u.gathersUntil)
 	})
+}
+
+// Node is the one at which Precede would begin.
+func (s Stripes) Node() int {
+	node, _ := s.lastAnswer()
+	return node
 }
 
 // lastAnswer says which node last answered an upload, and when. Before the first answer it gives the site's home.

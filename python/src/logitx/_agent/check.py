@@ -17,7 +17,7 @@ from . import environment, export, items, models, records, status, trainers
 from .context import Context
 from .outputs import Table
 from .probe import as_logits, refuse_shuffled
-from .problems import WITHDRAWN, ProblemError, UnreadableError, count, duration, explain
+from .problems import CLOSED, WITHDRAWN, ProblemError, UnreadableError, count, duration, explain, is_closed
 from .room import Room
 from .scales import without_odd_cases
 from .settings import ExchangeSettings, Settings
@@ -81,6 +81,9 @@ class _Trial:
         context.contact()
         if context.barrier:
             raise context.barrier
+        if is_closed(context.record.offline):
+            context.warn(f"{CLOSED} The agent would wait.")
+            return None
         if not context.online:
             context.warn(f"The coordinator cannot be reached now, and the agent would wait: {context.record.offline}")
             return None

@@ -20,7 +20,7 @@ from .. import _disk as disk
 from .._errors import CredentialsError, UnreachableError
 from .._exchange import FORMAT, INITIAL_VALIDATION_SET, Credentials, Exchange
 from .._link import Link
-from .problems import ProblemError
+from .problems import CLOSED, ProblemError, is_closed
 
 _PREFIX = "lxi1_"
 _TIMEOUT_S = 60.0
@@ -88,7 +88,8 @@ def join(code: str, file: Path | None, say: Callable[[str], None]) -> None:
     try:
         exchange = _redeem(invitation, file, token)
     except UnreachableError as error:
-        raise ProblemError(f"The coordinator cannot be reached ({error}). Run this again here, later.") from error
+        why = CLOSED if is_closed(str(error)) else f"The coordinator cannot be reached ({error})."
+        raise ProblemError(f"{why} Run this again here, later.") from error
     except CredentialsError as error:
         pending.unlink()
         raise ProblemError(

@@ -11,6 +11,7 @@ from typing import Any
 from .._errors import CredentialsError, LogitxError, SpoolError, without_secrets
 
 COORDINATOR_WARNS = "The coordinator warns:"
+CLOSED = "The coordinator has been restored, and is closed until the operator opens it."
 WITHDRAWN = "The operator has withdrawn this site, so its uploads are refused. Ask the operator why."
 
 
@@ -79,6 +80,11 @@ def explain(error: Exception, credentials: Path) -> str:
 def printable(text: str) -> str:
     """A name must not steer a terminal, begin a line, or be impossible to encode."""
     return "".join(letter if letter.isprintable() else ascii(letter)[1:-1] for letter in text)
+
+
+def is_closed(why_offline: str) -> bool:
+    """Whether the nodes have answered, but only that the operator has yet to open the cluster."""
+    return "the cluster is closed after a restore" in why_offline
 
 
 def count(number: int, noun: str) -> str:
