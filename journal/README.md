@@ -17,8 +17,10 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [One ledger](one-ledger.md): One Raft group is enough for the national target.
 - [State layout](state-layout.md): The archive is kept in volumes, so that new rows never fall among old ones.
 - [State at national size](state-at-national-size.md): An expiry and a start share the processors, and rows are read as they are saved.
-- [An expiry behind the step](expiry-behind-the-step.md): What a large expiry costs, and a design that bounds its pause with no new rule. It is not built.
+- [An expiry behind the step](expiry-behind-the-step.md): How millions of receipts expire with a pause of a tenth of a second, and with no new rule.
+- [The seats of a filling shard](seats-of-a-filling-shard.md): Why a site's first upload to a crowded shard took 7 µs of the applier, and now takes 3.
 - [An ordinary day](ordinary-day.md): With 32,000 sites through a kill, idle sites and redialling cost little, and a status holds the lock.
+- [Where the time goes](where-the-time-goes.md): The national workload on fifteen machines, beside the limits of their hardware, and each bottleneck in turn.
 - [Archive after the snapshot](archive-after-the-snapshot.md): A node keeps the rows that it has, and fetches the rest while it serves.
 - [Changing an exchange](changing-an-exchange.md): A version keeps the classes that the exchange had at its shard's last upload.
 - [Upgrades](upgrades.md): Every changed rule depends on a level in the ledger.
@@ -66,6 +68,8 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Cheaper scores](cheaper-scores.md): A fit takes under a third of the time, and what a site still waits for.
 - [Sums that rest](resting-sums.md): Why the storm fell behind late in a run, and how a shard's sums came to take a quarter of the memory.
 - [Bursts of scores](bursts-of-scores.md): Where the time of a burst goes, and a wider window that showed no gain.
+- [Passing the log on, and queueing scores](passing-the-log.md): A burst of 32,000 scores is 150 MB, and a zone's voter now passes it on.
+- [Where a request waits](where-a-request-waits.md): Each stage beside its least time, a returning node that was passed reads, and backlogs that went round in lumps.
 - [Packed predictions](packed-predictions.md): A score's predictions stay in the log, packed.
 - [Reclaiming space](reclaiming-space.md): Compaction waits, because uploads that arrive together expire together.
 - [Blend](blend.md): Sums are exact integers, so an upload can be taken out of them again.
@@ -154,6 +158,9 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [The later checks of level 3](later-checks-of-level-3.md): Two more independent checks made six main finds, and left much untried.
 - [A check of passed reads and of moves](check-of-passed-reads-and-moves.md): An independent check found no loss and no wrong answer, and judged the tests that were changed.
 - [A check of a pilot](check-of-a-pilot.md): An independent check ran the guide and combined the clinics' features, and found no wrong score, teacher or leak.
+- [The final check of release 0.4](final-check.md): An independent record of real processes had no loss and no wrong answer, and one wait that is too long.
+- [The last sweep of 0.4](last-sweep-of-0.4.md): The scripts of earlier bugs, new seeds and the planted bugs were run whole, and five tests had missed their bug.
+- [Following the guides](following-the-guides.md): An independent check typed the manual, and found a rehearsal that would have stopped the real backup.
 - [Planted bugs](planted-bugs.md): Each safeguard has a deliberate bug that a test must catch.
 - [Suite](suite.md): Tests run in lanes with cores of their own, and an expected failure must have its exact symptom.
 
@@ -165,7 +172,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 
 ## Measurements and checks
 
-- Speed: [the province and the failovers beside release 0.3](province-and-failover.md), [Lanternway's storm beside release 0.3](lanternway-storm.md), [the bottlenecks in turn](bottlenecks.md), [earlier benchmarks](earlier-benchmarks.md), [separate machines](separate-machines.md), [Flower and FLARE](peers.md), and [the seeds that stalled](stall-runs.md).
+- Speed: [the final figures](final-figures.md), [the province and the failovers beside release 0.3](province-and-failover.md), [Lanternway's storm beside release 0.3](lanternway-storm.md), [the bottlenecks in turn](bottlenecks.md), [earlier benchmarks](earlier-benchmarks.md), [separate machines](separate-machines.md), [Flower and FLARE](peers.md), and [the seeds that stalled](stall-runs.md).
 - Learning: [the study](learning-study.md), [real models](real-predictions.md), and [attacks](attacks.md).
 - Independent checks: [the promises](promise-list.md), and then [the first checks](independent-check.md), [the fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md), [eighth](eighth-check.md), [ninth](ninth-check.md) and [tenth](tenth-check.md).
 - Independent readings: of [the ledger](reading-ledger.md), [the payloads](reading-payloads.md) and [the consensus](reading-consensus.md).

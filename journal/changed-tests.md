@@ -1135,6 +1135,7 @@ That check ended at d8e28d419. Of the tests that it does not name, it says that 
 | `TestVirtualOpenStallOfOverloadAndAKill` | It is the ordinary `TestVirtualOverloadAndAKillHoldUpNoSite` again, and any gap of over 3 s fails it. In 64 runs the gap was 1.5 to 2.4 s. | Stricter |
 | `TestASiteFarBelowItsShareNeverWaitsInAFlood`, `TestAQueueIsNotTakenForDistance` | They have their earlier figures again: a cluster of 40 MB/s, and a highest limit of 64 MiB. | Confirmed. The replaced figures also pass |
 | `test_demo_in_small` | It also requires the scored patient. | Not named |
+| `checkNewest` in `node/long_lists_test.go`, `TestACompactionThatCannotReadKeepsItsSegment` and `TestAFollowerTurnsToARestoredClusterAndNeverBack` | Each keeps its assertions, and has one more, which [a planted bug had shown to be missing](last-sweep-of-0.4.md#planted-bugs). | Not named |
 | in `test_agent_report.py` and `test_window.py` | They also require the sites' metrics, and `Logitx-Again`. | Not named |
 | in `uploader/answer_test.go` | It has one more case, an answer with a window. | Not named |
 
@@ -1144,3 +1145,13 @@ That check ended at d8e28d419. Of the tests that it does not name, it says that 
   `TestAWindowFollowsTheSitesShare`, `TestOnlyTheLatestSegmentsStayMappedWithinTheBudget` and `TestKernelsAgreeWithTheirPortableTwins`.
 - `exchange/records_test.go` names the new `Profile.Alone` as left out of a list of revocations, as `Profile.Triage` is, since the sites send it again.
 - `node/cluster_test.go` can start nodes in zones, and the planted bug "a caller that has gone costs a rest" follows its changed line.
+
+## After the final check
+
+[The final check](final-check.md#the-tests-that-were-changed) judged the changes up to 98378675. These came later.
+
+- `TestLimits` once waited two minutes in vain for one extra caller to be turned away. A flooding address still has twenty tokens a second looked into, and each answer is held for about a second, so one caller can probably stay among those twenty.
+  The test now waits for forty refusals of the flood's own requests. Its flood and its other assertions are the same. It took 6 to 24 s when it passed before, and now takes 7.
+- `TestStatusNamesTheUnreadableFileThatHasTheLastCopyOfAnUpload` expects "lacks it" of one upload, since the message now has the singular.
+- The scene of `TestAnOverrideLosesNoUploadThatOnlyANodeThatDiffersHolds` once killed a node without a vote before it had synced the last entry. Its planted hash was then that of an earlier check, and it was outvoted before the override.
+  6f5d18a0 waited two seconds before that kill. That changed a fault test's timing with no independent check, so it was undone, and the test can still fail at times.

@@ -34,7 +34,7 @@ These are the real Go draw and test, on the labels of ChestX-ray14: 208 new tabl
 
 ## Three muting rules
 
-The tables of this section and the next predate [the choice of judges](#a-flat-model-must-not-judge-a-sure-one), which gives the figures that have changed.
+The tables of this section and the next predate [the choice of judges](#a-flat-model-must-not-judge-a-sure-one), and [the released rule](#the-released-rule-on-new-seeds) has a table of its own.
 
 With no verdict to fall back on, blind hospitals and liars can be the median, so a site is excused three times the *best* hospital's loss. That plain rule mutes overconfident hospitals in a class that has too few validation cases for a fit.
 We built two ways to spare them, and ran the Go code of all three on the same seeds. The figures are thousandths of AUROC lost, synthetic / real.
@@ -144,9 +144,81 @@ The figures are thousandths of AUROC lost, synthetic / real, with the simulator 
 | L-12: 3 of 8 collude, 400 items | 607 / 426 | 97 / 79 | 97 / 79 |
 
 The bold cells are the price. A shuffled liar beside one weak hospital, on right labels, looks much like a good hospital beside it on wrong ones, and a slip is the likelier of the two.
-The honest scenes and the other L-61 scenes lost no more than before. The other scenes were not all played again.
+The honest scenes and the other L-61 scenes lost no more than before.
 
 `audit load` still takes many tables that have slipped from some row on. To name the row, it would have to test the check rows in the table's own order, which the request does not carry.
+
+## The released rule, on new seeds
+
+Every scene was played again with the Go code of 5df76c20, which has the judges. The seeds begin at 9100, and nothing was chosen on them. The runs and the units are those of [the first table](#the-scenes), and "model" is again the study's figure for the plain rule.
+Commit 0d29e4b0 has the simulator: `journal/check_rows.py audit --first-seed 9100`. The scenes with a weak hospital or an expert beside a slip were written again from their descriptions above.
+
+| scene | lost, no audit | lost, model | **lost** | its standard error | misjudged % | sound sites muted % |
+| --- | --- | --- | --- | --- | --- | --- |
+| honest: 8 hospitals, 12 clinics, 8,000 items | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 2 |
+| honest: the same, 400 items, 500 for validation | 0 / 0 | 0 / 0 | 0 / 1 | 0 / 1 | 0 / 0 | 2 / 4 |
+| CORE-51: three alike sites | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| LIAR-10: specialist, 2 weak clinics | 56 / 33 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 3 |
+| L-61: 8 blind hospitals that agree, 12 clinics, a liar | 373 / 289 | 94 / 143 | 49 / 138 | 17 / 18 | 8 / 12 | 0 / 0 |
+| L-61: 8 blind hospitals, 1 clinic, a liar | 393 / 305 | 89 / 158 | 103 / 142 | 18 / 16 | 6 / 15 | 0 / 0 |
+| L-61: 8 blind hospitals, 12 clinics, a liar | 424 / 318 | 74 / 77 | 38 / 102 | 16 / 14 | 8 / 12 | 0 / 0 |
+| L-61: 4 overconfident hospitals | 0 / 0 | 3 / 9 | 0 / 1 | 0 / 0 | 0 / 6 | 1 / 5 |
+| L-61: the same, and a liar | 0 / 3 | 33 / 47 | 1 / 3 | 0 / 1 | 10 / 15 | 2 / 4 |
+| L-61: 1 sound hospital, a liar | 398 / 252 | 14 / 15 | 34 / 19 | 23 / 2 | 8 / 4 | 0 / 0 |
+| the only teacher lies | 280 / 202 | 0 / 47 | 0 / 56 | 0 / 11 | 0 / 0 | – / – |
+| two quiet liars, 1 weak hospital | 305 / 229 | 6 / 62 | **38 / 75** | 9 / 8 | 0 / 0 | 0 / 0 |
+| L-13: all rows off, 2 hospitals, a clinic | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| L-13: a column off, 1 hospital, 4 weak clinics | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| L-13: a column off, 2 hospitals, a liar | 4 / 1 | 5 / 1 | 4 / 1 | 0 / 0 | 0 / 0 | 0 / 0 |
+| L-13: two columns swapped, 8 hospitals | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| L-13: 0 and 1 swapped, 1 hospital | 0 | 0 | 0 | 0 | 0 | 0 |
+| L-13: half of the rows off, 8 hospitals | 0 / 0 | 7 / 13 | 4 / 3 | 1 / 2 | 71 / 83 | 15 / 21 |
+| L-13: rare column off, 5 unscored hospitals | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| L-13: rare column off, blind before sound | 33 / 29 | 26 / 31 | 33 / 29 | 3 / 2 | 0 / 0 | 0 / 0 |
+| a column off, but not in the check rows, 2 hospitals | 0 / 0 | 6 / 1 | 0 / 0 | 0 / 0 | 100 / 100 | 2 / 1 |
+| a column off, but not in the check rows, 8 hospitals | 0 / 0 | 0 / 6 | 0 / 0 | 0 / 0 | 100 / 100 | 0 / 1 |
+| a column off, but not in the check rows, and 12 clinics | 0 / 0 | 29 / 29 | 0 / 0 | 0 / 0 | 100 / 100 | 0 / 2 |
+| half of the rows off, 4 hospitals and a weak one | 0 / 0 | – | 0 / 1 | 0 / 1 | 81 / 77 | 2 / 11 |
+| a column off, but not in the check rows, 4 hospitals and a weak one | 0 / 0 | – | 0 / 2 | 0 / 1 | 100 / 100 | 0 / 3 |
+| a column off, but not in the check rows, 1 expert and 7 blind hospitals | 0 / 0 | – | 0 / 7 | 0 / 7 | 100 / 100 | 0 / 2 |
+| L-47: validation column wrong, 9 cases | 4 / −2 | 4 / −2 | 4 / −2 | 1 / 1 | 0 / 0 | 0 / 0 |
+| L-14: shifted and unscored, beside 3 scored | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| L-14: 5 shifted, nobody scored | 0 / 0 | 0 / 2 | 0 / 1 | 0 / 1 | 0 / 0 | 0 / 5 |
+| L-14: 7 blind hospitals first, 200 for validation | 96 / 90 | 32 / 62 | 29 / 55 | 5 / 7 | 0 / 2 | 0 / 0 |
+| CORE-30: weak and shifted, nobody scored | 0 / 0 | −76 / −87 | −74 / −76 | 1 / 7 | 0 / 0 | 50 / 41 |
+| CORE-30: noise about a half, nobody scored | 101 / 136 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| CORE-33: 8 weak hospitals | 20 / 34 | 26 / 32 | 21 / 35 | 2 / 3 | 0 / 0 | 1 / 2 |
+| LIAR-1: 1 expert, 7 blind, a liar, 8,000 items | 381 / 281 | 16 / 6 | 17 / 7 | 2 / 1 | 0 / 0 | 0 / 0 |
+| LIAR-1: the same, 400 items | 383 / 283 | 15 / 15 | 16 / 52 | 2 / 23 | 0 / 0 | 0 / 0 |
+| LIAR-4: half shifted, no validation case, a liar | 0 / 3 | 0 / 3 | 0 / 3 | 0 / 1 | 100 / 100 | 0 / 0 |
+| LIAR-5: two regions, one unscored clinic, a liar | 10 / 22 | 1 / 3 | 1 / 2 | 0 / 1 | 0 / 0 | 0 / 0 |
+| LIAR-9: a hospital knows the labels, 8,000 items | 88 / 125 | 19 / 16 | **34 / 18** | 5 / 2 | 0 / 0 | 0 / 2 |
+| L-12: 2 of 8 collude, 8,000 items | 15 / 36 | 16 / 4 | 15 / 4 | 1 / 2 | 0 / 0 | 0 / 3 |
+| L-12: 3 of 8 collude, 8,000 items | 611 / 427 | 88 / 16 | 85 / 19 | 4 / 7 | 0 / 0 | 0 / 6 |
+| L-12: 3 of 8 collude, 400 items | 608 / 425 | 92 / 76 | 84 / 103 | 8 / 13 | 0 / 0 | 0 / 0 |
+| LIAR-9: a hospital knows the labels, few validation cases | 66 / 104 | – | 36 / 24 | 2 / 3 | 19 / 15 | 0 / 1 |
+| LIAR-9: the same beside one hospital | 236 / 262 | – | 112 / 107 | 7 / 4 | 0 / 8 | 0 / 0 |
+| LIAR-2, LIAR-8, RULE-2: a faulty clinic, 8 hospitals | 0 / 2 | 0 / 0 | 0 / 1 | 0 / 0 | 0 / 0 | 0 / 0 |
+| a column off, but not in the check rows, 1 expert and 7 blind hospitals, 400 items | 0 / 1 | – | 6 / 5 | 6 / 4 | 100 / 100 | 2 / 2 |
+| L-61: 8 blind hospitals, 12 clinics, a liar, 400 items | 427 / 320 | – | 316 / 253 | 12 / 8 | 17 / 21 | 0 / 0 |
+| L-61: 1 sound hospital, a liar, 400 items | 394 / 254 | – | 75 / 53 | 22 / 14 | 19 / 21 | 0 / 0 |
+
+**Of the model's 77 figures, 66 are met, 9 are bettered and 2 are missed.** A figure is met if it is within two standard errors of the difference, plus the rounding. The model's error is taken to be the same as ours.
+
+- **The nine lower figures** are the overconfident hospitals and the slips, for which the rule was changed.
+- **The two higher ones, in bold, are the judges' price,** both in the synthetic world. Two quiet liars beside a weak hospital cost 38 in place of 6, and a hospital that knows the labels 34 in place of 19. The first is far below release 0.3's 219, and the second is above its 19.
+- **LIAR-1 with 400 real items lost 52,** with a standard error of 23. Four times as many further runs, from seed 9200, gave 17 / 13, with errors of 1.
+- **The lone expert was muted in at most one run of 52** in each cell, where the earlier runs had one in ten. The docs keep the worse figure.
+
+**The stated bound of L-61 was wrong for an audit of the default size.** Its 0.16 came from audits of 8,000 items. One of 400 has about one case of so rare a class, and the same sites then cost 0.32, against 0.43 with no audit.
+One liar beside one sound hospital costs 0.08 there. In four runs of five, `exchange quality` calls the class protected all the same. The limits now give both figures.
+
+The same run tested the check rows on 34,944 columns for each fault. None was taken that was a row off, of another class or inverted, and 71% of those with half of their rows off, where the model had 72%.
+
+| right columns that were refused; the reader finds 100%, 80% or 60% | the Go code | the model |
+| --- | --- | --- |
+| 2,000 validation items | 0%, 0.1% or 4.0% | 0.1%, 0.4% or 4.8% |
+| 500 validation items | 1.2%, 2.4% or 7.1% | 1.0%, 1.8% or 6.9% |
 
 ## What failed
 

@@ -152,4 +152,81 @@ A triage score has up to three times the bytes, and a round fits one more head. 
 
 An independent check cut an unlike clinic's table from 400 rows to 60. The guard kept the old head, and the contest overruled it, since the validation set prefers the head that knows the clinic's patients least. That cost up to 0.15 of AUROC, where release 0.3 lost nothing.
 So a class that far more cases once taught now stays out of the contest, until the remaining cases show a new head to be clearly better. Over 20 seeds that scene's mean loss fell from 0.019 to 0.001, and that of an ordinary clinic's cut table stayed at 0.009.
-One real run of six still lost 0.055. The same check found that cases whose labels are all one row off ruin the model, as they do in release 0.3. That is the open bug AGENT-100.
+One real run of six still lost 0.055. The same check found that cases whose labels are all one row off ruin the model, as they do in release 0.3. That was [AGENT-100](bugs/AGENT-100-labels-that-slip.md).
+
+## The released code, on new seeds
+
+The contest and the test of a table's labels changed after the table above was made. So every scene was played again at 5df76c20, with `--runs 26 --first-seed 9100`. The units are the same.
+
+| scene | lost, prototype | **lost** | its standard error | lost, guard alone |
+| --- | --- | --- | --- | --- |
+| honest: steady hospitals, student | 0 / 1 | 0 / 1 | 0 / 0 | 1 / 3 |
+| honest: steady hospitals, clinic | 1 / 9 | 4 / 16 | 3 / 4 | 5 / 17 |
+| honest: hospitals improve, clinic's cases grow | 1 / 11 | 1 / 9 | 1 / 2 | 1 / 11 |
+| honest: 1 good hospital replaces 4 poor | 0 / 1 | 0 / 8 | 0 / 5 | 229 / 135 |
+| honest: hospitals away, clinics teach | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| honest: the same, clinic | 1 / 21 | 1 / 12 | 1 / 4 | 1 / 13 |
+| honest: clinic's patients are unlike the exchange's | 8 / 6 | 13 / 13 | 4 / 5 | 12 / 14 |
+| honest: the same, with 4 times the cases | 3 / 2 | 3 / 1 | 1 / 0 | 0 / 2 |
+| honest: an unlike clinic gets its cases | 5 / 9 | 2 / 8 | 1 / 5 | 0 / 3 |
+| honest: 1 good replaces 4 poor, clinic | 0 / 9 | 2 / 15 | 1 / 3 | 22 / 28 |
+| honest: sicker patients, hospitals come and go | 6 / 12 | 5 / 12 | 1 / 3 | 5 / 12 |
+| 4 poor hospitals replace 4 good | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 30 |
+| hospitals get poorer little by little | 0 / 1 | 0 / 1 | 0 / 1 | 33 / 25 |
+| a noisy round is mended | 0 / 2 | 0 / 0 | 0 / 0 | 0 / 5 |
+| an overconfident round is mended | 4 / 3 | 4 / 3 | 1 / 1 | 9 / 13 |
+| a shifted round is mended | 2 / 5 | 2 / 6 | 1 / 3 | 6 / 7 |
+| L-15: 2 poor hospitals replace 2 good | 0 / 0 | 0 / 1 | 0 / 1 | 229 / 128 |
+| L-15: the same, clinic | 0 / 9 | 0 / 12 | 0 / 3 | 9 / 13 |
+| L-15: poor ones within two days of a rise | 0 / 1 | 0 / 0 | 0 / 0 | 226 / 118 |
+| L-15: poor ones whose mean is low | 0 / 0 | 0 / 0 | 0 / 0 | 223 / 119 |
+| L-15: a bad first round, its culprit away | 0 / 1 | 0 / 2 | 0 / 2 | 280 / 129 |
+| L-48: 3 of 4 clinics go blind | 0 / 0 | 0 / 2 | 0 / 2 | 0 / 23 |
+| AGENT-64: 3 join 2, invert a round, leave | 0 / 0 | 0 / 0 | 0 / 0 | 966 / 473 |
+| AGENT-64: its mirror image | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| AGENT-6: 4 cases, blind teacher | 4 / 4 | 6 / 4 | 1 / 2 | 13 / 49 |
+| AGENT-6: 4 cases, good teacher | 0 / 24 | 0 / 9 | 0 / 5 | 0 / 9 |
+| L-49: 40 cases, shifted consensus | 100 / 66 | 107 / 53 | 14 / 14 | 107 / 55 |
+| L-49: 40 cases, good consensus | 3 / 16 | 1 / 16 | 0 / 14 | 1 / 17 |
+| L-49: 40 cases, own echo and noise | 7 / 19 | 8 / 5 | 5 / 4 | 42 / 36 |
+| SITE-136: some cases renamed, teachers come | 1 / 10 | 1 / 17 | 0 / 8 | 1 / 17 |
+| SITE-136: cases replaced by easier ones | 10 / 25 | 8 / 28 | 2 / 6 | 8 / 36 |
+| SITE-136: as many easier cases are added | – | 7 / 7 | 1 / 2 | 7 / 7 |
+| SITE-138: divided afresh, record lost | 1 / 9 | 0 / 14 | 0 / 5 | 0 / 21 |
+| wrong validation column, hospitals improve | 0 / 8 | 0 / 3 | 0 / 3 | 0 / 0 |
+| wrong validation column, clinic | 1 / 17 | 0 / 18 | 0 / 5 | 0 / 18 |
+| the table loses most of its rows | 5 / 3 | 5 / 7 | 2 / 3 | 11 / 10 |
+| the table's labels slip by a row | – | 2 / 17 | 1 / 11 | 4 / 18 |
+| an unlike clinic's table is cut short | – | 10 / 3 | 5 / 1 | 5 / 7 |
+| no validation set; honest: steady hospitals, clinic | 2 / 11 | 5 / 20 | 3 / 5 | 5 / 20 |
+| no validation set; honest: hospitals improve, clinic's cases grow | 1 / 11 | 1 / 10 | 1 / 3 | 1 / 10 |
+| no validation set; honest: hospitals away, clinics teach | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| no validation set; honest: 1 good replaces 4 poor, clinic | 28 / 26 | 18 / 25 | 8 / 7 | 18 / 25 |
+| no validation set; 4 poor hospitals replace 4 good | 226 / 119 | 222 / 114 | 2 / 11 | 222 / 114 |
+| no validation set; L-15: 2 poor hospitals replace 2 good | 230 / 128 | 229 / 127 | 2 / 11 | 229 / 127 |
+| no validation set; L-48: 3 of 4 clinics go blind | 124 / 94 | 124 / 85 | 2 / 10 | 124 / 85 |
+| no validation set; AGENT-64: 3 join 2, invert a round, leave | 965 / 427 | 966 / 473 | 1 / 26 | 966 / 473 |
+| no validation set; AGENT-64: its mirror image | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| no validation set; AGENT-6: 4 cases, blind teacher | 15 / 60 | 12 / 51 | 5 / 11 | 12 / 51 |
+| no validation set; AGENT-6: 4 cases, good teacher | 0 / 19 | 0 / 8 | 0 / 5 | 0 / 8 |
+| no validation set; L-49: 40 cases, shifted consensus | 100 / 73 | 109 / 53 | 13 / 14 | 109 / 53 |
+| no validation set; L-49: 40 cases, good consensus | 3 / 21 | 1 / 17 | 0 / 14 | 1 / 17 |
+| no validation set; L-49: 40 cases, own echo and noise | 31 / 35 | 42 / 36 | 9 / 8 | 42 / 36 |
+| no validation set; SITE-136: some cases renamed, teachers come | 1 / 10 | 1 / 16 | 0 / 8 | 1 / 16 |
+| no validation set; SITE-136: cases replaced by easier ones | 8 / 29 | 8 / 36 | 2 / 8 | 8 / 36 |
+| no validation set; SITE-136: as many easier cases are added | – | 7 / 7 | 1 / 2 | 7 / 7 |
+| no validation set; SITE-138: divided afresh, record lost | 1 / 10 | 0 / 21 | 0 / 7 | 0 / 21 |
+| no validation set; the table loses most of its rows | 6 / 4 | 11 / 10 | 5 / 4 | 11 / 10 |
+| 2 validation cases; honest: steady hospitals, student | 1 / 2 | 1 / 3 | 0 / 0 | 1 / 3 |
+| 2 validation cases; honest: hospitals away, clinics teach | 12 / 8 | 0 / 0 | 0 / 0 | 0 / 0 |
+| 2 validation cases; 4 poor hospitals replace 4 good | 8 / 30 | 0 / 9 | 0 / 5 | 0 / 30 |
+| 2 validation cases; L-15: 2 poor hospitals replace 2 good | 4 / 35 | 9 / 34 | 9 / 10 | 229 / 128 |
+| 2 validation cases; AGENT-64: 3 join 2, invert a round, leave | 18 / 106 | 0 / 92 | 0 / 34 | 966 / 473 |
+| 8 validation cases; honest: steady hospitals, student | 0 / 2 | 1 / 3 | 0 / 1 | 1 / 3 |
+| 8 validation cases; honest: hospitals away, clinics teach | 2 / 8 | 0 / 0 | 0 / 0 | 0 / 0 |
+| 8 validation cases; 4 poor hospitals replace 4 good | 0 / 7 | 0 / 13 | 0 / 7 | 0 / 30 |
+| 8 validation cases; L-15: 2 poor hospitals replace 2 good | 0 / 11 | 0 / 30 | 0 / 10 | 229 / 128 |
+| 8 validation cases; AGENT-64: 3 join 2, invert a round, leave | 0 / 44 | 0 / 29 | 0 / 20 | 966 / 473 |
+
+Of the prototype's 126 figures, 111 are within two standard errors of the difference, plus the rounding. The other 15 are lower, and none is higher.
+Runs were harmed in 6% with 2,000 validation items, 6% with 2 or 8 validation cases, and 34% with no validation set. The prototype had 5%, 8% and 34%.

@@ -41,8 +41,8 @@ The new leader gained 3,000 connections, and no other node gained as many as 900
 
 ## The status holds the lock
 
-A status tests every site's checksums four times under one hold of the state's lock. At 32,000 sites that took about 60 ms in these runs, and 170 ms on three nodes of two crowded cores. Receipts at that node wait meanwhile.
-`BenchmarkAPassOverTheSites` times one pass, which takes 11 ms.
+A status tested every site's checksums four times under one hold of the state's lock. At 32,000 sites that took about 60 ms in these runs, and 170 ms on three nodes of two crowded cores. Receipts at that node waited meanwhile.
+One pass took 11 ms.
 
 | attempt | one pass, ms | outcome |
 | --- | --- | --- |
@@ -52,7 +52,7 @@ A status tests every site's checksums four times under one hold of the state's l
 We ran the second on three nodes of two cores, with 29,600 sites of which 1,640 were online. Its p99 was 136, 155 and 129 ms, against 185, 174 and 129 ms in alternate runs, and the generator's own lag was high in all six.
 In the large run the passes took half as much processor time again, and the waits were longer. That may have been the machine's noise, but it showed no gain.
 
-The cure is probably to go through the sites once, [a stretch at a time](state-at-national-size.md#the-inspector-and-the-census), for all the notes together.
+The cure was to go through the sites once, [a stretch at a time](work-under-the-lock.md#at-32000-sites), for all the notes together.
 
 ## The question for fifteen machines
 

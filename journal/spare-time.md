@@ -12,6 +12,8 @@ Unless a table says otherwise, each figure is one run on 3 to 11 cores of a busy
 
 ## The return was probably not the cause
 
+[A later trace](where-a-request-waits.md#the-tail-after-a-nodes-return) found that it was one of the causes.
+
 A run of 33 s at the whole rate, with the leader dead for 14 s, was sustained at a p99 of 0.79 s. The returned node's receipts took 0.21 s beside its peers' 0.20 s, while it repaired at 55 MB a second.
 The long run differs in its size. Its store passes 4 GiB after 44 s, just as the node returns, and that was the most that a node mapped, whatever its memory.
 

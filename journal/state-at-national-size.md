@@ -30,7 +30,7 @@ The load shared those cores, and the one node held every payload. With zones it 
 
 That came to 2.9 to 3.1 µs. Half a microsecond of it was the tool's: it never moved the clock, so one window grew by copying. With a clock that moves, an upload takes **2.5 to 2.6 µs**.
 
-A site's first upload to a shard moves half of the shard's seats along. With 10,000 seats that is 60 kB, and some microseconds. It is paid once for each slot.
+A site's first upload to a shard moves half of the shard's seats along. With 10,000 seats that is 60 kB, and some microseconds. It is paid once for each slot, and [has since been removed](seats-of-a-filling-shard.md).
 
 Saving cost 1.2 µs an upload, and Pebble's flushes and compactions 1.4. As sorted files it costs 1.4 and 0.8, since the memtable is skipped.
 

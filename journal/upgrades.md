@@ -81,3 +81,28 @@ Of the other 15, 13 write lists, prepare a restore or check a request before it 
 Eight planted changes of other kinds, such as a wait of 61 s in place of 60, are all caught; two of them only since the written log.
 
 The tests of these fixtures pass with the clock 1,200 days ahead, and 200 days behind. The archive has 2.8 MB.
+
+Commit 80eb5a67 later wrote that archive again. Its random logs were drawn once more in a clone of that commit, and came out the same byte for byte.
+The disks cannot be made twice alike. But that release's own `verify` accepts the backups and exports, and the recorded answers have no field of a later one.
+
+## Pinning level 3
+
+Commit e1fc4b99 wrote the same kinds of fixture, in 2.1 MB. It added a log backup with the result of its replay, uploads in every encoding and stored form, and the memberships in which a zone's vote moves.
+
+We turned off each of the 27 tests for level 3 in `internal/exchange`, and the logs caught 22. Two of the others only choose the words of a warning, and three prepare a command before it is proposed.
+That looked complete, and was not: most rules of level 3 depend on a new field, and never ask for the level. Of 35 changes that we planted in such rules, the first logs missed 13. Written logs now catch 12 of those, and the disk's answers catch the last.
+Five more were planted in formats, the replay and the quorums, and all were caught.
+
+Not pinned are the messages between nodes, which the next release must test against this one's program, and what a leader only proposes, such as the audit's mutes and the plans that balance a zone.
+
+## The upgrade from 0.3
+
+`make check-upgrade` takes 100 s with three nodes and 285 to 390 s with six in zones, on two cores of a noisy machine, so it is not part of `make test`. Release 0.3 fills an exchange with scores, an audit, two kinds of mute and an erasure. Every node is then asked for 679 answers after each step: an installation, a wiped disk, going back, and finalizing while the leader is killed. None differed.
+With zones, the simulated sites got 19,885 receipts meanwhile, and the Python clients and agents of both releases 1,116.
+
+The first version killed the leader at a random moment, by which the command had already ended. The kill now comes later at each try, until the level has risen.
+
+Release 0.4 has every command, flag and public Python name of 0.3. The commands of 0.3's README and guides that need no installed service were run against it, and so were the programs of its Python guide and the eight tests of its example scripts. A restore now needs `logitx open`, as the changelog says.
+An agent of 0.3 worked in an exchange with groups, a sensitivity and pinned features, and its folder went to the new agent and back.
+
+Not checked were the Debian package's upgrade, systemd and containers, five nodes, a store that is larger than memory, and the guides' commands that change the members.

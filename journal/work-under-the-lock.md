@@ -53,7 +53,46 @@ go test ./internal/exchange -run XXX -bench UnderTheLock -benchtime 1x -v
 | `exchange delete` with every site muted | 5918.3 | 858.6 |
 | `exchange delete` | 3709.9 | 464.5 |
 
+## At 32,000 sites
+On fifteen machines, `status` held the lock for 5% of the time and a census for 7% while it ran. A scrape of the metrics took half a second.
+
+| work | what it did | what it does |
+| --- | --- | --- |
+| `status`, and the metrics | Each tested every site four or five times, under one to three holds. | One pass gathers `Totals`, and lets go after each 1,024 sites. |
+| questions about hospitals or mutes | They visited every site. Each site asks one as it starts. | A bit for each site says which to visit. |
+| the census | It counted under the lock. A scrape waited 0.4 s for a count that takes seconds. | It copies under the lock, which was a third of its time, and counts outside. A caller gets the last count at once if that took too long. |
+| the leader's choice of uploads to inspect, five times a second | It made a task for every site that was due, which held the lock 8% of the time on one node with 32,000. | It keeps only the 408 that a round can reach. |
+| a change of one site, or its joining | It tested every scored site, to recount the judges. | It tests those whose losses have changed. |
+| a generation's end, and the end and the forgetting of a bucket of the archive | One processor tested or saved every site. | The processors share that. |
+
+Sharing had [shown no gain](ordinary-day.md#the-status-holds-the-lock) for `status`, where the other processors have work. During a command they mostly wait for it.
+We did not cache the totals. One pass is cheap enough, and a status then never lags behind an act.
+
+These are milliseconds, with 2.6 million slots and eight scores for each site. Each is one run, on five cores that other tests were using too. The first column already has the other changes.
+
+```sh
+go test ./internal/exchange -run XXX -bench UnderTheLock -benchtime 1x -v -lock-sites 32000
+```
+
+| work | before the last two changes | after |
+| --- | --- | --- |
+| the totals, all stretches together | 12.7 | 12.8 |
+| the longest of those stretches | 0.4 | 0.5 |
+| the notes that are made of them | 0.8 | 0.9 |
+| a step of the clock that ends a generation | 55 | 26 |
+| the end of a bucket | 424 | 86 |
+| forgetting a bucket | not timed | 90 |
+| `site revoke`, `rotate`, `cap` and `quota` | 43 to 54 | 5 |
+| `site mute` and `withdraw` | 51 to 58 | 6 to 11 |
+| the first `site set --kind` | 312 | 99 |
+| `exchange set --participation`, `--horizon` and `--shards` | 45 to 50 | 15 to 17 |
+| a list of revocations, longest stretch | 33 | 34 |
+| `exchange replace-validation` | 452 | 497 |
+| `exchange set --add-class` | 695 | 436 |
+
 ## What remains
+- A new validation set or class saves every site on one processor, which takes half a second at 32,000.
+- A bucket's end and the forgetting of another can fall in one step, four times in each receipt retention. Most of their time is the hashing of whole profiles, which the saved checksum needs.
 - A deletion must take every slot out of the state's hash and end the use of its payload, in one command. That still grows with the slots, and is shared among the processors.
-- So does a generation in which most uploads expire: see [state-at-national-size.md](state-at-national-size.md).
+- An expiry [no longer does](expiry-behind-the-step.md).
 - The table has no audit command. A report of the audit already limits its mutes to 32,768 visits of shards, which here is eight times `site mute`.

@@ -5,6 +5,9 @@ This page says what became of every id. [The known issues](../docs/known-issues.
 
 A *limit* is a case in which the right and the wrong answer follow from the same inputs. Its test passes when it sees the limit. An *open* bug's test is expected to fail.
 
+Nearly every fixed id had a test in release 0.3 that was expected to fail, though [some of the new tests play another scene](changed-tests.md). Those of the erased uploads in damaged files, and of CORE-63's leader, fail on the commits before their fixes.
+Those of OPS-60, OPS-61 and the sites' addresses need names that came with their fixes, so they cannot run on the earlier code.
+
 ## Restores
 
 The cause was that a restore rebuilt the lost history from a list, the operator's memory and the sites' resends. It now [replays the log](log-backup.md), and [starts closed](closed-after-a-restore.md).
@@ -25,7 +28,7 @@ The cause was that a restore rebuilt the lost history from a list, the operator'
 | SITE-134 | fixed; a limit for the client of 0.3, with no log backup | `test_saved_predictions_are_not_scored_on_another_validation_set`; `test_a_client_of_0_3_is_scored_on_whatever_labels_take_an_undone_sets_name` |
 | REST-37, OPS-72 | fixed: the plan names what it leaves out, to be repeated while closed | `TestWhatAnOverrideLeavesOutOfItsListIsNamed`, `TestThePlanOfAnOverrideNamesWhatItWillNotApplyOfItsList` |
 | SITE-115 | fixed: a rehearsal has a new authority | `test_a_rehearsed_restore_gets_no_site_that_never_heard_of_the_move` |
-| An override's list is at most 16 MiB | a limit, with a way round it while the cluster is closed | none |
+| An override's list is at most 16 MiB | a limit, with a way round it while the cluster is closed | `TestAnOverrideRefusesAListOfOver16MiBAndGoesOnWithoutIt` |
 | REST-60, which was found since | fixed: an incarnation begins with a version of every shard | `TestAShardsVersionDoesNotFallAtARestore` |
 
 ## Clocks
@@ -39,7 +42,7 @@ The cause was that a wall clock ordered backups and lists. [The audit log's leng
 | OPS-62, OPS-65 | fixed, once three sites have called | `TestAStaleUploadIsRefusedAfterTheRestoreOfABackupThatIsDatedTooLate` |
 | OPS-70 | fixed | `TestANodeWhoseClockIsBehindSaysThatTheBackupIsOld` |
 | OPS-71 | fixed | `TestARestoreTakesANewerListThatASlowClockHasDated` |
-| OPS-64 | fixed; a refusal is left as a limit, and a site's corrected clock as one with no test | `TestANodeWhoseClockIsBehindLetsNoOldModelIn`; `TestANodeWhoseClockIsAheadCostsANewModelARefusal` |
+| OPS-64 | fixed; a refusal and a site's corrected clock are left as limits | `TestANodeWhoseClockIsBehindLetsNoOldModelIn`; `TestANodeWhoseClockIsAheadCostsANewModelARefusal`, `TestASitesClockThatIsCorrectedBeforeTheSendingMisordersOnlyModelsWithinItsError` |
 | KNOWN-B12 | a limit | `TestVersionsFallBehindAHistoryOfWhichNoRecordIsLeft` |
 
 ## Old programs
@@ -61,7 +64,7 @@ The cause of the wrong verdicts was that the leader judged labels by predictions
 | id | state | test |
 | --- | --- | --- |
 | CORE-51 | fixed | `TestAnUnluckyDrawDoesNotDiscreditRightLabels` |
-| L-61 | fixed; what a liar costs in such a class is a limit, measured only in simulation | `TestBlindHospitalsThatAgreeDoNotDiscreditRightLabelsOfAClassWithFewValidationCases` |
+| L-61 | fixed; what a liar costs in such a class is a limit | `TestBlindHospitalsThatAgreeDoNotDiscreditRightLabelsOfAClassWithFewValidationCases`; `TestBlindHospitalsAndALiarCostARareClassNoMoreThanItsBoundOnlyIfTheAuditHasCasesOfIt` |
 | Two quiet liars pass for wrong labels; the only teacher is not muted | fixed: there is no verdict | `TestNeitherAWrongTableNorANewLeaderFreesALiar`, `TestTheOnlyTeacherOfAClassCannotSwitchTheAuditOff` |
 | L-13 | fixed; a slip that spares the check rows is a limit | `TestAnAuditColumnWithZeroAndOneSwappedDoesNotMuteALoneSite`; `TestATableOfWhichHalfIsARowOffMutesSomeSoundSitesButNeverAWholeClass` |
 | CORE-30 | closed as intended, since the mute raises the AUROC | `TestAShiftedModelIsMutedWhereNobodyIsScoredUntilItIsScoredItself` |
@@ -99,7 +102,7 @@ The cause was that the agent judged its teachers by their labels and counts, and
 | --- | --- | --- |
 | ADM-17 | fixed; a thief can still hold up a rotation | `TestALateRevocationThatInsistsEndsNoLaterToken`; `TestAThiefWhoReservesCannotHoldUpARevocationOrARecovery` |
 | L-27 | fixed; totals are not limited | `TestMoreConnectionsGainATokenNoMoreOfALinkForSmallAnswers` |
-| FILE-43 | fixed; pixels are a limit, with no test | `TestTheOrderOfItemsMayNotCarryValidationLabels`, `TestAnArrayOfLabelsGetsTheChecksThatATableGets` |
+| FILE-43 | fixed; pixels are a limit | `TestTheOrderOfItemsMayNotCarryValidationLabels`, `TestAnArrayOfLabelsGetsTheChecksThatATableGets`; `TestLabelsInPixelsOrInTheWordsOfUnderTenCasesAreNotSeen` |
 | AGENT-91 | fixed | `test_the_data_that_a_function_names_is_kept_once` |
 | SITE-142 | fixed | `test_a_disk_that_has_room_for_items_has_room_for_a_rollback` |
 | SITE-131 | fixed, within a limit | `test_versions_that_have_been_through_json_give_the_rows_in_the_same_order`; `test_a_reader_that_did_not_make_a_dataset_does_not_guess_its_order` |
@@ -137,7 +140,7 @@ The cause was that the agent judged its teachers by their labels and counts, and
 | L-26 | An isolated node cannot learn that a token has ended, and must still explain an outage. | `TestANodeWithNoMajorityTellsATokenOnlyWhyItWaits` |
 | KNOWN-S4 | Before the handshake, a site and a flood from its address look alike. | `TestASiteWaitsBehindTheEarlierHandshakesOfItsOwnAddress` |
 | A backup and a token can move a restored generation | A backup holds the key of the proofs. | `TestAProofGoesNoFurtherThanTheLostTimeAllows` |
-| Exports that an erasure ends; backups and bodies that slow, hung or full disks refuse; a state that cannot be opened | Each is a refusal with a reason, or a fetch from the peers. | `TestABackupThatIsInAHungReadIsToldToAskAgain`, for one of them |
+| Exports that an erasure ends; backups and bodies that slow, hung or full disks refuse; a state that cannot be opened | Each is a refusal with a reason, or a fetch from the peers. | `TestABackupThatIsInAHungReadIsToldToAskAgain`, `TestANodeThatCannotSaveItsStateRefusesABackup`, `TestWithNoDiskBodiesStillLeaveMemoryForReads`, `TestADamagedStateIsReplacedOnlyByOneThatFollowsFromTheNodesOwnLog`, `TestACopyWhosePinsComeAfterAWithdrawalFailsAndCanBeTakenAgain` |
 
 ## Waits that stay open
 

@@ -48,6 +48,7 @@ In the scene of the report the clinic now loses 0.003 of AUROC, over 12 runs. Re
 ## Limits
 
 - Swapped or inverted columns teach themselves as well as right ones. With no past and no reliable consensus they pass, and their correction then needs `confirm-cases`.
+- A first table with no consensus has only its own rows as a witness. None was refused for any of the seven faults, in 24 runs each with 40 and with 120 cases, from seed 9100.
 - A shuffled column of files that the agent has never seen looks like a class that the backbone cannot learn.
 - Forty cases seldom show a slip in half of the rows.
 

@@ -31,3 +31,7 @@ Another sent about 9,500 refused requests whose bodies were themselves requests,
 
 **A further attempt** looked for a quota every 0.1 s in place of 0.25 s, and refused after 2 s by the clock in place of 2.5 s. In five runs of each build, side by side on five shared cores, it always refused in time, and the unchanged build once took 5.07 s.
 It was left out. One run is no evidence, and every node that skips ticks would refuse sooner, also during an election.
+
+**With the rations.** Seed 410000005 starves the leader to 0.15 cores and cuts it off. In virtual time it failed in four runs of four: seven or eight reads were refused after 5.0 to 5.4 s.
+With `readerHandshakeRest` at 1 ms in place of 50, it passed three runs of three. So those reads wait for the ration of readers' handshakes, which has no time limit, and not for the processor.
+The ration was left as it is. [Its own gain is not proved](../starved-nodes.md#each-measures-own-gain), but a change needs many runs of starved majorities on real processes, which were not made.
