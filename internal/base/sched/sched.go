@@ -56,8 +56,6 @@ type Scheduler struct {
 	// Starved says that a quota holds the process to a fraction of a core. Its cores look idle, and yet whatever runs on
 	// them is taken from the receipts. It may be replaced before the first permit.
 	Starved func() bool
-	// Strained is Starved, or says that the process has just been stopped, and so may prove to be. It may be replaced likewise.
-	Strained func() bool
 
 	processors   processors
 	cores        int
@@ -102,7 +100,6 @@ func New(receiptsLate func() bool) *Scheduler {
 func newScheduler(p processors, cores int, receiptsLate func() bool) *Scheduler {
 	s := &Scheduler{processors: p, cores: cores, receiptsLate: receiptsLate, longestRead: window}
 	s.Starved = func() bool { return false }
-	s.Strained = s.Starved
 	for i := range classes {
 		s.classes[i] = class{
 			background: i >= Repair, queue: NewQueue[*Permit](int64(tick), int64(tick)),

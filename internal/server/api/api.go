@@ -152,7 +152,7 @@ func New(n *node.Node, log *slog.Logger) *API {
 	// The narrowest link carries every node's least limit well within the target. The most is a bound on memory.
 	a.gate = admission.New(admission.Limits{MinBytes: 128 << 10, MaxBytes: 64 << 20, Streams: 40_000, SiteStreams: 16, Waiting: 8192})
 	a.gate.WatchStarvation(func() bool { return n.Scheduler.Starved() || n.Health.NeedsPeerUnderQuota() })
-	a.rations = newRations(n.Scheduler.Strained)
+	a.rations = newRations(n.Scheduler.Starved)
 	n.SteerAdmission(func(s node.Save) { a.gate.Saved(admission.Save(s)) }, a.gate.Crowding)
 	n.LimitPassedReads(a.reserveForPeer)
 	a.pulse.confirm = func() error {

@@ -22,11 +22,11 @@ const (
 // rations hold the work that callers can begin at any rate. Uploads have the gate.
 type rations struct{ handshakes, reads, readerHandshakes *sched.Ration }
 
-func newRations(strained func() bool) rations {
+func newRations(starved func() bool) rations {
 	return rations{
-		handshakes:       sched.NewRation(handshakeRest, strained),
-		reads:            sched.NewRation(readRest, strained),
-		readerHandshakes: sched.NewRation(readerHandshakeRest, strained),
+		handshakes:       sched.NewRation(handshakeRest, starved),
+		reads:            sched.NewRation(readRest, starved),
+		readerHandshakes: sched.NewRation(readerHandshakeRest, starved),
 	}
 }
 

@@ -26,6 +26,8 @@ type node struct {
 	downs, pauses int
 	// starved counts the Starve and Steal faults that keep the process from running for now.
 	starved int
+	// quotas has the allowance of each Starve that is in force.
+	quotas  []time.Duration
 	process process
 	// ended is what the earlier processes used.
 	ended Usage

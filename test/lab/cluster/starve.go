@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,13 +37,16 @@ func (o *Options) coresPerNode() int {
 // It does with signals what the kernel does for a container, and so needs no privileges: a process that has used its
 // allowance is stopped until the next period. What it overdraws between two looks is taken from later periods.
 //
+// The node can read the quota, as it can that of a container. A Steal stops a node and tells it nothing.
+//
 // In virtual time the process counts as using one core whenever it runs. So it is stopped as often as a busy one, but does
 // all its work in between. Only real processes show what starving does to a node.
 func (n *node) starve(cores float64) (end func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
+	allowance := time.Duration(cores * float64(starvePeriod))
+	n.changeQuotas(func(quotas []time.Duration) []time.Duration { return append(quotas, allowance) })
 	running.Go(func() {
-		allowance := time.Duration(cores * float64(starvePeriod))
 		left := allowance
 		refillAt := time.Now().Add(starvePeriod)
 		meter := cpuMeter{node: n}
@@ -68,7 +72,30 @@ func (n *node) starve(cores float64) (end func()) {
 	return func() {
 		cancel()
 		running.Wait()
+		n.changeQuotas(func(quotas []time.Duration) []time.Duration {
+			i := slices.Index(quotas, allowance)
+			return slices.Delete(quotas, i, i+1)
+		})
 	}
+}
+
+// changeQuotas shows the node the smallest of the quotas that are in force.
+func (n *node) changeQuotas(change func([]time.Duration) []time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.quotas = change(n.quotas)
+	var least time.Duration
+	if len(n.quotas) > 0 {
+		least = slices.Min(n.quotas)
+	}
+	n.cluster.switches.quotaNanos[n.number].Store(int64(least))
+}
+
+func (s *switches) quota(node int) (cores float64) {
+	if allowance := s.quotaNanos[node].Load(); allowance > 0 {
+		return float64(allowance) / float64(starvePeriod)
+	}
+	return math.Inf(1)
 }
 
 func (n *node) holdForStarving(hold bool) {

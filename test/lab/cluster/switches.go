@@ -21,6 +21,8 @@ type switches struct {
 	trouble   [maxNodes + 1]disk.Trouble
 	skewNanos [maxNodes + 1]atomic.Int64
 	throttles [maxNodes + 1]link.Throttle
+	// quotaNanos is the processor time that a node gets in each starvePeriod, or 0 for no limit.
+	quotaNanos [maxNodes + 1]atomic.Int64
 	// silences counts the faults that drop what one node sends to another: [from][to].
 	silences [maxNodes + 1][maxNodes + 1]atomic.Int32
 	// blackHoles counts those that drop only its large packets.
