@@ -128,6 +128,9 @@ func parsedBytes(received int64) int64 {
 	return min(received/receivedStep*receivedStep*parsedGrowth, maxParsedBytes)
 }
 
+// hasSpoken says whether the caller's first bytes have arrived, even if nothing has read them yet.
+func (c *Conn) hasSpoken() bool { return hasUnread(c.Conn) || c.received.Load() > 0 }
+
 // isSurplus says whether a connection that is not protected has shown a token.
 func (c *Conn) isSurplus() bool { return c.token != wire.Digest{} }
 

@@ -135,6 +135,12 @@ func (p *Port) apply(c *Conn, change func()) (grew bool) {
 	dropped := p.dropStandbys()
 	for p.unprotected > 0 && p.lacksRoom() {
 		victim := p.nextToClose()
+		if victim.stage == silent && victim.hasSpoken() {
+			// A flood is accepted faster than goroutines begin to read, and this caller is no part of a silent one.
+			victim.stage = greeting
+			p.regroup(victim)
+			continue
+		}
 		// Nobody is blamed for being closed early, unless it brought that on itself.
 		if victim.charged < heavyBytes && !victim.served {
 			victim.trial.void = true

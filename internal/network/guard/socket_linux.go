@@ -25,13 +25,17 @@ func hungUp(c net.Conn) (closed bool) {
 }
 
 // unacknowledgedBytes includes those that have not been sent yet. It is 0 for a socket that is closed.
-func unacknowledgedBytes(c net.Conn) (bytes int) {
+func unacknowledgedBytes(c net.Conn) int { return queuedBytes(c, unix.SIOCOUTQ) }
+
+func hasUnread(c net.Conn) bool { return queuedBytes(c, unix.SIOCINQ) > 0 }
+
+func queuedBytes(c net.Conn, queue uint) (bytes int) {
 	socket, ok := c.(syscall.Conn)
 	if !ok {
 		return 0
 	}
 	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+		_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), queue) })
 	}
 	return bytes
 }
