@@ -63,11 +63,12 @@ func (n *Node) otherMembers() []ledger.Member {
 
 // learnActivity also counts the sites in the longest answer.
 func (n *Node) learnActivity(ctx context.Context, peers []ledger.Member, relay bool) (mostContacts int, anyAnswered bool) {
-	for _, a := range n.activities.askAll(ctx, peers, n.Recent.Ask(relay)) {
+	question := n.Recent.Ask(relay)
+	for _, a := range n.activities.askAll(ctx, peers, question) {
 		if a.err != nil {
 			continue
 		}
-		n.Recent.Learn(a.answer)
+		n.Recent.Learn(question, a.answer)
 		contacts := 0
 		for _, news := range a.answer {
 			contacts += len(news.Contacts)

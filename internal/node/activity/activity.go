@@ -149,6 +149,14 @@ func (l *Log) Upload(exchange, name string, arrived time.Time, refusal *wire.Ref
 	}
 }
 
+// Repeat notes that an upload got its earlier receipt again, which is no new one.
+func (l *Log) Repeat(exchange, name string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.now()
+	l.contact(now, siteKey{exchange, name}, nil).ReceiptAt = now
+}
+
 // Read notes the read of a version.
 func (l *Log) Read() {
 	l.mu.Lock()

@@ -15,7 +15,8 @@ import (
 // hear has one log ask another, through JSON as nodes do.
 func hear(t *testing.T, asker, asked *Log) {
 	t.Helper()
-	asker.Learn(throughJSON(t, asked.Answer(throughJSON(t, asker.Ask(true)))))
+	q := asker.Ask(true)
+	asker.Learn(q, throughJSON(t, asked.Answer(throughJSON(t, q))))
 }
 
 func throughJSON[T any](t *testing.T, sent T) (received T) {
@@ -153,10 +154,23 @@ func TestAWrongClockDoesNotShiftANodesShare(t *testing.T) {
 			shifted[step+wrongBy] = tally
 		}
 		news.Tallies[0] = shifted
-		a.Learn([]News{news})
+		a.Learn(a.Ask(false), []News{news})
 		hear(t, late, a)
 		expect(t, "the rates at first hand", lastRates(a, 2), []float64{0, 1})
 		expect(t, "the rates at second hand", lastRates(late, 2), []float64{0, 1})
+	})
+}
+
+func TestASlowAnswerDoesNotShiftANodesShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := NewLog("a"), NewLog("b")
+		b.Upload("x", "ann", time.Now(), nil)
+		time.Sleep(time.Second)
+		q := a.Ask(true)
+		answer := b.Answer(q)
+		time.Sleep(3 * time.Second)
+		a.Learn(q, answer)
+		expect(t, "the rates", lastRates(a, 4), []float64{1, 0, 0, 0})
 	})
 }
 
@@ -169,7 +183,7 @@ func TestCopiesAreBounded(t *testing.T) {
 		}
 		expect(t, "the runs beside a node that keeps restarting", len(a.copies), maxRuns)
 		time.Sleep(keptFor)
-		a.Learn(nil)
+		a.Learn(a.Ask(false), nil)
 		expect(t, "the runs a day later", len(a.copies), 0)
 	})
 }

@@ -14,8 +14,7 @@ func (l *Log) Client(exchange, name string, isOutdated bool) {
 
 // OutdatedClients says, of each caller that any run has noted, whether its latest program was outdated.
 func (l *Log) OutdatedClients(exchange string) map[string]bool {
-	own := newRunCopy(l.node)
-	own.learn(l.ownNews(0), l.now())
+	own := l.ownCopy()
 	isOutdated, notedAt := map[string]bool{}, map[string]moment{}
 	add := func(run *runCopy) {
 		for key, c := range run.contacts {

@@ -12,8 +12,8 @@ const (
 	keptFor = Points * 8 * time.Minute
 	// maxRuns bounds the copies beside a node that restarts all day. Those that ended first are dropped.
 	maxRuns = 256
-	// clockTolerance is how far a clock may seem to move before we believe it. Less than that is the time that a message
-	// took, and to follow it would shift a run's past back and forth by a step.
+	// clockTolerance is how far a clock must have moved before we follow it. To follow less would shift a run's past back
+	// and forth by a step.
 	clockTolerance = 2 * time.Second
 )
 
@@ -128,7 +128,7 @@ func (c *runCopy) news(id runID, since, ourClock moment) News {
 }
 
 // Learn takes in an answer to one of this log's questions. Answers may come in any order.
-func (l *Log) Learn(answer []News) {
+func (l *Log) Learn(q Question, answer []News) {
 	l.copiesMu.Lock()
 	defer l.copiesMu.Unlock()
 	now := l.now()
@@ -139,7 +139,7 @@ func (l *Log) Learn(answer []News) {
 		if l.copies[news.Run] == nil {
 			l.copies[news.Run] = newRunCopy(news.Node)
 		}
-		l.copies[news.Run].learn(news, now)
+		l.copies[news.Run].learn(news, q.Known[l.id], now)
 	}
 	l.forget(now)
 }
@@ -152,12 +152,21 @@ func newRunCopy(node string) *runCopy {
 	return c
 }
 
-func (c *runCopy) learn(news News, ourClock moment) {
+// ownCopy gives this run in the form of the others.
+func (l *Log) ownCopy() *runCopy {
+	own, news := newRunCopy(l.node), l.ownNews(0)
+	own.learn(news, news.Clock, news.Clock)
+	return own
+}
+
+// learn takes in news that was sent between two of our moments. A slow answer says less about the run's clock, and nothing wrong.
+func (c *runCopy) learn(news News, asked, heard moment) {
 	if news.Until <= c.until {
 		return
 	}
-	if behind := ourClock - news.Clock; (behind - c.behind).Abs() > clockTolerance {
-		c.behind = behind
+	least, most := asked-news.Clock, heard-news.Clock
+	if c.behind < least-clockTolerance || c.behind > most+clockTolerance {
+		c.behind = least + (most-least)/2
 	}
 	c.until = news.Until
 	c.events = news.Events

@@ -17,8 +17,7 @@ func (l *Log) Sum(resolution int, exchange string, ago time.Duration) wire.Activ
 
 func (l *Log) sum(resolution int, exchange string, ago time.Duration) *sum {
 	now := l.now()
-	own := newRunCopy(l.node)
-	own.learn(l.ownNews(0), now)
+	own := l.ownCopy()
 
 	length := Steps[resolution]
 	s := sum{now: now, asked: now - ago, length: length, first: int64((now-ago)/length) - Points, sites: map[string]*contact{}, events: []wire.Event{}}

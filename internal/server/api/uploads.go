@@ -335,7 +335,11 @@ func (s *uploadStream) writeAnswers(w http.ResponseWriter) {
 			s.api.pulse.receipts.Add(1)
 		}
 		s.api.Metrics.Upload(p.arrived, p.refusal)
-		s.api.node.Recent.Upload(s.activityKey, s.caller.Name, p.arrived, p.refusal)
+		if p.refusal == nil && p.upload.Retried() {
+			s.api.node.Recent.Repeat(s.activityKey, s.caller.Name)
+		} else {
+			s.api.node.Recent.Upload(s.activityKey, s.caller.Name, p.arrived, p.refusal)
+		}
 		lines = s.appendAnswer(lines, index, p)
 	}
 }
