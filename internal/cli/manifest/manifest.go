@@ -84,6 +84,11 @@ func buildAfter(ctx context.Context, root string, earlier []line, items []string
 		return Summary{}, err
 	}
 	index = slices.Concat(earlier, index)
+	if len(earlier) > 0 { // a first build may make the validation set anew
+		if err := refuseValidationItems(root, index, len(earlier)); err != nil {
+			return Summary{}, err
+		}
+	}
 	if err := writeForms(ctx, root, index); err != nil {
 		return Summary{}, err
 	}

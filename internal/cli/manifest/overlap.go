@@ -25,11 +25,38 @@ func refuseShardItems(root string, part []line) error {
 	if err != nil {
 		return err
 	}
+	return refuseOverlap(root, index, 0, part, "choose items that are in no shard")
+}
+
+// refuseValidationItems is refuseShardItems for the shards from firstNew on, which are built after the validation sets.
+func refuseValidationItems(root string, index []line, firstNew int) error {
+	sets, err := ValidationSets(root)
+	if err != nil {
+		return err
+	}
+	for _, set := range sets {
+		listing, err := hash(root, validationName(set))
+		if err != nil {
+			return err
+		}
+		part, err := read(root, listing)
+		if err != nil {
+			return err
+		}
+		if err := refuseOverlap(root, index, firstNew, part, "leave the items of the validation set "+set+" out of the new shards"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refuseOverlap counts the copies in all shards, and refuses only if the shards from firstNew on add to them.
+func refuseOverlap(root string, index []line, firstNew int, part []line, next string) error {
 	paths, contents := map[string]bool{}, map[wire.Digest]string{}
 	for _, item := range wholeItems(part) {
 		paths[item.path], contents[item.digest] = true, item.path
 	}
-	const why = "sites train on the labels of the shards, so scores on those items would be too good\nNext: choose items that are in no shard"
+	why := "sites train on the labels of the shards, so scores on those items would be too good\nNext: " + next
 	copies, example := 0, ""
 	for shard, listing := range index {
 		files, err := read(root, listing)
@@ -37,17 +64,19 @@ func refuseShardItems(root string, part []line) error {
 			return err
 		}
 		for _, item := range wholeItems(files) {
-			if paths[item.path] {
+			if paths[item.path] && shard >= firstNew {
 				return fmt.Errorf("the validation item %q is also in shard %d; %s", item.path, shard, why)
 			}
 			if copied, found := contents[item.digest]; found {
 				delete(contents, item.digest)
 				copies++
-				example = fmt.Sprintf("%q of %q", copied, item.path)
+				if shard >= firstNew {
+					example = fmt.Sprintf("%q of %q", copied, item.path)
+				}
 			}
 		}
 	}
-	if copies > max(len(paths)/copiesAllowedOneIn, 1) {
+	if example != "" && copies > max(len(paths)/copiesAllowedOneIn, 1) {
 		return fmt.Errorf("%d of the %d validation items are copies of items in shards, such as %s; %s", copies, len(paths), example, why)
 	}
 	return nil

@@ -32,3 +32,36 @@ func TestAValidationSetCannotHaveTheItemsOfShards(t *testing.T) {
 		t.Errorf("one stray duplicate gave %v", err)
 	}
 }
+
+func TestAppendedShardsCannotHaveTheItemsOfAValidationSet(t *testing.T) {
+	root := folder(t, "r/a.png", "r/b.png", "v/c.png", "v/d.png", "new/e.png", "new/f.png")
+	built, err := Build(t.Context(), root, []string{"r/a.png", "r/b.png"}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := BuildValidation(root, "spring", []string{"v/c.png", "v/d.png"}); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.CopyFS(filepath.Join(root, "copied"), os.DirFS(filepath.Join(root, "v"))); err != nil {
+		t.Fatal(err)
+	}
+	appendItems := func(items ...string) error {
+		_, err := Append(t.Context(), root, items, 1)
+		return err
+	}
+	if err := appendItems("new/e.png", "copied/c.png", "copied/d.png"); err == nil || !strings.Contains(err.Error(), "2 of the 2 validation items are copies") {
+		t.Errorf("two copies gave %v", err)
+	}
+	if top, err := hashIndex(root); err != nil || top.digest != built.Digest {
+		t.Errorf("the refused shards have changed the manifest: %v", err)
+	}
+	if err := appendItems("new/e.png", "copied/c.png"); err != nil {
+		t.Errorf("one stray duplicate gave %v", err)
+	}
+	if err := appendItems("copied/d.png"); err == nil {
+		t.Error("a second duplicate passed in an append of its own")
+	}
+	if err := appendItems("new/f.png"); err != nil {
+		t.Errorf("an item that is no copy gave %v", err)
+	}
+}
