@@ -71,7 +71,8 @@ def test_rows_of_every_kind_are_as_described(seed: int) -> None:
 def spooled(values: Values) -> Upload:
     positives = bytes([3] * len(values))
     body = _frames.with_checksum(positives, _frames.pack(values, 1))
-    return Upload(1, 1, 0, 1, 1, _frames.digest(1, positives, values), None, False, body, 1, 0, 0, False, len(values))
+    digest = _frames.digest(1, positives, values)
+    return Upload(1, 1, 0, 1, 1, digest, None, None, False, body, 1, 0, 0, False, len(values))
 
 
 def test_rows_go_only_where_they_are_asked_for_and_cost_a_slow_link_nothing() -> None:

@@ -7,6 +7,8 @@ import sqlite3
 from collections.abc import Sequence
 from pathlib import Path
 
+import numpy as np
+
 from . import _notes as notes
 from ._database import DiscardedError, Disposable
 from ._errors import SpoolError
@@ -116,6 +118,20 @@ class Cache:
                 db.execute("DELETE FROM notes WHERE name > :of AND name < :of || 'x'", {"of": f"made for {shard}/"})
                 notes.put(db, f"made for {shard}/{number}", made_for)
         return shards
+
+    def note_labelled(self, numbers: Sequence[int]) -> None:
+        """Remembers which shards have labels, given the number of each one's newest version."""
+        labelled = np.packbits(np.array(numbers, dtype=bool)).tobytes().hex()
+        with self._database.write() as db:
+            self._check_owner(db)
+            if notes.get(db, "labelled") != labelled:
+                notes.put(db, "labelled", labelled)
+
+    def labelled(self, shards: Sequence[int]) -> set[int]:
+        """Those of these shards that had labels when the cluster was last asked, whether or not they were fetched."""
+        with self._database.read() as db:
+            bits = np.unpackbits(np.frombuffer(bytes.fromhex(notes.get(db, "labelled", "")), dtype=np.uint8))
+        return set(np.flatnonzero(bits).tolist()).intersection(shards)
 
     def drop(self, shard: int, number: int) -> None:
         """Any other version than this one has come since the cluster said that there was none, and stays."""

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from functools import cache
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 from . import _clock
 from ._disk import make_folder
@@ -192,7 +192,11 @@ class DiscardedError(SpoolError):
 
 
 class Disposable(Database):
-    """All that it holds can be fetched or computed again, so it deletes itself when it proves to be damaged."""
+    """It deletes itself when it proves to be damaged. What a later release has added to it is no damage.
+
+    Releases up to 0.4 delete a file that has any table, index or column which they do not know. So a file that one of
+    them uses must never get one, and what is new goes into a file of its own.
+    """
 
     is_discarded = False
 
@@ -201,8 +205,7 @@ class Disposable(Database):
             try:
                 upgrade(db)
             finally:  # a table with other columns may be why that has failed
-                if _definitions(db) != _definitions_of(schema):
-                    raise sqlite3.DatabaseError("its schema is malformed")
+                _check_schema(db, schema, path)
 
         super().__init__(path, schema, upgrade_and_check)
 
@@ -241,12 +244,29 @@ class Disposable(Database):
                 raise DiscardedError(f"{self._path} was damaged and will be made anew, so try again") from error
 
 
-def _definitions(db: sqlite3.Connection) -> set[tuple[bytes, ...]]:
-    return {tuple(row) for row in db.execute("SELECT CAST(name AS BLOB), CAST(sql AS BLOB) FROM sqlite_master")}
+def _check_schema(db: sqlite3.Connection, schema: str, path: Path) -> None:
+    found = _definitions(db)
+    for name, wanted in _definitions_of(schema).items():
+        if found.get(name) == wanted:
+            continue
+        if name in found and set(found[name].columns) > set(wanted.columns):
+            raise SpoolError(f"a later release of logitx has written {path}; update this program, or pass spool=")
+        raise sqlite3.DatabaseError("its schema is malformed")
+
+
+class _Definition(NamedTuple):
+    sql: bytes | None
+    columns: list[bytes]
+
+
+def _definitions(db: sqlite3.Connection) -> dict[bytes, _Definition]:
+    columns = "SELECT CAST(name AS BLOB) FROM pragma_table_info(CAST(? AS TEXT))"
+    rows = db.execute("SELECT CAST(name AS BLOB), CAST(sql AS BLOB) FROM sqlite_master").fetchall()
+    return {name: _Definition(sql, [column for (column,) in db.execute(columns, (name,))]) for name, sql in rows}
 
 
 @cache
-def _definitions_of(schema: str) -> set[tuple[bytes, ...]]:
+def _definitions_of(schema: str) -> dict[bytes, _Definition]:
     with closing(sqlite3.connect(":memory:")) as db:
         db.executescript(schema)
         return _definitions(db)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import Callable, Mapping
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 from . import _support
@@ -11,7 +12,7 @@ from ._database import Disposable
 from ._exchange import Credentials
 from ._frames import checksum, labels_checksum
 from ._made_for import MadeFor, fits
-from ._migration.databases import move_kept
+from ._migration.databases import move_kept, move_orders
 from ._version import Encoded, classes_in
 
 DATASETS_KEPT = 5
@@ -32,6 +33,8 @@ CREATE TABLE IF NOT EXISTS labels (
 CREATE TABLE IF NOT EXISTS counts (
     shard INTEGER PRIMARY KEY, number INTEGER, checksum INTEGER, made_for BLOB, data BLOB
 );
+"""
+_ORDERS = """
 CREATE TABLE IF NOT EXISTS orders (versions INTEGER, checksum INTEGER, shards TEXT, UNIQUE (versions, checksum));
 """
 _CHECKED = "CAST(checksum AS INTEGER), CAST(made_for AS BLOB), CAST(data AS BLOB)"
@@ -43,11 +46,17 @@ class Kept:
     def __init__(self, directory: Path, credentials: Credentials) -> None:
         self._now = MadeFor.of(credentials)
         self._database = Disposable(directory / "datasets.sqlite", _SCHEMA)
-        self._database.keep_log_small()
-        move_kept(self._database.write, directory, credentials)
+        with ExitStack() as opened:
+            opened.callback(self._database.close)
+            self._database.keep_log_small()
+            move_kept(self._database.write, directory, credentials)
+            self._orders = opened.enter_context(closing(Disposable(directory / "orders.sqlite", _ORDERS)))
+            self._orders.keep_log_small()
+            move_orders(self._database.write, self._orders.write)
+            self._opened = opened.pop_all()
 
     def close(self) -> None:
-        self._database.close()
+        self._opened.close()
 
     def versions(self, numbers: Mapping[int, int], asked: int) -> dict[int, Encoded]:
         query = f"SELECT {_CHECKED}, stride FROM labels WHERE shard = ? AND number = ? AND asked = {asked}"
@@ -60,7 +69,7 @@ class Kept:
     def orders(self, numbers: Mapping[int, int]) -> list[list[int]]:
         """Each order of the shards in which a recent dataset has had just these versions."""
         query = "SELECT CAST(checksum AS INTEGER), CAST(shards AS BLOB) FROM orders WHERE versions = ?"
-        with self._database.read() as db:
+        with self._orders.read() as db:
             rows = db.execute(query, (_own_key(numbers, 0),)).fetchall()
         texts = ((noted, (shards or b"").decode(errors="replace")) for noted, shards in rows)
         orders = (json.loads(text) for noted, text in texts if noted == checksum(text))
@@ -89,6 +98,7 @@ class Kept:
                 [(serial, shard, number, keys[shard], serial) for shard, number in numbers.items()],
             )
             db.execute("DELETE FROM labels WHERE dataset <= ?", (serial - DATASETS_KEPT,))
+        with self._orders.write() as db:
             order = json.dumps([*map(int, numbers)], separators=(",", ":"))
             db.execute("INSERT OR IGNORE INTO orders VALUES (?, ?, ?)", (_own_key(numbers, 0), checksum(order), order))
             db.execute("DELETE FROM orders WHERE rowid <= (SELECT max(rowid) FROM orders) - ?", (_ORDERS_KEPT,))

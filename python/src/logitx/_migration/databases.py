@@ -21,6 +21,8 @@ _UNKNOWN_INCARNATION = -1
 _COARSER_THAN_ANY = 1 << 30
 _SIGNS_OF_A_PASSING_FAULT = "disk is full", "disk I/O error", "locked", "unable to open"
 
+Write = Callable[[], AbstractContextManager[sqlite3.Connection]]
+
 
 def checksum_notes(db: sqlite3.Connection) -> bool:
     """Gives the notes of format 1 their checksums. Returns whether the file was of that format."""
@@ -36,7 +38,8 @@ def checksum_notes(db: sqlite3.Connection) -> bool:
 
 
 def upgrade_spool(db: sqlite3.Connection, schema: str, directory: Path, credentials: Credentials) -> None:
-    _add_columns(db, schema)
+    if "first_receipt" in _add_columns(db, schema):
+        _note_first_receipts(db)
     if not checksum_notes(db):
         return
     _add_checksums(db)
@@ -75,9 +78,17 @@ def upgrade_cache(db: sqlite3.Connection, credentials: Credentials) -> None:
         notes.put(db, name, made_for)
 
 
-def move_kept(
-    write: Callable[[], AbstractContextManager[sqlite3.Connection]], directory: Path, credentials: Credentials
-) -> None:
+def move_orders(write_datasets: Write, write_orders: Write) -> None:
+    """Release 0.4 kept the orders among the datasets, for which a reader of 0.3 deletes them all."""
+    with write_datasets() as old:
+        if old.execute("SELECT 1 FROM sqlite_master WHERE name = 'orders'").fetchone():
+            rows = old.execute("SELECT versions, checksum, shards FROM orders ORDER BY rowid")
+            with write_orders() as new:
+                new.executemany("INSERT OR IGNORE INTO orders VALUES (?, ?, ?)", map(tuple, rows))
+            old.execute("DROP TABLE orders")
+
+
+def move_kept(write: Write, directory: Path, credentials: Credentials) -> None:
     """Release 0.2 kept only exact labels. Its checksums tell the cluster, and its cache which exchange of the name.
 
     They move to a file of another name, since a reader of 0.2 that is still running would delete one that had changed.
@@ -156,7 +167,8 @@ def _is_same_cluster(noted: str | None, credentials: Credentials) -> bool:
     return noted == credentials.cluster or (noted == credentials.authority and not credentials.identity)
 
 
-def _add_columns(db: sqlite3.Connection, schema: str) -> None:
+def _add_columns(db: sqlite3.Connection, schema: str) -> set[str]:
+    added = set()
     with closing(sqlite3.connect(":memory:")) as wanted:
         wanted.executescript(schema)
         for table in ("models", "uploads"):
@@ -165,6 +177,16 @@ def _add_columns(db: sqlite3.Connection, schema: str) -> None:
                 if name not in present:
                     constraint = "" if default is None else f"NOT NULL DEFAULT {default}"
                     db.execute(f"ALTER TABLE {table} ADD COLUMN {name} {kind} {constraint}")
+                    added.add(name)
+    return added
+
+
+def _note_first_receipts(db: sqlite3.Connection) -> None:
+    """Up to release 0.4 only an upload's answer named the receipt that it had before."""
+    query = """SELECT id, CAST(answer AS BLOB) FROM uploads WHERE answer LIKE '%"replaces":%'"""
+    for upload, answer in db.execute(query).fetchall():
+        with suppress(ValueError, TypeError, KeyError):  # the disk has damaged it
+            db.execute("UPDATE uploads SET first_receipt = ? WHERE id = ?", (json.loads(answer)["replaces"], upload))
 
 
 def _add_checksums(db: sqlite3.Connection) -> None:
