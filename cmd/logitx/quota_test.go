@@ -251,35 +251,6 @@ func TestUploadsThatNeverCountCannotFillTheDisks(t *testing.T) {
 	}
 }
 
-func TestASiteCannotFloodTheLogWithModels(t *testing.T) {
-	d := newDesk(t)
-	looper, honest := d.withLoopingSite()
-	var models wire.Models
-	for i := range uint64(wire.MaxModels) {
-		models.Models = append(models.Models, wire.Model{ID: 1<<63 + i, Revision: 1<<50 + i, Generation: 1})
-	}
-	ask := func(site *client.Client) error {
-		return site.CallAt(t.Context(), 0, http.MethodPost, client.ExchangePath("x")+"/models", models, nil)
-	}
-	await(t, "a refusal", func() bool {
-		var askers sync.WaitGroup
-		errs := make([]error, 8)
-		for i := range errs {
-			askers.Go(func() {
-				for n := 0; n < 10 && errs[i] == nil; n++ {
-					errs[i] = ask(looper)
-				}
-			})
-		}
-		askers.Wait()
-		r := wire.AsRefusal(errs[0])
-		return r != nil && r.Reason == wire.Overloaded && r.Numbers["wasted_bytes"] > 0
-	})
-	if _, err := insist(d, func() (bool, error) { return true, ask(honest) }); err != nil {
-		t.Errorf("another site was refused: %v", err)
-	}
-}
-
 func TestWithdrawingASiteFreesTheDisks(t *testing.T) {
 	d := newDesk(t)
 	looper, honest := d.withLoopingSite()

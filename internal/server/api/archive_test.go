@@ -34,7 +34,7 @@ func TestAReplacedReceiptOutlivesEveryDiskThatFirstHadIt(t *testing.T) {
 			need(0, ctx.Err())
 			resp, body := r.do(node, "POST", "/uploads", frame(0, revision, rigShape, byte(revision), wire.Plain))
 			if resp.StatusCode == 200 && !strings.Contains(string(body), `"final":false`) {
-				return string(body)
+				return strings.Replace(string(body), `,"slow":true`, "", 1) // that is advice, and no part of the receipt
 			}
 		}
 	}
