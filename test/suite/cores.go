@@ -44,9 +44,20 @@ func runOn(cores []int, cmd *exec.Cmd) error {
 	return <-done
 }
 
-// schedule calls run for every lane, with cores that no other lane has meanwhile. Whenever cores are free, it starts
-// the first lanes that fit. A lane that wants more cores than there are gets them all.
+// schedule calls run for every lane, with cores that no other lane has meanwhile.
+//
+// A host takes time from a virtual machine whose cores are mostly busy. So the timed lanes come first, and hold at most two
+// thirds of the cores between them, of which they keep about two thirds busy. The others then fill the machine.
 func schedule(lanes []*lane, cores []int, run func(l *lane, cores []int)) {
+	untimed := slices.DeleteFunc(slices.Clone(lanes), func(l *lane) bool { return l.timed })
+	timed := slices.DeleteFunc(slices.Clone(lanes), func(l *lane) bool { return !l.timed })
+	pack(timed, cores, len(cores)/3, run)
+	pack(untimed, cores, 0, run)
+}
+
+// pack starts the first lanes that fit whenever cores are free, and leaves so many idle unless one lane needs them.
+// A lane that wants more cores than there are gets them all.
+func pack(lanes []*lane, cores []int, idle int, run func(l *lane, cores []int)) {
 	free := slices.Clone(cores)
 	returned := make(chan []int)
 	for len(lanes) > 0 || len(free) < len(cores) {
@@ -57,7 +68,7 @@ func schedule(lanes []*lane, cores []int, run func(l *lane, cores []int)) {
 			if l.alone {
 				held = len(cores)
 			}
-			if held > len(free) {
+			if held > len(free)-idle && len(free) < len(cores) {
 				waiting = append(waiting, l)
 				continue
 			}

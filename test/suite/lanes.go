@@ -7,6 +7,8 @@ type lane struct {
 	name string
 	// cores is how many it wants. A smaller machine gives it all that there are.
 	cores int
+	// timed says that its tests have limits in real time, which a busy machine would make them miss.
+	timed bool
 	// alone keeps every other lane from running meanwhile, since they all share one disk.
 	alone bool
 	// target is the Makefile's target that a lane runs in place of Go tests.
@@ -24,40 +26,41 @@ type lane struct {
 	split int
 }
 
-// lanes start as far as cores are free, in this order. The longest come first, so that the short ones fill the gaps.
+// lanes start as far as cores are free, in this order, but the timed ones before all others.
+// The longest come first, so that the short ones fill the gaps.
 var lanes = []*lane{
 	// This times receipts beside a starved node, with the others at their real speed.
 	// Slow syncs use up its slack, so it comes first, while no other lane has writes on their way to the disk.
-	{name: "quiet-disk", cores: 7, alone: true, noRace: true, tests: regexp.MustCompile(` TestANodeReturnsInTimeBesideAStarvedOne`)},
+	{name: "quiet-disk", cores: 7, timed: true, alone: true, noRace: true, tests: regexp.MustCompile(` TestANodeReturnsInTimeBesideAStarvedOne`)},
 
 	// Under the race detector, six nodes in zones and their sites keep over four quick cores busy. With fewer they never work off their load.
-	{name: "changes", cores: 20, tests: regexp.MustCompile(`^test/lab/torture TestExchangesChangeWhileNodesFailUnderLoad`)},
+	{name: "changes", cores: 20, timed: true, tests: regexp.MustCompile(`^test/lab/torture TestExchangesChangeWhileNodesFailUnderLoad`)},
 
-	{name: "torture", cores: 10, tests: regexp.MustCompile(`^test/lab/torture `)},
+	{name: "torture", cores: 10, timed: true, tests: regexp.MustCompile(`^test/lab/torture `)},
 
 	{name: "lint", cores: 2, target: "lint"},
 
 	// A flood and its nodes keep at most eight cores busy, so more would not make it stronger.
 	// The nodes are built without the race detector in any case, so it would only slow the floods down.
-	{name: "floods", cores: 11, noRace: true, tests: regexp.MustCompile(
+	{name: "floods", cores: 11, timed: true, noRace: true, tests: regexp.MustCompile(
 		`^cmd/logitx (TestNoCallerCanStopTheOthers|TestANodeWithAnEmptyDiskRefusesEverySite|TestALargeImportOnModestLinks)`)},
 
 	// Most of these run several nodes each, and wait for them in real time.
 	{name: "commands", cores: 9, processes: 2, split: 2, parallel: 4, tests: regexp.MustCompile(`^cmd/`)},
 
-	{name: "python", cores: 8, target: "test-python"},
+	{name: "python", cores: 12, target: "test-python"},
 
 	{name: "packages", cores: 6, processes: 5, parallel: 4},
 
 	// These show the open breaches of time limits, which the race detector would cause by itself.
-	{name: "open-stalls", cores: 11, parallel: 3, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStall|TestReceiptsResumeWithoutTheLeadersProcess)`)},
+	{name: "open-stalls", cores: 11, timed: true, parallel: 3, noRace: true, tests: regexp.MustCompile(`^test/lab/torture (TestOpenStall|TestReceiptsResumeWithoutTheLeadersProcess)`)},
 
 	// The race detector makes the rules and the simulated replicas six to nine times slower. They start goroutines only for
 	// a large step, and the two tests that share every step are in the lane computing. The check of unsafe pointers is kept.
 	{name: "pure", cores: 4, processes: 4, split: 6, noRace: true, flags: []string{"-gcflags=" + module + "...=-d=checkptr"}, tests: regexp.MustCompile(
 		`^(internal/exchange|test/simulation) `)},
 
-	{name: "python-kills", cores: 3, target: "test-python-kills"},
+	{name: "python-kills", cores: 3, timed: true, target: "test-python-kills"},
 
 	{name: "examples", cores: 3, target: "test-examples"},
 
@@ -81,19 +84,19 @@ var lanes = []*lane{
 		`^(cmd/\S+|internal/\S+|test/lab/host) TestVirtual|^test/lab/virtual `)},
 
 	// This overloads its nodes, and is timed like the other open stalls.
-	{name: "overload", cores: 6, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfAFailureUnderOverload`)},
+	{name: "overload", cores: 6, timed: true, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfAFailureUnderOverload`)},
 
 	// Each of these has a time limit that it would miss beside other tests.
-	{name: "held-up", cores: 8, tests: regexp.MustCompile(
+	{name: "held-up", cores: 8, timed: true, tests: regexp.MustCompile(
 		` (TestNothingOfALongListOutlivesAStateThatIsReplaced|TestOneReaderOfEarlierVersions|` +
 			`TestStatusDoesNotCountOnANodeThatCannotCreateFiles)`)},
 
 	// These confine themselves to two cores, which a flood shares with its node.
-	{name: "two-core-floods", cores: 2, noRace: true, tests: regexp.MustCompile(
+	{name: "two-core-floods", cores: 2, timed: true, noRace: true, tests: regexp.MustCompile(
 		`^cmd/logitx (Test\w*CannotStopTheOthers|TestAStrangerCannotKeepThePort|TestRevokingASiteEndsItsOpen)`)},
 
 	// Its 9,000 sites share the cores with their nodes, and its ceiling is strict only with so many.
-	{name: "crowd", cores: 16, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfCrowdedShards`)},
+	{name: "crowd", cores: 16, timed: true, noRace: true, tests: regexp.MustCompile(`^test/lab/torture TestOpenStallOfCrowdedShards`)},
 }
 
 // laneOf gives a test to the lane that matches the most of its name, so one test can be taken out of a package's lane.

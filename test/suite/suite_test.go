@@ -142,6 +142,25 @@ func TestNoLaneRunsBesideOneThatMustBeAlone(t *testing.T) {
 	})
 }
 
+func TestTimedLanesRunBesideNoOthersAndLeaveAThirdOfTheCoresIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		held := map[bool]int{}
+		schedule(lanes, make([]int, 32), func(l *lane, given []int) {
+			mu.Lock()
+			held[l.timed] += len(given)
+			if held[true] > 22 || held[true] > 0 && held[false] > 0 {
+				t.Errorf("with %s, timed lanes hold %d cores and the others %d", l.name, held[true], held[false])
+			}
+			mu.Unlock()
+			time.Sleep(time.Duration(len(l.name)) * time.Minute)
+			mu.Lock()
+			defer mu.Unlock()
+			held[l.timed] -= len(given)
+		})
+	})
+}
+
 func TestACommandIsKeptToItsCores(t *testing.T) {
 	cores, err := usableCores()
 	if err != nil {

@@ -1,4 +1,5 @@
-// Package host records when the machine that runs a test stands still, or takes long over a sync.
+// Package host records when the machine that runs a test stands still, takes long over a sync, or loses
+// processor time to its own host.
 // That excuses no failure, but says whether to look for its cause in the nodes.
 package host
 
@@ -22,6 +23,7 @@ type Watch struct {
 
 	mu            sync.Mutex
 	pauses, syncs []sample
+	steals        []steal
 }
 
 type sample struct {
@@ -37,6 +39,7 @@ func Start() (*Watch, error) {
 	}
 	w := &Watch{stop: make(chan struct{})}
 	w.running.Go(func() { w.measure(&w.pauses, 0, func() { time.Sleep(napTime) }) })
+	w.running.Go(w.followSteal)
 	w.running.Go(func() {
 		defer os.Remove(probe.Name())
 		defer probe.Close()
@@ -74,6 +77,8 @@ func (w *Watch) Stop() {
 type Delays struct {
 	Pause, Sync     time.Duration
 	PauseAt, SyncAt time.Time
+	// Stolen is the share of the wanted processor time that the machine's own host has taken, and MostStolen that of the worst second.
+	Stolen, MostStolen float64
 }
 
 // Between gives the worst delays that overlap a stretch of time.
@@ -89,11 +94,13 @@ func (w *Watch) Between(from, to time.Time) Delays {
 		return worst
 	}
 	nap, synced := worst(w.pauses), worst(w.syncs)
-	return Delays{Pause: max(nap.took-napTime, 0), PauseAt: nap.began, Sync: synced.took, SyncAt: synced.began}
+	d := Delays{Pause: max(nap.took-napTime, 0), PauseAt: nap.began, Sync: synced.took, SyncAt: synced.began}
+	d.Stolen, d.MostStolen = stolenBetween(w.steals, from, to)
+	return d
 }
 
 func (d Delays) String() string {
 	const clock = "15:04:05.000" // as in the nodes' logs
-	return fmt.Sprintf("the host's longest pause took %v, at %s, and its slowest sync %v, at %s",
-		d.Pause.Round(time.Millisecond), d.PauseAt.Format(clock), d.Sync.Round(time.Millisecond), d.SyncAt.Format(clock))
+	return fmt.Sprintf("the host's longest pause took %v, at %s, and its slowest sync %v, at %s; %.0f%% of the processor time was stolen, and %.0f%% in the worst second",
+		d.Pause.Round(time.Millisecond), d.PauseAt.Format(clock), d.Sync.Round(time.Millisecond), d.SyncAt.Format(clock), 100*d.Stolen, 100*d.MostStolen)
 }

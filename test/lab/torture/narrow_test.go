@@ -49,7 +49,7 @@ func TestVirtualOpenStallOfALongKillBesideANarrowLink(t *testing.T) {
 
 // playChallenge requires a challenge amid the schedule's faults. It sets no limit on gaps.
 func playChallenge(t *testing.T, s Schedule, known symptom) {
-	o, err := Play(t.Context(), s, Options{KeepDir: t.TempDir()})
+	o, err := Play(t.Context(), s, Options{KeepDir: keepDir()})
 	if err != nil || o.ChallengesAmidFaults == 0 {
 		t.Errorf("%v, after %d challenges", err, o.ChallengesAmidFaults)
 	}

@@ -20,6 +20,9 @@ import (
 // Anything else fails it. Those that depend on processor time run on real processes, and package suite gives them cores
 // of their own. certain_test.go has scenes in which the same bugs show every time.
 
+// keepDir gets the nodes' logs of each run that breaks a promise. It is beside the logs of make test.
+func keepDir() string { return filepath.Join("..", "..", "..", "out", "test", "failures") }
+
 func playOpenStall(t *testing.T, bug string, s Schedule, known symptom) {
 	skipIfShort(t)
 	t.Parallel()
@@ -46,7 +49,7 @@ func playVirtually(t *testing.T, s Schedule) {
 
 func playInTime(t *testing.T, s Schedule, known symptom) {
 	skipIfShort(t)
-	o, err := Play(t.Context(), s, Options{KeepDir: t.TempDir(), MaxGap: gapLimit})
+	o, err := Play(t.Context(), s, Options{KeepDir: keepDir(), MaxGap: gapLimit})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,7 +70,12 @@ func runInTime(t *testing.T, file string, scale float64, change func(*workload.W
 	}
 	change(w)
 	var o Outcome
-	r, err := bench.Run(t.Context(), w, bench.Options{Scale: scale, Finally: func(c *cluster.Cluster, _ *bench.Result) {
+	r, err := bench.Run(t.Context(), w, bench.Options{Scale: scale, Finally: func(c *cluster.Cluster, r *bench.Result) {
+		if r == nil || len(r.Violations) > 0 || float64(r.LongestGapS) > gapLimit.Seconds() {
+			if err := c.SaveLogs(filepath.Join(keepDir(), t.Name())); err != nil {
+				t.Log(err)
+			}
+		}
 		for node := range w.Cluster.Nodes {
 			o.requirePayloads(t.Context(), c, node+1)
 		}

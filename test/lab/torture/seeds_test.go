@@ -3,7 +3,6 @@ package torture
 import (
 	"flag"
 	"fmt"
-	"os"
 	"regexp"
 	"testing"
 
@@ -23,7 +22,7 @@ func TestVirtualSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(s.Seed), func(t *testing.T) {
 			t.Parallel()
 			virtual.Test(t, func(t *testing.T) {
-				o, err := Play(t.Context(), s, Options{KeepDir: os.TempDir(), MaxGap: gapLimit})
+				o, err := Play(t.Context(), s, Options{KeepDir: keepDir(), MaxGap: gapLimit})
 				if err != nil {
 					t.Fatal(err)
 				}

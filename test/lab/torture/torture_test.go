@@ -41,7 +41,7 @@ func playHere(t *testing.T, s Schedule, configure func(*cluster.Options)) Outcom
 	for i := range s.Workload.Readers {
 		s.Workload.Readers[i].Rate /= 5
 	}
-	outcome, err := Play(t.Context(), s, Options{KeepDir: os.TempDir(), WithheldLists: true, Configure: configure})
+	outcome, err := Play(t.Context(), s, Options{KeepDir: keepDir(), WithheldLists: true, Configure: configure})
 	if err != nil {
 		t.Fatal(err)
 	}
