@@ -5,9 +5,7 @@ import (
 	"strings"
 
 	"github.com/lanternway/logitx/internal/base/pace"
-	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/ledger"
-	"github.com/lanternway/logitx/internal/ledger/roster"
 	"github.com/lanternway/logitx/internal/node/balance"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -34,28 +32,21 @@ func (n *Node) balanceZones(ctx context.Context) {
 
 func (n *Node) observeZones(ctx context.Context, m *ledger.Membership) balance.Observation {
 	o := balance.Observation{Membership: m, Nodes: make([]balance.Node, len(m.Members))}
-	for i, polled := range n.statuses.askAll(ctx, m.Members, statusQuestion{}) {
+	for i, polled := range n.statuses.askAll(ctx, m.Members, statusQuestion{Sizes: true}) {
 		if a := polled.answer; polled.err == nil {
 			o.Nodes[i] = balance.Node{
 				Condition: conditionOf(a.NodeStatus), IsOverdue: a.OverduePayloads > 0,
-				PayloadBytes: a.PayloadBytes, HeadroomBytes: a.HeadroomBytes,
+				PayloadBytes: a.PayloadBytes, HeadroomBytes: a.HeadroomBytes, PartitionBytes: a.PartitionBytes,
 			}
 		}
 	}
-	n.Machine.View(func(s *exchange.State) {
-		for _, e := range s.Existing() {
-			uploadSize := float64(exchange.PayloadCharge(e.Shape()))
-			for shard := range e.Shards {
-				o.Uploads[shard%roster.PartitionCount] += float64(e.NewestNumber(shard))
-				o.Sizes[shard%roster.PartitionCount] += uploadSize * float64(e.MostReceipts(shard, true))
-			}
-		}
-	})
 	return o
 }
 
 func conditionOf(s wire.NodeStatus) balance.Condition {
 	switch {
+	case s.DiskFull:
+		return balance.Absent
 	case s.State == wire.NodeCatchingUp:
 		return balance.Recovering
 	case s.State != wire.NodeHealthy:

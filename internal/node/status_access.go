@@ -16,6 +16,8 @@ const verdictTimeout = pollTimeout / 3
 type statusQuestion struct {
 	// Token is the hash of the caller's, if there is a caller.
 	Token *wire.Digest `json:"token,omitempty"`
+	// Sizes asks for PartitionBytes.
+	Sizes bool `json:"sizes,omitempty"`
 }
 
 type statusAnswer struct {
@@ -23,11 +25,17 @@ type statusAnswer struct {
 	TokenEnded bool `json:"token_ended,omitempty"`
 	// HeadroomBytes is how many more payloads the node could store.
 	HeadroomBytes int64 `json:"headroom_bytes,omitempty"`
+	// PartitionBytes is the size of the node's payloads in each partition. Release 0.4 does not tell.
+	PartitionBytes []int64 `json:"partition_bytes,omitempty"`
 }
 
 func (n *Node) answerStatus(q statusQuestion) statusAnswer {
 	ended := q.Token != nil && n.knowsEnded(*q.Token)
-	return statusAnswer{NodeStatus: n.OwnStatus(), TokenEnded: ended, HeadroomBytes: 2 * n.Payloads.SpareBytes()}
+	answer := statusAnswer{NodeStatus: n.OwnStatus(), TokenEnded: ended, HeadroomBytes: 2 * n.Payloads.SpareBytes()}
+	if q.Sizes {
+		answer.PartitionBytes = n.Payloads.BytesByPartition()
+	}
+	return answer
 }
 
 // knowsEnded is false for a token that this node has merely not heard of yet.

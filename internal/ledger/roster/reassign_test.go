@@ -64,8 +64,8 @@ func TestAZoneMakesUpForItsVoterAndKeepsItAsAMember(t *testing.T) {
 		t.Errorf("node1 could not come back with its certificate: %+v", w.m)
 	}
 
-	// It may still be dead, so another's removal gives it nothing. A machine that takes its place has a share at once.
-	if removed, _ := after(t, w.m, Change{Verb: Remove, Node: node7}).Named("node1"); !removed.Holds.IsZero() {
+	// It may be back, so another's removal gives it a share, which the planner passes on if it is not. So does a replacement.
+	if removed, _ := after(t, w.m, Change{Verb: Remove, Node: node7}).Named("node1"); removed.Due.Len() != 120 || !removed.Keeps.IsZero() {
 		t.Errorf("after a removal it is %+v", removed)
 	}
 	if replaced, _ := after(t, w.m, Change{Verb: Replace, Node: Member{Name: "node1", Peer: "new:1"}}).Named("node1"); replaced.Due.Len() != 80 {

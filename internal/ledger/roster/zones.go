@@ -150,23 +150,17 @@ func (m *Membership) in(zone string) (members []*Member) {
 	return members
 }
 
-// rebalance evens out what is due to the members of a zone, and moves no more than that takes. A member for which the zone
-// has made up may still be dead, so it is left out if there is any other. newcomer names one that has just got its place, if any.
-func (m *Membership) rebalance(zone, newcomer string) {
+// rebalance evens out what is due to the members of a zone, and moves no more than that takes. It knows nothing of
+// their health or room. The leader's planner does, and passes on what a member cannot take.
+func (m *Membership) rebalance(zone string) {
 	free := Everything
-	var staying, relieved []*Member
+	var staying []*Member
 	for _, member := range m.in(zone) {
-		switch {
-		case member.Leaving:
+		if member.Leaving {
 			member.Due = Partitions{}
-		case member.spent() && !member.seated() && member.Name != newcomer:
-			relieved = append(relieved, member)
-		default:
+		} else {
 			staying = append(staying, member)
 		}
-	}
-	if len(staying) == 0 {
-		staying = relieved
 	}
 	// By their partitions and not their names, so that zones which were alike and grow alike stay alike.
 	slices.SortStableFunc(staying, func(a, b *Member) int {

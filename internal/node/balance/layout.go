@@ -8,14 +8,6 @@ import (
 	"github.com/lanternway/logitx/internal/ledger/roster"
 )
 
-// evenCosts counts partitions.
-var evenCosts = func() (costs PerPartition) {
-	for i := range costs {
-		costs[i] = 1.0 / roster.PartitionCount
-	}
-	return costs
-}()
-
 // A seat is a member in one round. Its Due is changed as a plan is made.
 type seat struct {
 	roster.Member
@@ -27,24 +19,39 @@ type seat struct {
 // weight is the member's share, against that of one which has had no trouble.
 func (s *seat) weight() float64 { return 1 / float64(int(1)<<s.halvings) }
 
-func (s *seat) load(costs *PerPartition) float64 { return costs.sum(s.Due) / s.weight() }
+func (s *seat) load() float64 { return float64(s.Due.Len()) / s.weight() }
+
+// incoming are the partitions that it has yet to take over.
+func (s *seat) incoming() roster.Partitions { return s.Due.Without(s.Keeps) }
+
+func (s *seat) tellsSizes() bool { return len(s.PartitionBytes) == roster.PartitionCount }
 
 // A layout chooses which partitions move.
 type layout struct {
 	seats []*seat
-	// bytes is what a copy of each partition takes on a disk.
-	bytes PerPartition
+	// bytes is what a copy of each partition takes on a disk. It is +Inf if no owner has told, and so nobody has room for it.
+	bytes [roster.PartitionCount]float64
 }
 
 func newLayout(o Observation) *layout {
 	l := new(layout)
-	var storedBytes, storedSize float64
 	for i, member := range o.Membership.Members {
 		l.seats = append(l.seats, &seat{Member: member, Node: o.Nodes[i]})
-		if o.Nodes[i].Condition >= Strained {
-			storedBytes += float64(o.Nodes[i].PayloadBytes)
-			storedSize += o.Sizes.sum(member.Keeps)
+	}
+	untold := roster.Everything
+	for _, s := range l.seats {
+		if !s.tellsSizes() {
+			continue
 		}
+		for partition := range s.Keeps.All() {
+			l.bytes[partition] = max(l.bytes[partition], float64(s.PartitionBytes[partition]))
+		}
+		if s.Condition >= Strained { // any other may lack most of what it keeps
+			untold = untold.Without(s.Keeps)
+		}
+	}
+	for partition := range untold.All() {
+		l.bytes[partition] = math.Inf(1)
 	}
 	anOwnerIsOut := slices.ContainsFunc(l.seats, func(s *seat) bool { return !s.Holds.IsZero() && s.Condition < Strained })
 	for _, s := range l.seats {
@@ -56,65 +63,55 @@ func newLayout(o Observation) *layout {
 			s.Condition = Strained
 		}
 	}
-	if storedSize > 0 {
-		for i, size := range o.Sizes {
-			l.bytes[i] = size * storedBytes / storedSize
-		}
-	}
 	return l
 }
 
-// checkpoint returns what undoes the moves that follow.
-func (l *layout) checkpoint() (undo func()) {
-	var dues []roster.Partitions
-	for _, s := range l.seats {
-		dues = append(dues, s.Due)
-	}
-	return func() {
-		for i, s := range l.seats {
-			s.Due = dues[i]
+// knownBytes adds up the partitions whose size is known.
+func (l *layout) knownBytes() (sum float64) {
+	for _, bytes := range l.bytes {
+		if !math.IsInf(bytes, 1) {
+			sum += bytes
 		}
 	}
+	return sum
 }
 
-// roomOf is how many more bytes may be made due to a member.
-func (l *layout) roomOf(s *seat) float64 {
+// toFetch is how many bytes a member would have to fetch to keep a partition.
+func (l *layout) toFetch(s *seat, partition uint32) float64 {
+	switch {
+	case s.Keeps.Has(partition):
+		return 0
+	case s.tellsSizes():
+		return max(l.bytes[partition]-float64(s.PartitionBytes[partition]), 0)
+	}
+	return l.bytes[partition]
+}
+
+// roomOf is how many more bytes may be made due to a member, if it may fill so much of its room for payloads.
+func (l *layout) roomOf(s *seat, fullest float64) float64 {
 	stored := float64(s.PayloadBytes)
-	return fullestDisk*(stored+float64(s.HeadroomBytes)) - stored - l.bytes.sum(s.Due.Without(s.Keeps))
-}
-
-// unevenness is by what part the load of the worst of some members is off its share.
-func unevenness(among []*seat, costs *PerPartition) (worst float64) {
-	var cost, weight float64
-	for _, s := range among {
-		cost += costs.sum(s.Due)
-		weight += s.weight()
+	room := fullest*(stored+float64(s.HeadroomBytes)) - stored
+	for partition := range s.incoming().All() {
+		if bytes := l.toFetch(s, partition); !math.IsInf(bytes, 1) {
+			room -= bytes
+		}
 	}
-	for _, s := range among {
-		worst = max(worst, math.Abs(s.load(costs)*weight/cost-1))
-	}
-	return worst
+	return room
 }
 
-func byLoad(among []*seat, costs *PerPartition) []*seat {
-	return slices.SortedStableFunc(slices.Values(among), func(a, b *seat) int {
-		// Rounded, so that equal loads keep their order whichever partitions make them up.
-		return cmp.Compare(math.Round(a.load(costs)/rounding), math.Round(b.load(costs)/rounding))
-	})
+func byLoad(among []*seat) []*seat {
+	return slices.SortedStableFunc(slices.Values(among), func(a, b *seat) int { return cmp.Compare(a.load(), b.load()) })
 }
 
-// rounding is far below the cost of any partition.
-const rounding = 1e-9
-
-// level moves partitions from more loaded members to less loaded ones, for as long as that narrows the gap between the two.
+// level moves partitions from more loaded givers to less loaded takers, for as long as that narrows the gap between the two.
 // Every member keeps one at least.
-func (l *layout) level(among []*seat, costs *PerPartition) (moved bool) {
+func (l *layout) level(givers, takers []*seat) (moved bool) {
 	narrow := func(from *seat) bool {
-		load := from.load(costs)
-		return from.Due.Len() > 1 && l.moveOne(from, among, costs, func(loadAfter float64) bool { return loadAfter < load-rounding })
+		gains := slices.DeleteFunc(slices.Clone(takers), func(to *seat) bool { return to.load()+1/to.weight() >= from.load() })
+		return from.Due.Len() > 1 && l.moveOne(from, from.Due, gains)
 	}
 	for {
-		mostLoadedFirst := byLoad(among, costs)
+		mostLoadedFirst := byLoad(givers)
 		slices.Reverse(mostLoadedFirst)
 		if !slices.ContainsFunc(mostLoadedFirst, narrow) {
 			return moved
@@ -123,41 +120,45 @@ func (l *layout) level(among []*seat, costs *PerPartition) (moved bool) {
 	}
 }
 
+// rounding is far below any difference in appeal.
+const rounding = 1e-9
+
 // stride visits every partition, and spreads those that come first evenly. So an exchange with few shards is divided too.
 const stride = 149
 
-// moveOne gives one of a member's partitions to the least loaded of the others that is well, has room, and would have an allowed load.
-func (l *layout) moveOne(from *seat, among []*seat, costs *PerPartition, allows func(loadAfter float64) bool) bool {
-	for _, to := range byLoad(among, costs) {
+// moveOne gives one of some partitions that are due to a member to the least loaded of the others that is well and has room.
+func (l *layout) moveOne(from *seat, offered roster.Partitions, among []*seat) bool {
+	for _, to := range byLoad(among) {
 		if to == from || to.Condition != Well {
 			continue
 		}
-		load, room := to.load(costs), l.roomOf(to)
-		appeal := l.appeal(from, to)
+		room, appeal := l.roomOf(to, fullestDisk), l.appeal(from, to)
 		var chosen roster.Partitions
 		best := math.Inf(-1)
 		for i := range uint32(roster.PartitionCount) {
 			partition := i * stride % roster.PartitionCount
-			if !from.Due.Has(partition) {
-				continue
-			}
-			fits := to.Keeps.Has(partition) || l.bytes[partition] <= room
-			if fits && appeal[partition] > best+rounding && allows(load+costs[partition]/to.weight()) {
+			fits := to.Keeps.Has(partition) || l.toFetch(to, partition) <= room
+			if offered.Has(partition) && fits && appeal[partition] > best+rounding {
 				best, chosen = appeal[partition], roster.Partitions{}
 				chosen.Add(partition)
 			}
 		}
 		if !chosen.IsZero() {
-			from.Due, to.Due = from.Due.Without(chosen), to.Due.Or(chosen)
+			move(chosen, from, to)
 			return true
 		}
 	}
 	return false
 }
 
+func move(partitions roster.Partitions, from, to *seat) {
+	from.Due = from.Due.Without(partitions)
+	to.Due = to.Due.Or(partitions)
+}
+
 // appeal ranks a member's partitions for a move to another. First come those that the other has already. Then come those whose
 // owners in the other zones share much with the taker and little with the giver, which keeps the groups of owners few.
-func (l *layout) appeal(from, to *seat) (appeal PerPartition) {
+func (l *layout) appeal(from, to *seat) (appeal [roster.PartitionCount]float64) {
 	const hasAlready = 2 * roster.MaxZones
 	for partition := range from.Due.And(to.Holds).All() {
 		appeal[partition] = hasAlready

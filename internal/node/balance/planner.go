@@ -31,14 +31,10 @@ const (
 	// mostHalvings leaves a slow node a quarter of its share.
 	mostHalvings = 2
 
-	// Below busyPerS uploads a second no node is hot, and a few sites would decide which partitions seem to be.
-	busyPerS = 1000
-	// rateRounds is about how far back the rates of uploads look.
-	rateRounds = 12
-	// A zone is uneven if a node's load is off its share by more than tolerance. A move must cut that by leastGain.
-	tolerance, leastGain = 0.2, 0.1
 	// fullestDisk is how much of the room for payloads a node may fill by taking partitions. The rest is for growth.
 	fullestDisk = 2.0 / 3
+	// A move is called off if its taker would end up fuller than callOffAbove. The margin keeps a little growth from undoing each move.
+	callOffAbove = 3.0 / 4
 )
 
 // Condition is how a member is doing.
@@ -63,16 +59,8 @@ type Node struct {
 	IsOverdue bool
 	// PayloadBytes are on its disk, and HeadroomBytes is how many more it could take.
 	PayloadBytes, HeadroomBytes int64
-}
-
-// PerPartition has a number for each partition.
-type PerPartition [roster.PartitionCount]float64
-
-func (n *PerPartition) sum(of roster.Partitions) (sum float64) {
-	for partition := range of.All() {
-		sum += n[partition]
-	}
-	return sum
+	// PartitionBytes has the size of its payloads in each partition, or nothing if it has not told.
+	PartitionBytes []int64
 }
 
 // Observation is how a cluster with zones stands.
@@ -80,8 +68,6 @@ type Observation struct {
 	Membership *roster.Membership
 	// Nodes are in the order of the members.
 	Nodes []Node
-	// Uploads counts from any beginning. Sizes are in any unit, in proportion to the bytes of the payloads.
-	Uploads, Sizes PerPartition
 }
 
 // Plan is a change of what is due to the members.
@@ -96,11 +82,6 @@ type Plan struct {
 type Planner struct {
 	// members is by replica id, so that a new machine does not inherit the troubles of the old one.
 	members map[uint64]*history
-	// unevenFor is by zone.
-	unevenFor map[string]time.Duration
-	// uploads are those of the last round, or nil. perS is their moving rate.
-	uploads *PerPartition
-	perS    PerPartition
 }
 
 // history is that of one member.
@@ -128,18 +109,22 @@ func (h *history) hasProvedItself(base time.Duration) bool {
 // Round takes an observation, and returns a plan or nil.
 func (p *Planner) Round(o Observation) *Plan {
 	if p.members == nil {
-		p.members, p.unevenFor = map[uint64]*history{}, map[string]time.Duration{}
+		p.members = map[uint64]*history{}
 	}
 	maps.DeleteFunc(p.members, func(replica uint64, _ *history) bool {
 		_, listed := o.Membership.Replica(replica)
 		return !listed
 	})
-	p.measure(o.Uploads)
 	l := newLayout(o)
 	var reasons []string
 	for _, name := range o.Membership.Zones() {
 		z := p.watch(l, name)
-		if reason := z.decide(); reason != "" {
+		reason := z.rescue()
+		// A move for mere evenness can wait, so a wrong one costs only one zone at a time.
+		if reason == "" && z.calm && !slices.ContainsFunc(l.seats, func(s *seat) bool { return !s.Settled() }) {
+			reason = z.evenOut()
+		}
+		if reason != "" {
 			reasons = append(reasons, fmt.Sprintf("in zone %s, %s", name, reason))
 		}
 	}
@@ -153,41 +138,13 @@ func (p *Planner) Round(o Observation) *Plan {
 	return plan
 }
 
-func (p *Planner) measure(uploads PerPartition) {
-	if p.uploads != nil {
-		for i := range uploads {
-			perS := max(uploads[i]-p.uploads[i], 0) / RoundEvery.Seconds() // the count falls when an exchange is deleted
-			p.perS[i] += (perS - p.perS[i]) / rateRounds
-		}
-	}
-	p.uploads = &uploads
-}
-
-// costs gives each partition's part of the work. Holding one costs something even if it gets no uploads.
-func (p *Planner) costs(l *layout) (costs PerPartition, busy bool) {
-	const evenPart = 0.2
-	of := &l.bytes
-	if busy = p.perS.sum(roster.Everything) >= busyPerS; busy {
-		of = &p.perS
-	}
-	total := of.sum(roster.Everything)
-	if total == 0 {
-		return evenCosts, busy
-	}
-	for i := range costs {
-		costs[i] = evenPart*evenCosts[i] + (1-evenPart)*of[i]/total
-	}
-	return costs, busy
-}
-
 // A zone is the members of one that are not leaving, in one round.
 type zone struct {
 	*layout
 	members  []*seat
 	patience time.Duration
-	costs    PerPartition
 	// calm says that nothing is moving, and that every member with a share serves.
-	calm, uneven bool
+	calm bool
 }
 
 // watch brings the histories of a zone's members up to date.
@@ -204,7 +161,7 @@ func (p *Planner) watch(l *layout, name string) *zone {
 	}
 	// By their partitions and not their names, so that zones which are alike and have a like load stay alike.
 	slices.SortStableFunc(z.members, func(a, b *seat) int { return slices.Compare(a.Due[:], b.Due[:]) })
-	copyingS := l.bytes.sum(roster.Everything) / float64(max(len(z.members), 1)) / copiedBytesPerS
+	copyingS := l.knownBytes() / float64(max(len(z.members), 1)) / copiedBytesPerS
 	z.patience = max(time.Duration(min(copyingS, mostPatience.Seconds()))*time.Second, leastPatience)
 
 	// While a whole zone is down or busy nothing counts, or else the first node to return would get everything.
@@ -228,13 +185,6 @@ func (p *Planner) watch(l *layout, name string) *zone {
 			s.reliefs = 0
 		}
 	}
-	var busy bool
-	z.costs, busy = p.costs(l)
-	p.unevenFor[name] = weigh(p.unevenFor[name], busy && z.calm && unevenness(z.working(), &z.costs) > tolerance, z.patience)
-	z.uneven = p.unevenFor[name] > z.patience
-	if z.uneven {
-		p.unevenFor[name] = 0 // if no move is worthwhile now, none will be in the next round
-	}
 	return z
 }
 
@@ -243,80 +193,77 @@ func (z *zone) working() []*seat {
 	return slices.DeleteFunc(slices.Clone(z.members), func(s *seat) bool { return s.Due.IsZero() || s.Condition < Strained })
 }
 
-// decide changes what is due to the members and says why, or returns "".
-func (z *zone) decide() (reason string) {
+// rescue takes from a member what it cannot keep, and says why, or returns "".
+func (z *zone) rescue() (reason string) {
 	for _, s := range z.members {
+		if z.callOff(s) {
+			s.reliefs++
+			s.wellFor = 0
+			return s.Name + " has no room for what it was to take"
+		}
 		if s.absentFor > z.patience && z.evacuate(s) {
 			s.reliefs++
 			return fmt.Sprintf("%s has been out for %v", s.Name, z.patience)
 		}
 	}
-	if !z.calm {
-		return ""
-	}
+	return ""
+}
+
+// evenOut gives a member the share that suits it, and says why, or returns "".
+func (z *zone) evenOut() (reason string) {
 	for _, s := range z.members {
 		switch {
-		case s.Due.IsZero():
-			if s.Condition == Well && s.hasProvedItself(z.patience) && z.share(append(z.working(), s)) {
-				return s.Name + " is back"
-			}
-		case s.strainedFor > z.patience && s.halvings < mostHalvings:
+		case s.strainedFor > z.patience && s.halvings < mostHalvings && !s.Due.IsZero():
 			if z.halve(s, 1) {
 				s.reliefs++
 				return fmt.Sprintf("%s has been slow for %v", s.Name, z.patience)
 			}
-		case s.halvings > 0 && s.Condition == Well && s.hasProvedItself(probationFactor*z.patience):
-			if z.halve(s, -1) {
-				return s.Name + " is no longer slow"
-			}
+		case s.Condition != Well:
+		case s.halvings > 0 && s.hasProvedItself(probationFactor*z.patience) && z.halve(s, -1):
+			return s.Name + " is no longer slow"
+		case s.hasProvedItself(z.patience) && z.level(z.working(), []*seat{s}):
+			return s.Name + " has less than its share"
 		}
-	}
-	if z.uneven && z.levelIfWorthwhile() {
-		return "the uploads are uneven"
 	}
 	return ""
 }
 
 // halve changes a member's share by so many halvings, if anything can move.
 func (z *zone) halve(s *seat, times int) bool {
-	before := s.Due.Len()
-	undo := z.checkpoint()
+	givers, takers := []*seat{s}, z.working()
+	if times < 0 {
+		givers, takers = takers, givers
+	}
 	s.halvings += times
-	if z.share(z.working()); (before-s.Due.Len())*times <= 0 {
+	if !z.level(givers, takers) {
 		s.halvings -= times
-		undo()
 		return false
 	}
 	s.strainedFor, s.wellFor = 0, 0
 	return true
 }
 
-// share divides the partitions of some members among them. It goes by their number unless that leaves the load uneven,
-// since zones then come to be alike again, and a batch of uploads goes to few groups of owners.
-func (z *zone) share(among []*seat) (moved bool) {
-	undo := z.checkpoint()
-	if moved = z.level(among, &evenCosts); unevenness(among, &z.costs) <= tolerance {
-		return moved
-	}
-	undo()
-	return z.level(among, &z.costs)
-}
-
-// levelIfWorthwhile leaves a zone alone whose load one partition, or a lack of room, keeps uneven.
-func (z *zone) levelIfWorthwhile() bool {
-	working, undo := z.working(), z.checkpoint()
-	before := unevenness(working, &z.costs)
-	if z.share(working); unevenness(working, &z.costs) > before-leastGain {
-		undo()
+// callOff keeps a move from filling its taker. What is still on its way stays with its keepers, or else goes to others.
+func (z *zone) callOff(taker *seat) (moved bool) {
+	if !taker.tellsSizes() || z.roomOf(taker, callOffAbove) >= 0 {
 		return false
 	}
-	return true
+	for _, keeper := range z.members {
+		if kept := taker.incoming().And(keeper.Keeps); keeper.Condition >= Strained && !kept.IsZero() {
+			move(kept, taker, keeper)
+			moved = true
+		}
+	}
+	for z.roomOf(taker, fullestDisk) < 0 && z.moveOne(taker, taker.incoming(), z.members) {
+		moved = true
+	}
+	return moved
 }
 
 // evacuate gives a member's partitions to the others, as far as they have room.
 func (z *zone) evacuate(from *seat) (moved bool) {
 	// A member that has just returned has no share, and may be the only one that is left.
-	for z.moveOne(from, z.members, &evenCosts, func(float64) bool { return true }) {
+	for z.moveOne(from, from.Due, z.members) {
 		moved = true
 	}
 	return moved

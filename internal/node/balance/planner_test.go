@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/ledger/roster"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // cluster has three zones. node1, node4 and so on are in the first. Its moves end at once, unless their taker is out.
@@ -20,8 +22,9 @@ type cluster struct {
 	diskBytes      map[string]int64
 	overdue        string
 	partitionBytes int64
-	perS, uploads  PerPartition
-	plans          int
+	// largeBytes has the partitions of another size.
+	largeBytes map[uint32]int64
+	plans      int
 }
 
 func newCluster(t *testing.T, nodes int) *cluster {
@@ -44,13 +47,12 @@ func (c *cluster) run(d time.Duration) {
 	c.Helper()
 	for range d / RoundEvery {
 		o := Observation{Membership: c.m}
-		for i := range c.uploads {
-			c.uploads[i] += c.perS[i] * RoundEvery.Seconds()
-			o.Sizes[i] = 1
-		}
-		o.Uploads = c.uploads
 		for _, member := range c.m.Members {
-			n := Node{Condition: c.condition(member.Name), PayloadBytes: int64(member.Holds.Len()) * c.partitionBytes, HeadroomBytes: 1 << 50}
+			n := Node{Condition: c.condition(member.Name), HeadroomBytes: 1 << 50, PartitionBytes: make([]int64, roster.PartitionCount)}
+			for partition := range member.Keeps.All() {
+				n.PartitionBytes[partition] = cmp.Or(c.largeBytes[partition], c.partitionBytes)
+				n.PayloadBytes += n.PartitionBytes[partition]
+			}
 			n.IsOverdue = member.Name == c.overdue
 			if size, ok := c.diskBytes[member.Name]; ok {
 				n.HeadroomBytes = size - n.PayloadBytes
@@ -95,19 +97,6 @@ func (c *cluster) groups() int {
 		owners[names] = true
 	}
 	return len(owners)
-}
-
-func (c *cluster) busiest() (perS float64) {
-	for _, member := range c.m.Members {
-		perS = max(perS, c.perS.sum(member.Keeps))
-	}
-	return perS
-}
-
-func (c *cluster) spread(perS float64) {
-	for i := range c.perS {
-		c.perS[i] = perS / roster.PartitionCount
-	}
 }
 
 func TestAZoneMakesUpForADeadNodeAndGivesItTheSamePartitionsBack(t *testing.T) {
@@ -176,7 +165,6 @@ func TestWhatIsOnItsWayToANodeThatDiesGoesElsewhere(t *testing.T) {
 
 func TestASlowNodeKeepsAQuarterAndGetsTheRestBackInSteps(t *testing.T) {
 	c := newCluster(t, 9)
-	c.spread(30_000)
 	c.conditions["node4"] = Strained
 	c.run(leastPatience + RoundEvery)
 	c.expect("at first", 96, 48, 96)
@@ -194,7 +182,6 @@ func TestASlowNodeKeepsAQuarterAndGetsTheRestBackInSteps(t *testing.T) {
 
 func TestANodeThatIsSlowOnlyWithItsWholeShareIsSeldomTriedAgain(t *testing.T) {
 	c := newCluster(t, 9)
-	c.spread(30_000)
 	for range 24 * time.Hour / RoundEvery {
 		clear(c.conditions)
 		if member, _ := c.m.Named("node4"); member.Keeps.Len() > 60 {
@@ -218,12 +205,6 @@ func TestNothingMovesForTroublesThatPassOrThatAllShare(t *testing.T) {
 				c.conditions[member.Name] = Strained
 			}
 		},
-		"a hot shard on a quiet day": func(c *cluster) { c.perS = PerPartition{7: busyPerS - 1} },
-		"rates that vary at random": func(c *cluster) {
-			for i := range c.perS {
-				c.perS[i] = 100 * random.ExpFloat64()
-			}
-		},
 	} {
 		c := newCluster(t, 9)
 		for range time.Hour / RoundEvery {
@@ -236,41 +217,19 @@ func TestNothingMovesForTroublesThatPassOrThatAllShare(t *testing.T) {
 	}
 }
 
-func TestTheOwnersOfAHotShardGiveUpTheirOthersAlikeInEachZone(t *testing.T) {
-	for _, hotPerS := range []float64{5000, 15_000, 100_000} {
-		c := newCluster(t, 15)
-		c.spread(45_000)
-		c.perS[7] += hotPerS
-		c.run(time.Hour)
-		least := max((45_000+hotPerS)/5, c.perS[7])
-		if c.busiest() > 1.1*least || c.plans > 2 || c.groups() != 5 {
-			t.Errorf("with a shard at %v a second, the busiest node gets %v after %d plans, and there are %d groups of owners",
-				hotPerS, c.busiest(), c.plans, c.groups())
-		}
-		plans := c.plans
-		c.perS = PerPartition{}
-		if c.run(time.Hour); c.plans > plans {
-			t.Errorf("with a shard at %v a second, the night has moved partitions", hotPerS)
-		}
-	}
-}
-
 func TestEveryZoneEndsEvenWhateverHasHappened(t *testing.T) {
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		c := newCluster(t, 6+random.IntN(10))
 		for range 20 {
 			c.conditions[c.m.Members[random.IntN(len(c.m.Members))].Name] = min(Condition(random.IntN(6)), Well)
-			c.spread(20_000)
-			c.perS[random.IntN(roster.PartitionCount)] += 10_000 * random.Float64()
 			c.run(time.Duration(random.IntN(300)) * time.Second)
 		}
 		clear(c.conditions)
-		c.spread(20_000)
 		c.run(6 * time.Hour)
 		for _, member := range c.m.Members {
 			mates := slices.DeleteFunc(slices.Clone(c.m.Members), func(m roster.Member) bool { return m.Zone != member.Zone })
-			if ratio := float64(member.Keeps.Len()*len(mates)) / roster.PartitionCount; ratio < 0.79 || ratio > 1.21 {
+			if ratio := float64(member.Keeps.Len()*len(mates)) / roster.PartitionCount; ratio < 0.97 || ratio > 1.03 {
 				t.Errorf("seed %d: %s, one of %d, keeps %d partitions", seed, member.Name, len(mates), member.Keeps.Len())
 			}
 		}
@@ -305,4 +264,82 @@ func TestANodeIsNotRelievedForPayloadsThatItsPeersCannotGive(t *testing.T) {
 	clear(c.conditions)
 	c.run(leastPatience + RoundEvery)
 	c.expect("once it is overdue by itself", 160, 80)
+}
+
+func TestAMoveGoesByTheBytesOfEachPartition(t *testing.T) {
+	c := newCluster(t, 6)
+	c.largeBytes = map[uint32]int64{1: 1000 * c.partitionBytes}
+	c.diskBytes["node1"] = 1000 * c.partitionBytes
+	c.conditions["node4"] = Absent
+	c.run(time.Hour)
+	c.expect("with room for all but the large partition", 239, 1)
+}
+
+func TestANodeThatLostOnlyAPartOfItsShareGetsItBack(t *testing.T) {
+	c := newCluster(t, 6)
+	c.diskBytes["node1"] = 300 * c.partitionBytes
+	c.conditions["node4"] = Absent
+	c.run(time.Hour)
+	c.expect("while it is out", 200, 40)
+	clear(c.conditions)
+	c.planner = Planner{} // a new leader
+	c.run(leastPatience + RoundEvery)
+	c.expect("once it is back", 120, 120)
+}
+
+func (c *cluster) change(verb roster.Verb, name string) {
+	c.Helper()
+	next, err := roster.Change{Verb: verb, Node: roster.Member{Name: name, Peer: name, Zone: "a"}}.Apply(c.m)
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.m = next
+}
+
+func TestARemovalGivesAShareToAMemberThatHasNone(t *testing.T) {
+	for condition, want := range map[Condition][]int{Well: {0, 120, 120}, Absent: {0, 240, 0}} {
+		c := newCluster(t, 9)
+		c.conditions["node7"] = Absent
+		c.run(time.Hour)
+		c.conditions["node7"] = condition
+		c.change(roster.Remove, "node1")
+		c.run(RoundEvery)
+		c.expect("after the removal", want...)
+	}
+}
+
+func TestAMoveToANodeWithTooLittleRoomIsCalledOff(t *testing.T) {
+	c := newCluster(t, 6)
+	c.diskBytes["node7"] = 30 * c.partitionBytes
+	c.change(roster.Add, "node7")
+	c.run(RoundEvery)
+	c.expect("at once", 120, 120, 0)
+	c.run(time.Hour)
+	c.expect("in the end", 110, 110, 20)
+}
+
+func TestOnlyOneZoneAtATimeMovesForEvenness(t *testing.T) {
+	c := newCluster(t, 6)
+	c.conditions = map[string]Condition{"node4": Strained, "node5": Strained, "node6": Strained}
+	c.run(leastPatience + RoundEvery)
+	if unmoved, _ := c.m.Named("node5"); c.plans != 1 || unmoved.Keeps.Len() != 120 {
+		t.Errorf("after %d plans, the second zone has %+v", c.plans, unmoved)
+	}
+	c.run(2 * RoundEvery)
+	if last, _ := c.m.Named("node6"); last.Keeps.Len() != 80 {
+		t.Errorf("the last zone has %+v", last)
+	}
+}
+
+func TestARemovalIsNotLetToFillTheLastNodeOfItsZone(t *testing.T) {
+	if knownbug.Expect(t, "LOG-202", "has room for 200") {
+		return
+	}
+	c := newCluster(t, 6)
+	c.diskBytes["node4"] = 200 * c.partitionBytes
+	c.change(roster.Remove, "node1")
+	c.run(RoundEvery)
+	if last, _ := c.m.Named("node4"); last.Holds.Len() > 200 {
+		t.Errorf("node4 is given %d partitions, and has room for 200", last.Holds.Len())
+	}
 }
