@@ -15,7 +15,8 @@ from torch.nn.functional import binary_cross_entropy_with_logits as loss_of
 reference = torch.from_numpy(np.load(sys.argv[2])["reference"]).float()
 
 with logitx.Reader(sys.argv[1]) as reader:
-    dataset = reader.dataset(reference)  # fetches only the shards that changed since the last run
+    held = min(len(reference) // reader.exchange.items_per_shard, reader.exchange.shards)  # more may have been appended
+    dataset = reader.dataset(reference, range(held))  # fetches only the shards that changed since the last run
     classes = len(reader.exchange.classes)
 if not len(dataset):
     sys.exit("no site has uploaded yet")

@@ -62,7 +62,12 @@ def test_site(cluster: Cluster, script: str) -> None:
 
 def test_student(cluster: Cluster, tmp_path: Path) -> None:
     data = exchange_with_data(cluster, "student")
-    python(sys.executable, EXAMPLES / "sklearn_site.py", cluster.enrol("student", "site", "a"), data)
+    credentials = cluster.enrol("student", "site", "a")
+    python(sys.executable, EXAMPLES / "sklearn_site.py", credentials, data)
+    cluster.admin("exchange", "set", "student", "--shards", SHARDS + 1)
+    with logitx.Site(credentials) as site:  # the student lacks this shard's items
+        site.submit(site.new_model(site.generation()), SHARDS, logits=np.zeros((ITEMS, len(TASK.classes))))
+        assert [type(answer) for answer in site.flush(timeout_s=120)] == [logitx.Receipt]
     python(
         TORCH_PYTHON, EXAMPLES / "torch_student.py", cluster.enrol("student", "reader", "r"), data, tmp_path / "out.pt"
     )

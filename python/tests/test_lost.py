@@ -114,3 +114,15 @@ def test_an_upload_that_was_lost_before_an_erasure_does_not_return(single: Clust
     with logitx.Site(file) as site:
         site.standing()
         assert not any(isinstance(answer, logitx.Receipt) for answer in drain(site))
+
+
+def test_a_new_site_learns_of_a_loss_beside_an_idle_one(single: Cluster, tmp_path: Path) -> None:
+    file = single.enrol(single.exchange(), tmp_path / "clinic.json")
+    with logitx.Site(file) as idle:
+        submit(idle, 1, [0])
+        (receipt,) = drain(idle)
+        lose_every_payload(single, file, 1)
+        with logitx.Site(file) as site:
+            (again,) = answers_after_a_loss(site, 1)
+        assert isinstance(receipt, logitx.Receipt)
+        assert again.replaces == receipt.id

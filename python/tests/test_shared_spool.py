@@ -47,3 +47,25 @@ def test_a_turn_is_kept_when_its_holder_reads_the_files(tmp_path: Path) -> None:
         for path in tmp_path.iterdir():
             path.read_bytes()
         subprocess.run([sys.executable, "-c", take, tmp_path / "sender.lock"], check=True)
+
+
+def test_an_idle_program_that_is_stopped_keeps_no_other_from_sending(file: Path) -> None:
+    idle = """
+import os, signal, sys, logitx
+with logitx.Site(sys.argv[1]) as site:
+    sender = site._sender
+    while not sender._is_idle() or sender._turn._is_held:
+        pass
+    with site._spool.database._lock:  # so that it is not stopped within a read of the spool
+        print("idle", flush=True)
+        os.kill(os.getpid(), signal.SIGSTOP)
+"""
+    with subprocess.Popen([sys.executable, "-c", idle, file], stdout=subprocess.PIPE, text=True) as stopped:
+        try:
+            assert stopped.stdout
+            assert stopped.stdout.readline() == "idle\n"
+            with logitx.Site(file) as site:
+                submit(site, 1, [0])
+                assert outcomes(site.flush(timeout_s=60)) == [(0, 1)]
+        finally:
+            stopped.kill()

@@ -120,9 +120,12 @@ class Sender:
         while not self._closed.is_set():
             try:
                 self.wake.clear()
-                has_turn = self._may_send() and self._turn.take()
+                # A process that kept the turn with nothing to do would hold the others up if it were stopped.
+                is_idle = self._is_idle()
+                has_turn = not is_idle and self._may_send() and self._turn.take()
                 if not has_turn:
                     self._turn.give_up()
+                if not has_turn and not is_idle:
                     self._must_ask_about_losses = False  # the sender that has the turn does that
                     self._status_at = -math.inf
                     self.fault = None
@@ -134,6 +137,14 @@ class Sender:
             except Exception as error:
                 self._must_ask_about_losses = False  # offline, nobody should wait for that
                 self._recover(error)
+
+    def _is_idle(self) -> bool:
+        if self._lanes.open or self._lanes.checking or _clock.now() - self._status_at > _IDLE_STANDING_S:
+            return False
+        return not (self._backlog.models() or self._backlog.unhandled_losses() or self._must_declare_again())
+
+    def _must_declare_again(self) -> bool:
+        return bool(self._spool.note("histories") != self._spool.note("declared_in"))
 
     def _step(self) -> bool:
         """Does the next thing that the backlog needs. False if there is nothing to do for now."""
@@ -249,9 +260,9 @@ class Sender:
 
     def _declare_again(self) -> None:
         """A restored cluster may have forgotten which models do not learn. Their revisions stay as they are."""
-        incarnations = self._spool.note("histories")
-        if incarnations == self._spool.note("declared_in"):
+        if not self._must_declare_again():
             return
+        incarnations = self._spool.note("histories")
         models = [_declaration(m, m["asked"]) for m in self._backlog.to_declare_again(revisions.AT_ONCE)]
         if models and _is_level_0(self._link.ask("GET", "/site").json()):  # a restore can have changed the level
             with suppress(RefusedError):  # their uploads will be told why
