@@ -71,3 +71,5 @@ No move has been measured at national size.
 - Load is measured in uploads. A node that is hot with reads is relieved only once it turns slow.
 - A node that reboots while it takes partitions over is healthy only once it has copied them.
 - An operator cannot turn the moves off for a planned outage of one node.
+
+Release 0.5 [removed the evening out of hot shards, and goes by measured bytes](bugs/LOG-204-moves-that-fill-disks.md).

@@ -1155,3 +1155,16 @@ That check ended at d8e28d419. Of the tests that it does not name, it says that 
 - `TestStatusNamesTheUnreadableFileThatHasTheLastCopyOfAnUpload` expects "lacks it" of one upload, since the message now has the singular.
 - The scene of `TestAnOverrideLosesNoUploadThatOnlyANodeThatDiffersHolds` once killed a node without a vote before it had synced the last entry. Its planted hash was then that of an earlier check, and it was outvoted before the override.
   6f5d18a0 waited two seconds before that kill. That changed a fault test's timing with no independent check, so it was undone, and the test can still fail at times.
+
+## For release 0.5
+
+| test | change | why |
+| --- | --- | --- |
+| Every test with the fault `starve` | The node can read its quota. Limits, loads and seeds are the same. | A node [no longer infers one](bugs/FILE-202-stops-pass-for-a-quota.md), and a container shows it too. |
+| The tests of `pace.Threads` | They follow the new rule, and require that stops with no quota change nothing. | The same. |
+| `TestAnOverrideLosesNoUploadThatOnlyANodeThatDiffersHolds` | The second wrong node is stopped cleanly to have its row changed. The scene with the kill is now `TestAnOverrideLosesNoUploadThatOnlyAKilledNodeThatDiffersHolds`, which also takes a plan that says that this node did not answer. | The kill cost that node its last entries in 8 runs of 16, so it was outvoted early, and the plan rightly said so. Both scenes then lost no upload in 12 runs each. |
+| `TestASiteCannotFloodTheLogWithModels` | It is `TestVirtualASiteCannotFloodTheLogWithModels`, in virtual time. The refusal must come within 10,000 requests, and the other site's first request must pass. | It had to outrun the refill of an allowance in real time. |
+| `TestAReplacedReceiptOutlivesEveryDiskThatFirstHadIt` | It compares whole answers less the advice `slow`. | That advice is no part of a receipt. |
+| The planner's tests | That of hot shards went with [its rule](bugs/LOG-204-moves-that-fill-disks.md). Zones must end within 3% of even, and not 21%. | |
+| `TestAZoneMakesUpForItsVoterAndKeepsItAsAMember` | A removal must give a share to a member that has none, where it had to give none. | That was LOG-202. |
+| The lanes | Timed lanes run first, beside no others, on at most two thirds of the cores. Each has the cores that it had. | A host takes time from a guest that is mostly busy. |

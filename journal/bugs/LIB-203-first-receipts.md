@@ -1,0 +1,13 @@
+# LIB-203, REC-203. An erased or muted upload counted again after a retry or a second restore
+
+State: fixed.
+
+**Found by** two independent checks.
+
+**Cause.** After a restore with no list, only the site knows that an upload once had a receipt, and says so in `Logitx-Replaces`. The spool kept just the latest receipt. A refusal cleared that, and a new receipt replaced it by one from after the mute.
+
+**Fix.** The spool keeps each upload's first receipt in a new column, and names that one. An older spool gets it from the saved answers. A refused upload that has such a receipt is not trimmed while its model can still submit.
+
+**Cost.** The spool has one more column, which earlier releases ignore. Their programs still have the bug.
+
+**Tests.** The three cases of `test_first_receipts.py`, which all failed before.

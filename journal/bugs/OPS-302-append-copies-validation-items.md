@@ -1,0 +1,13 @@
+# OPS-302. `manifest append` put copies of the validation items into shards
+
+State: fixed.
+
+**Found by** an independent check.
+
+**How it showed.** A later delivery had all 40 validation items under other names. They were appended and pinned with no word, so scores on them would have been too good.
+
+**Cause.** Only the building of a validation set compared it with the shards.
+
+**Fix.** An append makes the same comparison with every set in the manifest, before it writes the index. It counts the copies in all shards, so several small appends cannot add up past the limit.
+
+**Test.** `TestAppendedShardsCannotHaveTheItemsOfAValidationSet`.
