@@ -19,7 +19,7 @@ const (
 	shortageAgePerVisit = 50 * time.Microsecond
 )
 
-// A count of 40 million receipts takes seconds. Whoever has waited so long for one is given the last instead.
+// A count of 40 million receipts takes seconds. Whoever has waited so long for one is given the last instead, if that is recent.
 const (
 	coverageTimeout = 2 * time.Second
 	shortageTimeout = 400 * time.Millisecond
@@ -58,6 +58,13 @@ func (l *latestCensus) checksum() checksum.Sum {
 	return shortageLayout.Of(checksum.Of(sum, []wire.Generation{c.Generation}), &c.Shortage)
 }
 
+// isRecent says whether the last count may stand in for the one that is under way. It may if somebody keeps asking, and so
+// has it renewed as soon as it is no longer young. Nothing renews it in between, so it can otherwise be of any age.
+func (l *latestCensus) isRecent(youngFor time.Duration) bool {
+	const askedEvery = 10 * time.Second
+	return time.Since(l.taken) < 2*(youngFor+l.took)+askedEvery && l.storedChecksum == l.checksum()
+}
+
 // Coverage says who is on each shard of the caller's exchange. The result is shared, and must not be modified.
 func (n *Node) Coverage(c Caller) (wire.Coverage, error) {
 	var key exchangeKey
@@ -72,7 +79,7 @@ func (n *Node) Coverage(c Caller) (wire.Coverage, error) {
 }
 
 // Shortages gives that of each exchange, by name. It needs no majority, so it may be out of date.
-// It leaves out a large exchange whose first count has not ended.
+// It leaves out a large exchange that has no recent count.
 func (n *Node) Shortages() map[string]wire.Shortage {
 	keys := map[string]exchangeKey{}
 	n.Machine.View(func(s *exchange.State) {
@@ -90,13 +97,14 @@ func (n *Node) Shortages() map[string]wire.Shortage {
 	return shortages
 }
 
-// coverageOf gives a census that is young enough or, at the deadline, the last one if there is any.
+// coverageOf gives a census that is young enough or, at the deadline, the last one if that is recent.
 func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration, deadline time.Time) (wire.Coverage, bool) {
 	entry, _ := n.censuses.LoadOrStore(key, new(latestCensus))
 	latest := entry.(*latestCensus)
 	latest.Lock()
 	defer latest.Unlock()
-	isYoung := time.Since(latest.taken) < agePerVisit*time.Duration(latest.visited) || n.Scheduler.Postpones(latest.taken)
+	youngFor := agePerVisit * time.Duration(latest.visited)
+	isYoung := time.Since(latest.taken) < youngFor || n.Scheduler.Postpones(latest.taken)
 	if isYoung && latest.storedChecksum == latest.checksum() {
 		return latest.coverage, true
 	}
@@ -105,7 +113,7 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration, deadline t
 		go latest.renew(n, key)
 	}
 	counted := latest.counted
-	if !latest.taken.IsZero() && latest.visited > slotsWorthAWait && latest.took > time.Until(deadline) && latest.storedChecksum == latest.checksum() {
+	if latest.visited > slotsWorthAWait && latest.took > time.Until(deadline) && latest.isRecent(youngFor) {
 		return latest.coverage, true // the wait would be in vain
 	}
 	latest.Unlock()
@@ -119,7 +127,7 @@ func (n *Node) coverageOf(key exchangeKey, agePerVisit time.Duration, deadline t
 	case <-time.After(time.Until(deadline)):
 	}
 	latest.Lock()
-	return latest.coverage, !latest.taken.IsZero() && latest.storedChecksum == latest.checksum()
+	return latest.coverage, latest.isRecent(youngFor)
 }
 
 // slotsWorthAWait are mostly counted in milliseconds. They are given smallStateTimeout more, so that the answer for
