@@ -378,7 +378,7 @@ class Sender:
         try:
             answer = self._link.put(path, content, predicted, origin)
         except RefusedError as error:
-            if error.reason in SET_ASIDE or waits_for_appending(error.args[0], self._spool.note("histories") or 0):
+            if error.reason in SET_ASIDE or waits_for_appending(error.args[0]):
                 self._barred.add(model["id"])
                 return
             if error.numbers.get("may_be_undone") and model["validation_set"] in (self._spool.note("sets") or ()):

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 from ._errors import LogitxError
 
 COUNTED = ("voices", "hospitals", "clinics")
-SHARDS_AT_ONCE = 512
-"""The most that the cluster takes in one request."""
+SHARDS_AT_ONCE = 256
+"""With the long numbers that versions have after a restore, their path stays within the 8 kB that gateways allow."""
 
 _NUMBER_BYTES = 8
 _MOST_CLASSES = 1024
