@@ -8,8 +8,8 @@ State: fixed.
 
 **Cause.** A request ended once every address had failed once, and a gateway is one address. `dataset` then took whatever the cache had. And a reader used kept exact labels for any step.
 
-**Fix.** A broken connection to the last address is tried twice more, on new connections, for every request. The cache notes which shards had labels at the last listing, and a dataset that would lack one raises. Kept labels serve only their own step.
+**Fix.** A broken connection to the last address is tried twice more, on new connections, for every request. The cache notes which shards had labels at the last listing, and a dataset that would lack one raises. So does one that lacks any shard if there has been no listing, which an independent check of the fix found missing (LIB-312). Kept labels serve only their own step.
 
 **Cost.** A program that trained on a partly fetched cache must pass `refresh=False`. A dataset of release 0.2, which was always exact, is made again at the default step.
 
-**Tests.** The four cases of `test_whole_datasets.py`, which all failed before.
+**Tests.** The five cases of `test_whole_datasets.py`, which all failed before.

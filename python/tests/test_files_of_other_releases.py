@@ -13,6 +13,7 @@ from steps import drain, submit
 import logitx
 from lab import releases
 from lab.cluster import Link
+from lab.known_bug import known_bug
 from logitx import _notes
 from logitx._agent import outputs
 from logitx._database import Disposable
@@ -31,7 +32,7 @@ def dataset_of(release: str, file: Path, shards: list[int]) -> tuple[dict[int, i
     command = [sys.executable, "-c", USE_EVERY_FILE, str(file), json.dumps(shards)]
     environment = {"PYTHONPATH": releases.unpack(release, file.parent)}
     done = subprocess.run(command, env=environment, capture_output=True, text=True, check=True)
-    assert "damaged" not in done.stderr
+    assert "damaged" not in done.stderr, done.stderr
     versions, digest = json.loads(done.stdout)
     return versions, digest
 
@@ -47,8 +48,30 @@ def files_of(file: Path) -> list[Path]:
     return sorted(Path(f"{file}.spool").glob("*.sqlite"))
 
 
-@pytest.mark.parametrize("earlier", [["0.3"], ["0.4"], ["0.4", "0.3"]])
-def test_datasets_outlast_a_program_of_an_earlier_release(file: Path, link: Link, earlier: list[str]) -> None:
+@pytest.mark.parametrize("release", ["0.3", "0.4"])
+def test_datasets_outlast_a_program_of_an_earlier_release(file: Path, link: Link, release: str) -> None:
+    check_that_datasets_outlast(file, link, [release])
+
+
+@known_bug("LIB-206: a program of 0.3 takes the table of 0.4's orders for damage", symptom="was damaged")
+def test_datasets_outlast_programs_of_0_4_and_0_3_in_one_folder(file: Path, link: Link) -> None:
+    check_that_datasets_outlast(file, link, ["0.4", "0.3"])
+
+
+def test_the_datasets_file_of_release_0_4_keeps_its_tables(file: Path) -> None:
+    def tables() -> list[tuple[str]]:
+        with closing(sqlite3.connect(f"{file}.spool/datasets.sqlite")) as db:
+            return db.execute("SELECT sql FROM sqlite_master").fetchall()
+
+    own_dataset(file)
+    dataset_of("0.4", file, [2, 0])
+    before = tables()
+    with logitx.Reader(file) as reader:
+        reader.dataset()
+    assert tables() == before
+
+
+def check_that_datasets_outlast(file: Path, link: Link, earlier: list[str]) -> None:
     own = own_dataset(file)
     made = [(own.versions, own.digest)]
     for shard, release in enumerate(earlier, start=2):

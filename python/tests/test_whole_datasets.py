@@ -59,3 +59,9 @@ def test_a_dataset_that_would_lack_shards_with_labels_raises(filled: Path, proxy
             reader.dataset()
         assert list(reader.dataset(shards=[0, 1]).versions) == [0, 1]
         assert list(reader.dataset(refresh=False).versions) == [0, 1]
+
+
+def test_a_first_dataset_raises_if_the_cluster_is_down(filled: Path, proxy: Proxy, tmp_path: Path) -> None:
+    proxy.meddle = lambda *_: None
+    with logitx.Reader(filled, spool=tmp_path / "new") as reader, pytest.raises(logitx.UnreachableError, match="of 8 "):
+        reader.dataset(shards=range(SHARDS))

@@ -128,9 +128,12 @@ class Cache:
                 notes.put(db, "labelled", labelled)
 
     def labelled(self, shards: Sequence[int]) -> set[int]:
-        """Those of these shards that had labels when the cluster was last asked, whether or not they were fetched."""
+        """Those of these shards that had labels when the cluster was last asked. If it never was, any of them may."""
         with self._database.read() as db:
-            bits = np.unpackbits(np.frombuffer(bytes.fromhex(notes.get(db, "labelled", "")), dtype=np.uint8))
+            noted = notes.get(db, "labelled")
+        if noted is None:
+            return set(shards)
+        bits = np.unpackbits(np.frombuffer(bytes.fromhex(noted), dtype=np.uint8))
         return set(np.flatnonzero(bits).tolist()).intersection(shards)
 
     def drop(self, shard: int, number: int) -> None:

@@ -12,7 +12,7 @@ from ._database import Disposable
 from ._exchange import Credentials
 from ._frames import checksum, labels_checksum
 from ._made_for import MadeFor, fits
-from ._migration.databases import move_kept, move_orders
+from ._migration.databases import move_kept
 from ._version import Encoded, classes_in
 
 DATASETS_KEPT = 5
@@ -52,7 +52,6 @@ class Kept:
             move_kept(self._database.write, directory, credentials)
             self._orders = opened.enter_context(closing(Disposable(directory / "orders.sqlite", _ORDERS)))
             self._orders.keep_log_small()
-            move_orders(self._database.write, self._orders.write)
             self._opened = opened.pop_all()
 
     def close(self) -> None:
@@ -71,7 +70,11 @@ class Kept:
         query = "SELECT CAST(checksum AS INTEGER), CAST(shards AS BLOB) FROM orders WHERE versions = ?"
         with self._orders.read() as db:
             rows = db.execute(query, (_own_key(numbers, 0),)).fetchall()
-        texts = ((noted, (shards or b"").decode(errors="replace")) for noted, shards in rows)
+        # Release 0.4 keeps its orders among the datasets. If their table went, its programs would delete that file.
+        with self._database.read() as db:
+            if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'orders'").fetchone():
+                rows += db.execute(query, (_own_key(numbers, 0),)).fetchall()
+        texts = dict.fromkeys((noted, (shards or b"").decode(errors="replace")) for noted, shards in rows)
         orders = (json.loads(text) for noted, text in texts if noted == checksum(text))
         return [order for order in orders if set(order) == set(numbers)]
 

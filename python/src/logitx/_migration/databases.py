@@ -21,8 +21,6 @@ _UNKNOWN_INCARNATION = -1
 _COARSER_THAN_ANY = 1 << 30
 _SIGNS_OF_A_PASSING_FAULT = "disk is full", "disk I/O error", "locked", "unable to open"
 
-Write = Callable[[], AbstractContextManager[sqlite3.Connection]]
-
 
 def checksum_notes(db: sqlite3.Connection) -> bool:
     """Gives the notes of format 1 their checksums. Returns whether the file was of that format."""
@@ -78,17 +76,9 @@ def upgrade_cache(db: sqlite3.Connection, credentials: Credentials) -> None:
         notes.put(db, name, made_for)
 
 
-def move_orders(write_datasets: Write, write_orders: Write) -> None:
-    """Release 0.4 kept the orders among the datasets, for which a reader of 0.3 deletes them all."""
-    with write_datasets() as old:
-        if old.execute("SELECT 1 FROM sqlite_master WHERE name = 'orders'").fetchone():
-            rows = old.execute("SELECT versions, checksum, shards FROM orders ORDER BY rowid")
-            with write_orders() as new:
-                new.executemany("INSERT OR IGNORE INTO orders VALUES (?, ?, ?)", map(tuple, rows))
-            old.execute("DROP TABLE orders")
-
-
-def move_kept(write: Write, directory: Path, credentials: Credentials) -> None:
+def move_kept(
+    write: Callable[[], AbstractContextManager[sqlite3.Connection]], directory: Path, credentials: Credentials
+) -> None:
     """Release 0.2 kept only exact labels. Its checksums tell the cluster, and its cache which exchange of the name.
 
     They move to a file of another name, since a reader of 0.2 that is still running would delete one that had changed.
