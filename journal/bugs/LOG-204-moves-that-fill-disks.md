@@ -14,6 +14,8 @@ State: fixed, but for a removal from a zone that has no room.
 
 **Why the evening out went.** To be safe it would need each partition's size a whole payload retention ahead, while the load that it answers lasts minutes. It had been run twice, with no gain measured. With it go the planner's rates, and its walk over all shards under the state's lock.
 
+**What the fix broke.** At first only an owner that served was believed about a partition's size. An independent check (LOG-311) filled all three owners at once, and nothing moved. A majority of the owners is now believed in any state: `TestPartitionsMoveThoughAllTheirOwnersAreFull`.
+
 **Cost.** The owners of a hot shard keep their other partitions: on fifteen machines they had 25% of the uploads, where 20 would be even. A node of 0.4 tells no sizes, so during an upgrade a partition moves only once one of its owners runs 0.5.
 
 **Still open.** `node remove` gives a zone's partitions to its other nodes even if none has room: `TestARemovalIsNotLetToFillTheLastNodeOfItsZone` is expected to fail. A move from a dead node cannot be called off, since its taker may hold the zone's only copy of new uploads.

@@ -39,18 +39,20 @@ func newLayout(o Observation) *layout {
 		l.seats = append(l.seats, &seat{Member: member, Node: o.Nodes[i]})
 	}
 	untold := roster.Everything
+	var tellers []uint64
 	for _, s := range l.seats {
 		if !s.tellsSizes() {
 			continue
 		}
+		tellers = append(tellers, s.Replica)
 		for partition := range s.Keeps.All() {
 			l.bytes[partition] = max(l.bytes[partition], float64(s.PartitionBytes[partition]))
 		}
-		if s.Condition >= Strained { // any other may lack most of what it keeps
+		if s.Condition >= Strained { // any other may lack most of what it keeps, though not a majority of the owners
 			untold = untold.Without(s.Keeps)
 		}
 	}
-	for partition := range untold.All() {
+	for partition := range untold.And(o.Membership.Uncovered(tellers)).All() {
 		l.bytes[partition] = math.Inf(1)
 	}
 	anOwnerIsOut := slices.ContainsFunc(l.seats, func(s *seat) bool { return !s.Holds.IsZero() && s.Condition < Strained })

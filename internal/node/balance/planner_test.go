@@ -343,3 +343,12 @@ func TestARemovalIsNotLetToFillTheLastNodeOfItsZone(t *testing.T) {
 		t.Errorf("node4 is given %d partitions, and has room for 200", last.Holds.Len())
 	}
 }
+
+func TestPartitionsMoveThoughAllTheirOwnersAreFull(t *testing.T) {
+	c := newCluster(t, 6)
+	for _, name := range []string{"node1", "node2", "node3"} {
+		c.conditions[name] = Absent
+	}
+	c.run(2 * leastPatience)
+	c.expect("once the small disks are full", 0, 240)
+}
