@@ -50,7 +50,7 @@ type Region struct {
 	Started int    `json:"started"`
 	// InTouch and AgoS count only the sites that have started.
 	InTouch int `json:"in_touch"`
-	// State is not_started, dark, mostly_dark or in_touch.
+	// State is not_started, waiting (while the cluster is closed), dark, mostly_dark or in_touch.
 	State string `json:"state"`
 	// AgoS is the time since any of them was heard from.
 	AgoS *float64 `json:"ago_s,omitempty"`

@@ -9,6 +9,8 @@ type Activity struct {
 	StepS  float64   `json:"step_s"`
 	End    time.Time `json:"end"`
 	Points []Point   `json:"points"`
+	// UnknownPoints of the first Points are from before anything that the nodes remember.
+	UnknownPoints int `json:"unknown_points,omitempty"`
 	// Events are those since the first point, the oldest first.
 	Events []Event `json:"events"`
 	// Sites has those of one exchange that have been heard from, by name.

@@ -21,9 +21,12 @@ from steps import drain, outcomes, submit
 
 import logitx
 from lab.cluster import Cluster, wait_for
+from lab.known_bug import known_bug
 from lab.simulated import Member, Network
 
 HOSTILE = "<img src=x onerror=alert(1)><b id=planted>"
+SERVING = re.compile("Healthy|Serving, needs attention")
+"""Another test's exchange in the shared cluster may have fallen silent."""
 QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 
 
@@ -124,7 +127,7 @@ def test_a_site_does_not_get_in(page: Page, cluster: Cluster, file: Path) -> Non
 
     page.fill("#token", cluster.credentials["token"])
     page.keyboard.press("Enter")
-    expect(page.locator("#verdict")).to_have_text("Healthy")
+    expect(page.locator("#verdict")).to_have_text(SERVING)
     page.reload()
     expect(page.locator("#summary")).to_contain_text("can survive the loss of any 1")
     assert page.context.cookies() == []
@@ -139,7 +142,7 @@ def test_a_viewer_is_in_until_it_is_revoked(page: Page, cluster: Cluster, exchan
     page.goto(f"{cluster.credentials['addresses'][0]}/dashboard/?exchange={exchange}")
     page.set_input_files("#file", file)
     page.get_by_role("button", name="Log in").click()
-    expect(page.locator("#verdict")).to_have_text("Healthy")
+    expect(page.locator("#verdict")).to_have_text(SERVING)
     expect(page.locator(".needs-majority").first).to_be_visible()
     expect(page.locator("#shards h2")).to_contain_text("how many sites")
     expect(page.locator("#query")).to_be_hidden()
@@ -187,6 +190,7 @@ def test_a_hospital_that_is_muted_in_every_class_leaves_the_map(page: Page, clus
             cluster.run("site", "mute", "hospital-0", "--exchange", network.name, "--class", name)
         expect(page.locator("#coverage-key")).to_contain_text("Under 5 hospitals 8Enough 0")
         expect(page.locator("#exchange-warnings")).not_to_contain_text("skill")
+        expect(page.locator("#exchange-warnings")).to_contain_text("muted in every class")
 
 
 def test_a_link_to_sites_finds_just_those_that_it_counts(page: Page, cluster: Cluster, tmp_path: Path) -> None:
@@ -789,6 +793,11 @@ def test_a_keyboard_and_a_phone_reach_everything(page: Page, cluster: Cluster, t
         page.fill("#shard-number", "3")
         page.keyboard.press("Enter")
         expect(page.locator("#found")).to_contain_text("of shard 3")
+        page.locator("#listed tbody button").first.press("Enter")
+        expect(page.locator("#found")).to_contain_text("sent shard 3")
+        expect(page.locator("#lookup :focus")).to_have_count(1)
+        hint = page.evaluate("getComputedStyle(document.querySelector('#regions-note'), '::before').content")
+        assert "Swipe" in hint
 
 
 def test_in_an_outage_old_rows_and_charts_do_not_pass_for_new(page: Page, tmp_path: Path) -> None:
@@ -800,7 +809,63 @@ def test_in_an_outage_old_rows_and_charts_do_not_pass_for_new(page: Page, tmp_pa
         with paused(cluster, "node2"), paused(cluster, "node3"):
             expect(page.locator("#trouble")).to_contain_text("not serving")
             expect(page.locator("#traffic .columns")).to_have_css("filter", "grayscale(1)")
+            charted = page.input_value("#span")
+            page.select_option("#span", label="Last hour")
+            expect(page.locator("#span")).to_have_value(charted)
             page.fill("#filter", "hospital")
             expect(page.locator("#site-count")).to_contain_text("cannot be listed")
             expect(page.locator("#site-table tbody tr")).to_have_count(0)
         expect(page.locator("#site-count")).to_contain_text("No site matches")
+
+
+def test_the_sites_of_a_closed_cluster_wait_and_are_not_dark(page: Page, tmp_path: Path) -> None:
+    members = make_members(1, 2)
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        with closing(Network(cluster, tmp_path, members, ["mass"], "--generation", "1s", shards=8)) as network:
+            network.train(members)
+        cluster.run("backup", tmp_path / "backup")
+        cluster.restore(tmp_path / "backup", closed=True)
+        log_in(page, cluster)
+        expect_answer(page, "regions", "neutral", "Waiting", "until you open the cluster")
+        expect(page.locator("#site-table tbody tr")).to_contain_text(["Waiting"] * 3)
+
+
+def test_a_cluster_whose_status_asks_for_a_person_is_not_called_healthy(page: Page, tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        log_in(page, cluster)
+        expect(page.locator("#verdict")).to_have_text("Healthy")
+        page.route("**/v1/status", lambda r: r.fulfill(json={**r.fetch().json(), "attention": ["Start the job."]}))
+        expect(page.locator("#verdict")).to_have_text("Serving, needs attention")
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_viewer_sees_nothing_that_a_revoked_auditor_looked_up(
+    page: Page, cluster: Cluster, exchange: str, file: Path, tmp_path: Path
+) -> None:
+    for role in ("auditor", "viewer"):
+        cluster.run("user", "add", f"next-{role}", "--role", role, "--out", tmp_path / role)
+    with logitx.Site(file) as site:
+        submit(site, 1, [0])
+        drain(site)
+    page.goto(f"{cluster.credentials['addresses'][0]}/dashboard/?exchange={exchange}")
+    page.set_input_files("#file", tmp_path / "auditor")
+    page.get_by_role("button", name="Log in").click()
+    look_up(page, "0", "lists 1 receipt")
+    cluster.run("user", "revoke", "next-auditor")
+    expect(page.locator("#login-error")).to_contain_text("revoked")
+    page.route("**/overview?*", lambda route: None)
+    page.set_input_files("#file", tmp_path / "viewer")
+    page.get_by_role("button", name="Log in").click()
+    expect(page.locator("main")).to_be_visible()
+    assert page.locator("#listed tbody tr").count() == 0
+    assert page.locator("#lookup").is_hidden()
+
+
+@known_bug("PAGE-208: a check with a site's file counts as a call from the site", symptom="heard from")
+def test_the_operators_check_of_a_file_brings_no_site_in_touch(
+    page: Page, cluster: Cluster, exchange: str, file: Path
+) -> None:
+    cluster.run("doctor", "--credentials", file)
+    log_in(page, cluster)
+    heard = page.evaluate("x => import('./page.js').then((page) => page.get(`activity?exchange=${x}`))", exchange)
+    assert not heard["sites"], "it was heard from"

@@ -203,3 +203,14 @@ func TestTheAddressesThatASiteWasGivenLastCountWhicheverNodeGaveThem(t *testing.
 		}
 	})
 }
+
+func TestTheTimeBeforeTheFirstRunIsUnknownAndNotIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := NewLog("node1")
+		l.Contact("xray", "clinic", wire.Refuse(wire.Stale, "too old"))
+		time.Sleep(10 * Steps[0])
+		if got := l.Sum(0, "xray", 0).UnknownPoints; got != Points-10 {
+			t.Errorf("%d points are unknown, want all but 10 of %d", got, Points)
+		}
+	})
+}

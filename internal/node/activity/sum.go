@@ -20,7 +20,7 @@ func (l *Log) sum(resolution int, exchange string, ago time.Duration) *sum {
 	own := l.ownCopy()
 
 	length := Steps[resolution]
-	s := sum{now: now, asked: now - ago, length: length, first: int64((now-ago)/length) - Points, sites: map[string]*contact{}, events: []wire.Event{}}
+	s := sum{now: now, since: now, asked: now - ago, length: length, first: int64((now-ago)/length) - Points, sites: map[string]*contact{}, events: []wire.Event{}}
 	s.add(own, resolution, exchange)
 	l.copiesMu.Lock()
 	defer l.copiesMu.Unlock()
@@ -33,6 +33,7 @@ func (l *Log) sum(resolution int, exchange string, ago time.Duration) *sum {
 // sum is an activity in the making. Its moments are on our clock.
 type sum struct {
 	now, asked moment
+	since      moment // of the first thing that any run remembers
 	length     time.Duration
 	first      int64 // the step of tallies[0]
 	tallies    [Points]Tally
@@ -43,6 +44,7 @@ type sum struct {
 func (s *sum) add(c *runCopy, resolution int, exchange string) {
 	shift := int64(c.behind.Round(s.length) / s.length)
 	for step, tally := range c.tallies[resolution] {
+		s.since = min(s.since, moment(step+shift)*s.length)
 		if i := step + shift - s.first; i >= 0 && i < Points {
 			s.tallies[i].add(&tally)
 		}
@@ -53,6 +55,7 @@ func (s *sum) add(c *runCopy, resolution int, exchange string) {
 		}
 	}
 	for _, e := range c.events {
+		s.since = min(s.since, e.At+c.behind)
 		s.addEvent(c.node, e.Kind, e.At+c.behind)
 	}
 	// A run cannot record its own death.
@@ -119,6 +122,7 @@ func (s *sum) result() wire.Activity {
 		Events: s.events,
 		Sites:  s.contacts(),
 	}
+	a.UnknownPoints = int(min(max(int64(s.since/s.length)-s.first, 0), Points))
 	for i := range s.tallies {
 		t := &s.tallies[i]
 		a.Points[i] = wire.Point{ReceiptsPerS: float64(t.Receipts) / stepS, RefusalsPerS: float64(t.Refusals) / stepS, ReadsPerS: float64(t.Reads) / stepS}

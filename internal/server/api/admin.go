@@ -90,6 +90,7 @@ func (a *API) overview(w http.ResponseWriter, r *http.Request, c node.Caller) er
 	if err != nil {
 		return err
 	}
+	a.node.Machine.View(func(s *exchange.State) { from.IsClosed = s.IsClosed() })
 	from.Contacts = a.node.Recent.Sum(0, a.node.ActivityKey(c.Of), 0).Sites
 	a.node.Recent.AddReports(a.node.ActivityKey(c.Of), from.Sites)
 	made := overview.Make(&from, query)

@@ -31,6 +31,8 @@ type Sources struct {
 	Quality          wire.Quality
 	Coverage         wire.Coverage
 	Contacts         map[string]wire.Contact
+	// IsClosed says that the cluster turns every site away, so that their silence says nothing of them.
+	IsClosed bool
 }
 
 func (from *Sources) silentAfterS() float64 {
@@ -48,7 +50,7 @@ func Make(from *Sources, q Query) wire.Overview {
 	o.Quality.Groupings = nil // its warnings remain
 	o.Coverage.Contributions = map[string]wire.Contribution{}
 
-	regions := regionsOf(sites)
+	regions := regionsOf(sites, from.IsClosed)
 	for _, name := range slices.SortedFunc(maps.Keys(regions), compareNames) {
 		o.Regions = append(o.Regions, *regions[name])
 	}
@@ -69,7 +71,7 @@ func totalsOf(sites []*site) wire.SiteTotals {
 		doubted := s.suspect() || s.warned(wire.WarnCannotBeJudged)
 		t.Active += oneIf(s.active())
 		t.Started += oneIf(s.active() && s.started())
-		t.InTouch += oneIf(s.active() && !s.silent)
+		t.InTouch += oneIf(s.active() && s.started() && !s.silent)
 		t.Doubted += oneIf(doubted)
 		t.DoubtedHospitals += oneIf(doubted && s.hospital())
 		t.IdleS = least(t.IdleS, s.IdleS)
@@ -77,7 +79,7 @@ func totalsOf(sites []*site) wire.SiteTotals {
 	return t
 }
 
-func regionsOf(sites []*site) map[string]*wire.Region {
+func regionsOf(sites []*site, isClosed bool) map[string]*wire.Region {
 	regions := map[string]*wire.Region{}
 	for _, s := range sites {
 		if !s.active() {
@@ -99,6 +101,8 @@ func regionsOf(sites []*site) map[string]*wire.Region {
 		switch share := float64(r.InTouch) / float64(max(r.Started, 1)); {
 		case r.Started == 0:
 			r.State = "not_started"
+		case isClosed:
+			r.State = "waiting"
 		case share <= darkShare:
 			r.State = darkRegion
 		case share < dimShare:

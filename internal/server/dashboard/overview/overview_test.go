@@ -68,6 +68,8 @@ func TestEachSiteHasTheStateOfItsWorstProblem(t *testing.T) {
 		{"region_is_dark", func(f *Sources, s *wire.Site) { f.silence(0); f.silence(1); s.ModelGeneration = 4 }},
 		{"model_too_old", func(_ *Sources, s *wire.Site) { s.ModelGeneration = 4 }},
 		{"not_uploading", func(_ *Sources, s *wire.Site) { s.IdleS = new(600.0) }},
+		{"not_uploading", func(_ *Sources, s *wire.Site) { s.IdleS = nil }},
+		{"waiting", func(f *Sources, _ *wire.Site) { f.silence(0); f.silence(1); f.IsClosed = true }},
 		{"working", func(f *Sources, s *wire.Site) { s.IdleS = new(600.0); f.Sites[1].IdleS = s.IdleS }},
 		{"working", func(f *Sources, s *wire.Site) { s.IdleS, f.StalenessBound = new(48*60.0), 56 }},
 		{"fixed_model", func(_ *Sources, s *wire.Site) { s.IdleS, s.FixedModel = new(600.0), true }},

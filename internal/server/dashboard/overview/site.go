@@ -24,8 +24,8 @@ var lastingRefusals = []wire.Reason{
 type site struct {
 	wire.SiteOverview
 	// stale is for a newest model that is past the bound, and unscored for live uploads with no current score.
-	silent, idle, stale, unscored, inDarkRegion bool
-	urgency                                     urgency
+	silent, idle, stale, unscored, inDarkRegion, waits bool
+	urgency                                            urgency
 }
 
 // A site with a problem of its own is more urgent than one that only shares its region's.
@@ -92,7 +92,7 @@ func (s *site) diagnose() {
 	s.State, s.urgency = s.ordinaryState()
 	for _, p := range problems {
 		// A revoked site's uploads still count until they expire, so the harm that they do still matters. Nothing else about it does.
-		matters := s.active() || s.Shards > 0 && p.urgency == harmful
+		matters := s.active() && !s.waits || s.Shards > 0 && p.urgency == harmful
 		if !matters || !p.has(s) {
 			continue
 		}
@@ -109,6 +109,8 @@ func (s *site) ordinaryState() (wire.SiteState, urgency) {
 		return "withdrawn", resting
 	case s.Revoked:
 		return "revoked", resting
+	case s.waits:
+		return "waiting", resting
 	case s.silent && s.inDarkRegion:
 		return "region_is_dark", cutOff
 	case s.silent:
@@ -137,7 +139,7 @@ func (from *Sources) join() []*site {
 }
 
 func (from *Sources) describe(enrolled wire.Site, quality *wire.SiteQuality) *site {
-	s := &site{SiteOverview: wire.SiteOverview{Site: enrolled, AgoS: enrolled.IdleS}}
+	s := &site{SiteOverview: wire.SiteOverview{Site: enrolled, AgoS: enrolled.IdleS}, waits: from.IsClosed}
 	s.Region = cmp.Or(s.Region, noRegion)
 	silentAfterS := from.silentAfterS()
 	if contact, ok := from.Contacts[s.Name]; ok {
@@ -156,7 +158,8 @@ func (from *Sources) describe(enrolled wire.Site, quality *wire.SiteQuality) *si
 	}
 	s.silent = s.AgoS == nil || *s.AgoS > silentAfterS
 	nearBoundS := (float64(from.StalenessBound) - idleMarginPeriods) * from.GenerationPeriod.Seconds()
-	s.idle = s.IdleS != nil && *s.IdleS > max(nearBoundS, idleAfterSilences*silentAfterS)
+	onlyScores := s.started() && s.IdleS == nil
+	s.idle = onlyScores || s.IdleS != nil && *s.IdleS > max(nearBoundS, idleAfterSilences*silentAfterS)
 	s.stale = s.started() && s.ModelGeneration < from.Coverage.OldestAccepted
 	return s
 }

@@ -20,7 +20,7 @@ const waits = new Chart("waits");
 function verdictOf(status) {
   if (!status) return { tone: "neutral", words: "Unknown", brief: "The cluster's state is unknown" };
   if (status.serving && status.closed) return { tone: "bad", words: "Closed to sites and readers", brief: "The cluster is closed until you open it" };
-  if (status.healthy) return { tone: "good", words: "Healthy", brief: "The cluster is running" };
+  if (status.healthy && !status.attention) return { tone: "good", words: "Healthy", brief: "The cluster is running" };
   if (status.serving) return { tone: "warn", words: "Serving, needs attention", brief: "The cluster needs attention" };
   return { tone: "bad", words: "Not serving", brief: "The cluster is not serving" };
 }
@@ -51,7 +51,7 @@ function clock(unixS, withSeconds) {
   return new Date(unixS * 1000).toLocaleTimeString("en-GB", { timeStyle: withSeconds ? "medium" : "short" });
 }
 
-export function showTraffic({ points, events, end, step_s: stepS }) {
+export function showTraffic({ points, unknown_points: unknown = 0, events, end, step_s: stepS }) {
   const xs = points.map((_, i) => unixSeconds(end) - (points.length - 1 - i) * stepS);
   const marks = groupEvents(events, stepS).map((mark, i) => ({ ...mark, x: Math.max(mark.x, xs[0]), label: String(i + 1) }));
   const withSeconds = stepS < 10;
@@ -64,10 +64,11 @@ export function showTraffic({ points, events, end, step_s: stepS }) {
     const high = Math.max(4, ...lines.flatMap((line) => line.values));
     chart.show({ title, xs, lines, marks, x, y: { low: 0, high, label: number, describe: (value) => (value === null ? "–" : number(value)) } });
   };
+  const rate = (field) => points.map((p, i) => (i < unknown ? null : p[field]));
   draw(rates, "Receipts, reads and refusals each second", [
-    { label: "Receipts", style: "main", values: points.map((p) => p.receipts_per_s) },
-    { label: "Reads", style: "beside", values: points.map((p) => p.reads_per_s) },
-    { label: "Refusals", style: "trouble", values: points.map((p) => p.refusals_per_s) },
+    { label: "Receipts", style: "main", values: rate("receipts_per_s") },
+    { label: "Reads", style: "beside", values: rate("reads_per_s") },
+    { label: "Refusals", style: "trouble", values: rate("refusals_per_s") },
   ]);
   // A step with no receipt has no wait, which is not a wait of 0.
   draw(waits, "The median and the 99th percentile of the wait for a receipt", [

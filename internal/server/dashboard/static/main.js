@@ -24,6 +24,7 @@ let chosen;
 let shownAt;
 let lastStatus;
 let role;
+let chartedSpan = byId("span").value;
 
 // A name can be used again after its exchange has been deleted.
 const keyOf = (exchange) => exchange && `${exchange.name} ${exchange.identity}`;
@@ -75,10 +76,14 @@ async function load(learnt, isCurrent) {
   byId("no-exchange").hidden = Boolean(exchange) || !status.serving;
 
   // A node with no majority gives no points, and the charts then stay as they are.
-  const activity = await get(`activity?span=${byId("span").value}`);
+  const span = byId("span").value;
+  const activity = await get(`activity?span=${span}`);
   if (!isCurrent()) return;
   learnt.traffic = activity.points.length > 0;
-  if (learnt.traffic) showTraffic(activity);
+  if (learnt.traffic) {
+    chartedSpan = span;
+    showTraffic(activity);
+  }
   if (!exchange) return;
 
   const overview = await get(`exchanges/${exchange.name}/overview?${pageQuery()}`);
@@ -134,10 +139,13 @@ async function refresh() {
   }
   showTrouble(learnt.status, problem);
   main.classList.toggle("old-traffic", !learnt.traffic);
+  byId("span").value = chartedSpan;
   timer = setTimeout(refresh, REFRESH_MS);
 }
 
 function showLogin(visible, error = "") {
+  // Whoever logs in next may have a lesser role, and must see nothing that was fetched with the last token.
+  if (visible) chosen = role = undefined;
   byId("login").hidden = !visible;
   main.hidden = visible;
   byId("login-error").textContent = error;

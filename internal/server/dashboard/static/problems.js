@@ -54,7 +54,7 @@ const STATES = {
     describe: (s, generation) =>
       [`It is in touch, but its model is ${counted(generation - s.model_generation, "generation")} old and no longer counts. It needs to train on the current consensus.`] },
   not_uploading: { tone: "warn", shared: "They are in touch, but have sent no predictions for a long time. Ask them to check that their models still train.",
-    describe: (s) => [`It is in touch, but has sent no predictions for ${duration(s.idle_s)}. Ask it to check that its model still trains.`] },
+    describe: (s) => [`It is in touch, but has ${s.idle_s === undefined ? "yet to upload a shard" : `sent no predictions for ${duration(s.idle_s)}`}. Ask it to check that its model still trains.`] },
   not_scored: { tone: "warn", shared: "Their uploads count for little or nothing until they send predictions for the current validation set.",
     describe: () => ["Its uploads count for little or nothing until it sends predictions for the current validation set."] },
   score_will_lapse: { tone: "warn", shared: "Their uploads have kept their earlier weights. New ones will lose them unless they send predictions for the current validation set.",
@@ -67,6 +67,7 @@ const STATES = {
     describe: (s) => [`The operator has muted it in ${classesOf(mutes(s, "operator"))}, so its uploads do not count there. \`logitx site mute --undo\` ends that.`] },
   not_started: { tone: "neutral", alwaysShared: true, shared: "Enrolled, but yet to send any predictions.",
     describe: () => ["It is enrolled, but has yet to send any predictions."] },
+  waiting: { tone: "neutral" },
   withdrawn: { tone: "neutral" },
   revoked: { tone: "neutral" },
   region_is_dark: { tone: "warn" },

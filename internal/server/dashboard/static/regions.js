@@ -4,7 +4,7 @@ import { URGENCY, ago, byId, counted, duration, element, link, number, show, sho
 import { labelOf } from "./problems.js";
 import { Table } from "./table.js";
 
-const TONES = { not_started: "neutral", dark: "bad", mostly_dark: "warn", in_touch: "good" };
+const TONES = { not_started: "neutral", waiting: "neutral", dark: "bad", mostly_dark: "warn", in_touch: "good" };
 
 const notStarted = (r) => r.sites > r.started && element("small", {}, `${number(r.sites - r.started)} not started`);
 
@@ -34,6 +34,7 @@ function answer(regions, silentAfterS) {
   const { bad: dark = [], warn: dim = [], good = [] } = Object.groupBy(regions, (r) => r.tone);
   const silentIn = (list) => `In ${some(list.map((r) => r.name))}, ${
     counted(list.reduce((total, r) => total + r.started - r.in_touch, 0), "site has", "sites have")} been silent for over ${duration(silentAfterS)}.`;
+  if (regions.some((r) => r.state === "waiting")) return { tone: "neutral", headline: "Waiting", detail: "No site can be heard until you open the cluster." };
   if (dark.length) {
     const rest = dim.length ? ` ${counted(dim.length, "more region is", "more regions are")} mostly dark.` : "";
     return { tone: "bad", headline: `${number(dark.length)} of ${counted(regions.length, "region")}`, detail: silentIn(dark) + rest };

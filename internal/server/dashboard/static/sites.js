@@ -152,7 +152,7 @@ function answer(problems, totals) {
   const nothingToGoOn = (detail) => ({ tone: "neutral", headline: "Nothing to go on", detail });
   if (totals.started === 0) return nothingToGoOn(totals.active ? "No site has sent any predictions yet." : "No site is enrolled.");
   if (totals.in_touch === 0) return nothingToGoOn("No site is in touch.");
-  return { tone: "good", headline: "None", detail: `No site has a warning. ${number(totals.in_touch)} of ${counted(totals.active, "site is", "sites are")} in touch.` };
+  return { tone: "good", headline: "None", detail: `No site has a warning. ${number(totals.in_touch)} of ${counted(totals.started, "site is", "sites are")} in touch.` };
 }
 
 function showTable({ sites, matching, totals, silent_after_s: silentAfterS }) {
@@ -180,6 +180,7 @@ function details(site, silentAfterS) {
   const refusals = Object.entries(site.refusals ?? {}).map(([reason, n]) => `${number(n)} ${reason.replaceAll("_", " ")}`);
   const notes = [
     site.state === "away" && `It is away: nothing has been heard from it for over ${duration(silentAfterS)}, which is ordinary for a clinic with a poor link.`,
+    site.state === "waiting" && "It waits for `logitx open`, since the cluster is closed to sites.",
     site.receipts > 0 && site.shards === 0 &&
       `It no longer counts in the consensus, since ${site.quality_weight === undefined ? "none of its uploads is left there" : "its uploads abstain from every class"}.`,
     ...site.advice ?? [],
