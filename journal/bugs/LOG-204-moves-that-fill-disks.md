@@ -18,7 +18,7 @@ State: fixed, but for a removal from a zone that has no room.
 
 **Cost.** The owners of a hot shard keep their other partitions: on fifteen machines they had 25% of the uploads, where 20 would be even. A node of 0.4 tells no sizes, so during an upgrade a partition moves only once one of its owners runs 0.5.
 
-**Still open.** `node remove` gives a zone's partitions to its other nodes even if none has room: `TestARemovalIsNotLetToFillTheLastNodeOfItsZone` is expected to fail. A move from a dead node cannot be called off, since its taker may hold the zone's only copy of new uploads.
+**Still open.** `node remove` gives a zone's partitions to its other nodes even if none has room: `TestARemovalIsNotLetToFillTheLastNodeOfItsZone` is expected to fail. An independent check found two more: a replaced node fetches its share whatever its room (LOG-312, `TestAnEmptyNodeIsNotLetToFillItsDiskWithWhatItKeeps`), and a removal can fill a nearly full disk before the planner's next round (LOG-313). Both mend themselves and lose nothing. A move from a dead node cannot be called off, since its taker may hold the zone's only copy of new uploads.
 
 **Tests.** `TestAMoveGoesByTheBytesOfEachPartition`, `TestAMoveToANodeWithTooLittleRoomIsCalledOff`, `TestANodeThatLostOnlyAPartOfItsShareGetsItBack`, `TestARemovalGivesAShareToAMemberThatHasNone`, `TestOnlyOneZoneAtATimeMovesForEvenness`, `TestANodeWithAFullDiskIsAbsentToThePlannerInAnyState`, and the seeded `TestThePlannerFillsNoDiskAndComesToRest`.
 The planner's tests need its new input, so they do not build on the old code, where the checks' own scenes showed each bug.

@@ -11,3 +11,5 @@ State: fixed.
 **Fix.** An append makes the same comparison with every set in the manifest, before it writes the index. It counts the copies in all shards, so several small appends cannot add up past the limit.
 
 **Test.** `TestAppendedShardsCannotHaveTheItemsOfAValidationSet`.
+
+**A second trigger (LIB-314).** An independent check of the fix renamed ECG records, whose headers hold their names. Records are now compared by their signal files: `TestARenamedRecordIsTheSameItem`.

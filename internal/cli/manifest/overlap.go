@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
+	"strings"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -83,12 +85,19 @@ func refuseOverlap(root string, index []line, firstNew int, part []line, next st
 }
 
 // wholeItems gives a line for each item of a part, whose digest covers the item's further files too.
+// It leaves out the header of a record that has signal files, since a header holds the record's name.
 func wholeItems(part []line) (items []line) {
+	onlyHeaders := false
 	for _, l := range part {
-		if last := len(items) - 1; l.further && last >= 0 {
+		isHeader := strings.EqualFold(path.Ext(l.path), ".hea")
+		switch last := len(items) - 1; {
+		case !l.further || last < 0:
+			items, onlyHeaders = append(items, l), isHeader
+		case isHeader:
+		case onlyHeaders:
+			items[last].digest, onlyHeaders = l.digest, false
+		default:
 			items[last].digest = sha256.Sum256(append(items[last].digest[:], l.digest[:]...))
-		} else {
-			items = append(items, l)
 		}
 	}
 	return items

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 func TestAValidationSetCannotHaveTheItemsOfShards(t *testing.T) {
@@ -63,5 +65,16 @@ func TestAppendedShardsCannotHaveTheItemsOfAValidationSet(t *testing.T) {
 	}
 	if err := appendItems("new/f.png"); err != nil {
 		t.Errorf("an item that is no copy gave %v", err)
+	}
+}
+
+func TestARenamedRecordIsTheSameItem(t *testing.T) {
+	items := wholeItems([]line{
+		{path: "a.hea", digest: wire.Digest{1}}, {path: "a.dat", digest: wire.Digest{9}, further: true},
+		{path: "b.hea", digest: wire.Digest{2}}, {path: "b.dat", digest: wire.Digest{9}, further: true},
+		{path: "c.hea", digest: wire.Digest{1}}, {path: "c.dat", digest: wire.Digest{8}, further: true},
+	})
+	if len(items) != 3 || items[0].digest != items[1].digest || items[0].digest == items[2].digest {
+		t.Errorf("the items are %v, want just the first two alike", items)
 	}
 }

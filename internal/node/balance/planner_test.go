@@ -352,3 +352,23 @@ func TestPartitionsMoveThoughAllTheirOwnersAreFull(t *testing.T) {
 	c.run(2 * leastPatience)
 	c.expect("once the small disks are full", 0, 240)
 }
+
+func TestAnEmptyNodeIsNotLetToFillItsDiskWithWhatItKeeps(t *testing.T) {
+	if knownbug.Expect(t, "LOG-312", "is left to fetch") {
+		return
+	}
+	o := Observation{Membership: newCluster(t, 6).m}
+	for _, member := range o.Membership.Members {
+		n := Node{Condition: Well, HeadroomBytes: 1 << 50, PartitionBytes: make([]int64, roster.PartitionCount)}
+		for partition := range member.Keeps.All() {
+			n.PartitionBytes[partition] = 1 << 20
+		}
+		if member.Name == "node4" {
+			n = Node{Condition: Recovering, HeadroomBytes: 50 << 20, PartitionBytes: make([]int64, roster.PartitionCount)}
+		}
+		o.Nodes = append(o.Nodes, n)
+	}
+	if new(Planner).Round(o) == nil {
+		t.Error("node4 is left to fetch 120 MB, and has room for 50")
+	}
+}
