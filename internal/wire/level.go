@@ -16,9 +16,10 @@ const (
 	Level1
 	Level2
 	Level3
+	Level4
 
 	// NewestLevel is the highest that this release knows, and the one at which new clusters start.
-	NewestLevel = Level3
+	NewestLevel = Level4
 )
 
 // Check refuses the level of something that a later release has written.
@@ -30,7 +31,7 @@ func (l Level) Check() error {
 }
 
 // ReleaseNumber is shared with the Python package.
-const ReleaseNumber = "0.4.0"
+const ReleaseNumber = "0.5.0"
 
 // Release names this build: its number, and its commit if Go has stamped one on it.
 var Release = sync.OnceValue(func() string {

@@ -36,7 +36,7 @@ func TestAFilledClusterKeepsEveryAnswerThroughAnUpgrade(t *testing.T) {
 		init  []string
 	}{{"three", 3, []string{"init"}}, {"zones", 6, []string{"init", "--zones", "3"}}} {
 		t.Run(layout.name, func(t *testing.T) {
-			c := newCluster(t, needReleases(t, level2), layout.nodes)
+			c := newCluster(t, needReleases(t, level3), layout.nodes)
 			c.found(layout.nodes, c.old, layout.init, c.old)
 			c.enrolPythonSites()
 			before := c.fill()

@@ -9,7 +9,7 @@ import (
 // A node that goes back between its answer and the finalizing has a disk of the old level, and gets the command from the leader.
 // It cannot follow that (L-51), but it must say so, and come to no harm.
 func TestANodeThatGoesBackJustBeforeTheFinalizingStopsAndLosesNothing(t *testing.T) {
-	forLastRelease(t, func(t *testing.T, commit string) {
+	forServingReleases(t, func(t *testing.T, commit string) {
 		c := newCluster(t, needReleases(t, commit), 3)
 		c.found(3, c.old, []string{"init"}, c.new)
 		c.enrolPythonSites()

@@ -29,7 +29,7 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-// These are the last releases of the earlier levels, and the commit that wrote the fixtures of this release's.
+// These are the last releases of the earlier levels.
 const (
 	level0 = "14aac4f5"
 	level1 = "16fe8aef"
@@ -41,17 +41,12 @@ var levelOf = map[string]wire.Level{level0: wire.Level0, level1: wire.Level1, le
 
 // forEachLevel runs a test for the last release of each earlier level, in parallel.
 func forEachLevel(t *testing.T, test func(t *testing.T, commit string)) {
-	forEach(t, []string{level0, level1, level2}, test)
-}
-
-// forEachArchive runs a test of fixtures for every level, this release's too.
-func forEachArchive(t *testing.T, test func(t *testing.T, commit string)) {
 	forEach(t, []string{level0, level1, level2, level3}, test)
 }
 
-// forLastRelease runs a test for the one release whose nodes serve beside this one's.
-func forLastRelease(t *testing.T, test func(t *testing.T, commit string)) {
-	forEach(t, []string{level2}, test)
+// forServingReleases runs a test for each release whose nodes serve beside this one's.
+func forServingReleases(t *testing.T, test func(t *testing.T, commit string)) {
+	forEach(t, []string{level2, level3}, test)
 }
 
 func forEach(t *testing.T, commits []string, test func(t *testing.T, commit string)) {

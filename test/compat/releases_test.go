@@ -46,6 +46,7 @@ var buildEarlier = map[string]func() (string, error){
 	level0: sync.OnceValues(func() (string, error) { return cachedRelease(level0) }),
 	level1: sync.OnceValues(func() (string, error) { return cachedRelease(level1) }),
 	level2: sync.OnceValues(func() (string, error) { return cachedRelease(level2) }),
+	level3: sync.OnceValues(func() (string, error) { return cachedRelease(level3) }),
 }
 
 var buildThis = sync.OnceValue(func() error {

@@ -28,7 +28,7 @@ import (
 // A backup has the rows that the old release had at one entry of its log, with the hash of all its states until then.
 // "disk" has that log from its first entry, and "restored" has saved rows and the log that follows them.
 func TestAnOldLogGivesTheSameRowsAndHashes(t *testing.T) {
-	forEachArchive(t, func(t *testing.T, commit string) {
+	forEachLevel(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		met := map[string]bool{}
 		for disk, backup := range map[string]string{"disk": "backup", "restored": "backup-of-restored"} {

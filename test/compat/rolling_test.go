@@ -58,7 +58,7 @@ rate = 20.0
 `
 
 func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
-	forLastRelease(t, func(t *testing.T, commit string) {
+	forServingReleases(t, func(t *testing.T, commit string) {
 		r := needReleases(t, commit)
 		c := newCluster(t, r, 3)
 		c.found(3, c.old, []string{"init"}, c.old)
@@ -97,7 +97,7 @@ func TestAClusterIsUpgradedTakenBackAndFinalizedWhileSitesUpload(t *testing.T) {
 }
 
 func TestFoundersThatDifferentReleasesCreateAgree(t *testing.T) {
-	forLastRelease(t, func(t *testing.T, commit string) {
+	forServingReleases(t, func(t *testing.T, commit string) {
 		r := needReleases(t, commit)
 		found := func(declare []string, create ...string) *cluster {
 			c := newCluster(t, r, 3)
@@ -141,7 +141,7 @@ func TestTheReleaseThatDeclaresARestoreDecidesItsLevel(t *testing.T) {
 }
 
 func TestOldSitesGetReceiptsFromANewCluster(t *testing.T) {
-	forLastRelease(t, func(t *testing.T, commit string) {
+	forServingReleases(t, func(t *testing.T, commit string) {
 		r := needReleases(t, commit)
 		c := newCluster(t, r, 1)
 		c.found(1, c.new, []string{"init"}, c.new)
@@ -154,7 +154,7 @@ func TestOldSitesGetReceiptsFromANewCluster(t *testing.T) {
 
 // The log of a restored cluster does not reach back to its start, so a node with an empty disk needs a snapshot.
 func TestReleasesCatchEachOtherUpUntilTheUpgradeIsFinalized(t *testing.T) {
-	forLastRelease(t, func(t *testing.T, commit string) {
+	forServingReleases(t, func(t *testing.T, commit string) {
 		r := needReleases(t, commit)
 		first := newCluster(t, r, 1)
 		first.found(1, r.old, []string{"init"}, r.new) // the file decides the level, so the old release can take over
@@ -349,7 +349,7 @@ func (c *cluster) expectReceipts(packageIn string) {
 
 // With zones a node has others make its labels, and an override puts commands in the log that nothing else does.
 func TestTheOldReleaseFollowsWhatThisOneDoesToTheMembers(t *testing.T) {
-	forLastRelease(t, func(t *testing.T, commit string) {
+	forServingReleases(t, func(t *testing.T, commit string) {
 		r := needReleases(t, commit)
 		c := newCluster(t, r, 6)
 		c.found(6, c.old, []string{"init", "--zones", "3"}, c.old)
@@ -384,6 +384,9 @@ func TestTheOldReleaseFollowsWhatThisOneDoesToTheMembers(t *testing.T) {
 			c.start(number, c.old)
 		}
 		c.awaitHealth()
+		if r.oldLevel >= wire.Level3 {
+			c.run(c.new, "open")
+		}
 		c.expectReceipts("")
 		c.run(c.new, "verify")
 	})

@@ -27,7 +27,7 @@ var python = sync.OnceValues(func() (string, error) {
 })
 
 func TestAnOldSpoolKeepsItsReceiptsAndSendsTheRest(t *testing.T) {
-	forEachArchive(t, func(t *testing.T, commit string) {
+	forEachLevel(t, func(t *testing.T, commit string) {
 		if testing.Short() {
 			t.Skip("slow")
 		}

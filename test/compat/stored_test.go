@@ -61,7 +61,7 @@ func TestTheFixturesHaveTheLabelsOfEarlierVersions(t *testing.T) {
 }
 
 func TestTheOldDiskHasEveryKindOfEnding(t *testing.T) {
-	forEachArchive(t, func(t *testing.T, commit string) {
+	forEachLevel(t, func(t *testing.T, commit string) {
 		var all []byte
 		for _, a := range readJSON[recorded](t, unpack(t, commit), "disk/answers.json").Answers {
 			all = append(all, a.JSON...)
@@ -98,7 +98,7 @@ func (r recorded) renumberNewest(number uint64) {
 }
 
 func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
-	forEachArchive(t, func(t *testing.T, commit string) {
+	forEachLevel(t, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		n, old := serveBackupAt(t, filepath.Join(dir, "backup"), wire.NewestLevel), readJSON[recorded](t, dir, "disk/answers.json")
 		n.expectLevel(t, wire.NewestLevel)

@@ -1,2 +1,2 @@
 # The coordinator's wire.ReleaseNumber is the same.
-__version__ = "0.4.0"
+__version__ = "0.5.0"
