@@ -55,6 +55,7 @@ The command changes nothing in the cluster, and draws other items each time.`,
 	folder := cmd.Flags().String("manifest", "", manifestHelp)
 	copies := cmd.Flags().String("copies", "", "a new `FOLDER` for copies of the items, under neutral names that the table then uses")
 	perShard := cmd.Flags().Int("per-shard", 0, "items of each shard (default 4, or enough for 400 in all)")
+	unaudited := cmd.Flags().Bool("unaudited", false, "draw only on the shards that lack labels, such as those that were appended since the last draw")
 	parts := cmd.Flags().Int("parts", 1, "draw enough check rows to test the table in so many separate files")
 	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		reference, err := referenceOf(ctx, c, args[0], *folder)
@@ -66,6 +67,16 @@ The command changes nothing in the cluster, and draws other items each time.`,
 		}
 		if !cmd.Flags().Changed("per-shard") {
 			*perShard = reference.UsualPerShard()
+		}
+		if *unaudited {
+			q, err := c.Quality(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			if len(q.UnauditedShards) == 0 {
+				return fmt.Errorf("no class of exchange %s has audit labels on some shards and none on others\nNext: leave out --unaudited", args[0])
+			}
+			reference.DrawnShards = q.UnauditedShards
 		}
 		check, err := c.DrawCheckRows(ctx, args[0], *parts)
 		if err != nil {
@@ -203,7 +214,7 @@ var auditDoubts = map[wire.AuditDoubt]string{
 }
 
 // auditSteps has the commands that lead to an audit, with every flag that the exchange needs.
-func auditSteps(x *wire.Exchange) string {
+func auditSteps(x *wire.Exchange, drawFlags string) string {
 	var folder, copies string
 	if x.Manifest != (wire.Digest{}) || x.ValidationManifest != (wire.Digest{}) {
 		folder = " --manifest FOLDER"
@@ -211,8 +222,8 @@ func auditSteps(x *wire.Exchange) string {
 	if x.ValidationManifest != (wire.Digest{}) {
 		copies = " --copies to-label"
 	}
-	steps := fmt.Sprintf(`run "logitx exchange audit draw %[1]s%[2]s%[3]s --out audit.csv", have its rows labelled, and run "logitx exchange audit load %[1]s audit.csv%[2]s"`,
-		x.Name, folder, copies)
+	steps := fmt.Sprintf(`run "logitx exchange audit draw %[1]s%[2]s%[3]s%[4]s --out audit.csv", have its rows labelled, and run "logitx exchange audit load %[1]s audit.csv%[2]s"`,
+		x.Name, folder, copies, drawFlags)
 	if folder != "" {
 		steps += ", where FOLDER has the items and their manifest"
 	}
@@ -222,12 +233,19 @@ func auditSteps(x *wire.Exchange) string {
 	return steps
 }
 
+// warnOfUnaudited follows an append of shards. That has succeeded, so it says nothing if it cannot get the report.
+func warnOfUnaudited(ctx context.Context, cmd *cobra.Command, c *client.Client, x *wire.Exchange) {
+	if q, err := c.Quality(ctx, x.Name); err == nil && len(q.UnauditedShards) > 0 {
+		cmd.PrintErrf("logitx: warning: the audit protects no class until the new shards have labels too\nNext: %s\n", auditSteps(x, " --unaudited"))
+	}
+}
+
 // fewAuditCases is the number below which a liar in a rare class has cost about twice its usual bound.
 const fewAuditCases = 15
 
 // printProtection says which classes the audit protects, and how to protect the rest.
 func printProtection(w io.Writer, x *wire.Exchange, q *wire.Quality) {
-	var protected, rare, others []string
+	var protected, rare, partial, others []string
 	labelled := false
 	doubted := map[wire.AuditDoubt][]string{}
 	for _, c := range q.Classes {
@@ -240,18 +258,24 @@ func printProtection(w io.Writer, x *wire.Exchange, q *wire.Quality) {
 			}
 		case c.AuditDoubt != "":
 			doubted[c.AuditDoubt] = append(doubted[c.AuditDoubt], c.Class)
-		case c.AuditItems >= q.AuditItemsNeeded:
+		case c.UnauditedShards > 0:
+			partial = append(partial, fmt.Sprintf("%s (%s)", c.Class, words.Count(int(c.UnauditedShards), "shard")))
+		case c.AuditItems-c.SurplusAuditItems >= q.AuditItemsNeeded:
 			others = append(others, c.Class+" (its share of cases is far from the validation set's, so it is not audited)")
 		default:
-			others = append(others, fmt.Sprintf("%s (%d)", c.Class, c.AuditItems))
+			others = append(others, fmt.Sprintf("%s (%d)", c.Class, c.AuditItems-c.SurplusAuditItems))
 		}
 	}
-	steps := auditSteps(x)
+	steps := auditSteps(x, "")
 	for _, doubt := range slices.Sorted(maps.Keys(doubted)) {
 		fmt.Fprintf(w, "The audit does not protect %s: %s.\n", strings.Join(doubted[doubt], ", "), auditDoubts[doubt])
 	}
+	if len(partial) > 0 {
+		fmt.Fprintf(w, "The audit does not protect these classes, since a site can lie unseen on the shards that have no label: %s. Load more of the drawn items. If shards have been appended since the draw, %s.\n",
+			strings.Join(partial, ", "), auditSteps(x, " --unaudited"))
+	}
 	switch {
-	case len(others) == 0 && len(doubted) > 0:
+	case len(others) == 0 && len(doubted)+len(partial) > 0:
 	case len(others) == 0:
 		fmt.Fprintln(w, "The audit protects every class.")
 	case !labelled:

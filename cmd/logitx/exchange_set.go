@@ -102,6 +102,9 @@ refused, and those that were accepted count until they are stale.`,
 		if len(change.AddClasses) > 0 && changed.ValidationSet != "" {
 			cmd.PrintErrln(`logitx: no model is calibrated in a new class until "logitx exchange replace-validation" brings labels for it, and no class is protected until the audit has some too`)
 		}
+		if change.Shards != 0 {
+			warnOfUnaudited(ctx, cmd, c, &changed)
+		}
 		warnOfUnconfirmed(cmd, changed)
 		return printExchange(cmd.OutOrStdout(), changed, *asJSON)
 	})

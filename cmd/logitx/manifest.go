@@ -269,6 +269,9 @@ The cluster keeps only the manifest's digest, so back up the folder.`,
 		if err != nil {
 			return err
 		}
+		if pinned.Shards > x.Shards {
+			warnOfUnaudited(ctx, cmd, c, &pinned)
+		}
 		warnOfUnconfirmed(cmd, pinned)
 		if validation.Items > 0 {
 			pin := wire.ValidationManifest{Set: validation.Set, Digest: validation.Digest}

@@ -18,6 +18,8 @@ import (
 const (
 	protectingPerShard = 3
 	protectingItems    = 300
+	// mostListedShards bounds the list of the shards that lack labels in a report.
+	mostListedShards = 1 << 14
 )
 
 // AuditSet has the secret labels of some reference items. It is replaced as a whole and never modified.
@@ -75,9 +77,19 @@ func (e *Exchange) auditItemsNeeded() int {
 	return max(protectingItems, protectingPerShard*int(e.Shards))
 }
 
+// auditItemsCounted is the most that one shard adds to those: as many as an operator is asked for. Otherwise a site
+// could pay for its lies on appended shards, which everyone knows, with what it earns on the first ones.
+func (e *Exchange) auditItemsCounted() int {
+	thirds := 3 * int(e.Shards)
+	return (4*e.auditItemsNeeded() + thirds - 1) / thirds
+}
+
 // reviewProtection must follow any change of the audit set or its verdict, the validation set, the classes or the number of shards.
 func (e *Exchange) reviewProtection() {
 	unprotected := func(s AuditScale) bool { return !s.Protects }
+	if e.state.Level < wire.Level4 {
+		unprotected = func(s AuditScale) bool { return !s.Usable || s.Labelled < e.auditItemsNeeded() }
+	}
 	if protected := !e.AuditVerdict().keepsTrimming() && !slices.ContainsFunc(e.AuditScales(), unprotected); protected != e.Protected {
 		e.Protected = protected
 		e.saveProgress()
@@ -204,7 +216,9 @@ type AuditScale struct {
 	Fitted bool
 	// Usable is false if the two sets disagree about the class's prevalence, as they can once the validation set has been replaced.
 	Usable bool
-	// Protects says that it is usable, and has enough items.
+	// Counted is Labelled without the items that a shard has beyond its share. BareShards counts the shards that have none.
+	Counted, BareShards int
+	// Protects says that it is usable, and has enough items on all the shards.
 	Protects bool
 }
 
@@ -212,17 +226,77 @@ type AuditScale struct {
 func (e *Exchange) AuditScales() []AuditScale {
 	set := e.TestedAudit()
 	e.TestedValidation()
+	runs, share := set.runs(e.ItemsPerShard), e.auditItemsCounted()
 	scales := make([]AuditScale, len(e.Classes))
 	for class := range scales {
 		cases, items := e.ValidationCases(class)
 		found, among := countLabels(set.Of(class))
-		usable := !scoring.DifferInPrevalence(found, among, cases, items)
-		scales[class] = AuditScale{
-			Guess: scoring.Guess(cases, items), Labelled: among, Cases: found, Fitted: min(cases, items-cases) >= scoring.FewestCases,
-			Usable: usable, Protects: usable && among >= e.auditItemsNeeded(),
+		s := AuditScale{
+			Labelled: among, Cases: found, BareShards: int(e.Shards), Fitted: min(cases, items-cases) >= scoring.FewestCases,
+			Usable: !scoring.DifferInPrevalence(found, among, cases, items),
 		}
+		// A poor guess is easy to beat, and a liar would pay for its lies with that.
+		if !s.Fitted || items < protectingItems {
+			cases, items = cases+found, items+among
+		}
+		s.Guess = scoring.Guess(cases, items)
+		for _, run := range runs {
+			labelled := run.labelledIn(set.Of(class))
+			s.Counted += min(labelled, share)
+			s.BareShards -= min(labelled, 1)
+		}
+		s.Protects = s.Usable && s.BareShards == 0 && s.Counted >= e.auditItemsNeeded()
+		scales[class] = s
 	}
 	return scales
+}
+
+// An auditRun is the range of one shard's items in an audit set.
+type auditRun struct {
+	shard      uint32
+	first, end int
+}
+
+// runs has one for each shard that has an item, in rising order.
+func (a *AuditSet) runs(itemsPerShard uint32) (runs []auditRun) {
+	for at, item := range a.Items {
+		if shard := uint32(item / uint64(itemsPerShard)); len(runs) == 0 || runs[len(runs)-1].shard != shard {
+			runs = append(runs, auditRun{shard: shard, first: at})
+		}
+		runs[len(runs)-1].end = at + 1
+	}
+	return runs
+}
+
+// labelledIn takes what AuditSet.Of gives.
+func (r auditRun) labelledIn(labels []byte) (items int) {
+	for _, label := range labels[min(r.first, len(labels)):min(r.end, len(labels))] {
+		if label != wire.NotLabelled {
+			items++
+		}
+	}
+	return items
+}
+
+// unauditedShards lists the first shards that have no label in a class which has labels on other shards.
+func (e *Exchange) unauditedShards(scales []AuditScale) (shards []uint32) {
+	var partial [][]byte
+	for class, scale := range scales {
+		if scale.Labelled > 0 && scale.BareShards > 0 {
+			partial = append(partial, e.audit.Of(class))
+		}
+	}
+	runs := e.audit.runs(e.ItemsPerShard)
+	for shard := uint32(0); len(partial) > 0 && shard < e.Shards && len(shards) < mostListedShards; shard++ {
+		var run auditRun
+		if len(runs) > 0 && runs[0].shard == shard {
+			run, runs = runs[0], runs[1:]
+		}
+		if slices.ContainsFunc(partial, func(labels []byte) bool { return run.labelledIn(labels) == 0 }) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 // LossesBehind gives the losses of the score that weighed a receipt, or nil if none is kept. The result must not be modified.
@@ -238,10 +312,15 @@ func (e *Exchange) LossesBehind(site uint32, l *wire.Listed) []uint32 {
 // DescribeAudit adds what the audit has and does in each class.
 func (e *Exchange) DescribeAudit(q *wire.Quality) {
 	q.AuditItemsNeeded = uint32(e.auditItemsNeeded())
-	for class, scale := range e.AuditScales() {
-		cases, items := countLabels(e.audit.Of(class))
+	scales := e.AuditScales()
+	q.UnauditedShards = e.unauditedShards(scales)
+	for class, scale := range scales {
 		c := &q.Classes[class]
-		c.AuditItems, c.AuditPositives = uint32(items), uint32(cases)
+		c.AuditItems, c.AuditPositives = uint32(scale.Labelled), uint32(scale.Cases)
+		c.SurplusAuditItems = uint32(scale.Labelled - scale.Counted)
+		if scale.Labelled > 0 {
+			c.UnauditedShards = uint32(scale.BareShards)
+		}
 		c.AuditDoubt = e.auditDoubt(class)
 		c.Protected = scale.Protects && c.AuditDoubt == ""
 	}

@@ -62,6 +62,7 @@ func (s *State) raiseLevel(to wire.Level, now time.Time) {
 		}
 	}
 	reachesLevel2 := s.Level < wire.Level2 && to >= wire.Level2
+	reachesLevel4 := s.Level < wire.Level4 && to >= wire.Level4
 	s.Level = max(s.Level, to)
 	if reachesLevel2 {
 		s.gatherEndedTokens(now)
@@ -72,6 +73,10 @@ func (s *State) raiseLevel(to wire.Level, now time.Time) {
 			e.findWithdrawnUploads()
 		}
 		e.setReferenceLoss() // so that no site keeps the quality weights of the lower level
+		if reachesLevel4 && !e.Deleted {
+			e.testSettings()
+			e.reviewProtection()
+		}
 	}
 }
 

@@ -8,6 +8,8 @@ type Quality struct {
 	ValidationItems uint32 `json:"validation_items"`
 	// AuditItemsNeeded is how many labelled audit items protect a class.
 	AuditItemsNeeded uint32 `json:"audit_items_needed"`
+	// UnauditedShards lists the shards that have no audit label in a class which has some elsewhere, or the first 16,384 of them.
+	UnauditedShards []uint32 `json:"unaudited_shards,omitempty"`
 	// ValidationAUROC is that of the consensus rule applied to the sites' newest validation predictions, as a mean over
 	// the classes that have one. It cannot see a fault that is only in the uploads; the sites' warnings do.
 	ValidationAUROC *float64 `json:"validation_auroc"`
@@ -51,7 +53,11 @@ type ClassQuality struct {
 	// AuditItems counts the items that have an audit label in the class, and AuditPositives its cases among them.
 	AuditItems     uint32 `json:"audit_items"`
 	AuditPositives uint32 `json:"audit_positives"`
-	// Protected says that those are enough for the audit to stop one site from ruining the class.
+	// SurplusAuditItems counts those that are beyond their shard's share, and so do not count towards AuditItemsNeeded.
+	SurplusAuditItems uint32 `json:"surplus_audit_items,omitempty"`
+	// UnauditedShards counts the shards that have no audit label in the class. It is 0 if none has one.
+	UnauditedShards uint32 `json:"unaudited_shards,omitempty"`
+	// Protected says that the labels are enough for the audit to stop one site from ruining the class, on any of the shards.
 	Protected bool `json:"protected"`
 	// AuditDoubt, if set, says why its labels protect nothing now.
 	AuditDoubt AuditDoubt `json:"audit_doubt,omitempty"`

@@ -39,10 +39,14 @@ func (r Reference) Draw(perShard int, check wire.CheckRows) ([]Row, error) {
 	var seed [32]byte
 	crand.Read(seed[:])
 	random := rand.New(rand.NewChaCha8(seed))
-	items := make([]Row, perShard*shards)
-	for place, shard := range random.Perm(shards) {
+	drawn := slices.DeleteFunc(random.Perm(shards), func(shard int) bool {
+		_, isListed := slices.BinarySearch(r.DrawnShards, uint32(shard))
+		return r.DrawnShards != nil && !isListed
+	})
+	items := make([]Row, perShard*len(drawn))
+	for place, shard := range drawn {
 		for round, row := range random.Perm(size)[:perShard] {
-			items[round*shards+place] = Row(shard)*Row(size) + Row(row)
+			items[round*len(drawn)+place] = Row(shard)*Row(size) + Row(row)
 		}
 	}
 

@@ -24,6 +24,8 @@ type Reference struct {
 	Files, ValidationFiles []string
 	// ReplacedFiles are in another validation set of the manifest, and in neither of those lists.
 	ReplacedFiles []string
+	// DrawnShards, unless it is nil, has the only shards on which Draw picks items, in rising order.
+	DrawnShards []uint32
 }
 
 // NewReference takes the names of the items from the manifest in a folder, unless that is empty.

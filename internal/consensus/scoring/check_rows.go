@@ -147,6 +147,8 @@ func (t *checkedTable) test(class int) (fault wire.ColumnFault, best int) {
 		}
 	}
 	switch missed := cases[class] - hits[class]; {
+	case chanceOfHits(rows, rows-marks, cases[class], missed) <= passingChance: // it avoids its cases, as when 0 and 1 are swapped
+		return wire.ColumnDisagrees, class
 	case chanceOfHits(rows, marks+missed, cases[class], cases[class]) > passingChance:
 		return wire.ColumnUntestable, class
 	case own > passingChance || best != class:
