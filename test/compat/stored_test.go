@@ -111,8 +111,9 @@ func TestAnOldBackupIsRestoredWholeAtTheNewestLevel(t *testing.T) {
 	})
 }
 
+// From level 3 a restore always renumbers the versions, as in the test above.
 func TestAnOldBackupIsRestoredWhole(t *testing.T) {
-	forEachLevel(t, func(t *testing.T, commit string) {
+	forEach(t, []string{level0, level1, level2}, func(t *testing.T, commit string) {
 		dir := unpack(t, commit)
 		n, old := serveBackup(t, filepath.Join(dir, "backup")), readJSON[recorded](t, dir, "disk/answers.json")
 		n.expect(t, old, inABackup, "history", "used_bytes")
