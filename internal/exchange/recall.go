@@ -43,6 +43,7 @@ type Resumed struct {
 	// AtS is when the old incarnation was at that point, on the scale of the incarnations' numbers.
 	AtS uint32
 	// The rest is empty below level 2. Bound is the staleness bound at that point, which the undone generations are taken to have had.
+	// From level 4 it is the lowest of that and those that the operator has repeated since.
 	Bound *uint32 `json:",omitempty"`
 	// ValidationSerial is that of the set at that point.
 	ValidationSerial uint32 `json:",omitempty"`
@@ -100,11 +101,24 @@ func (s *State) noteResumption(g *Genesis) {
 }
 
 func (e *Exchange) resume(generation, atS uint32) {
+	earlierBound := e.Resumed.Bound
 	e.Resumed = Resumed{Generation: generation, AtS: atS}
 	if e.state.Level >= wire.Level2 {
 		e.Resumed.Bound, e.Resumed.ValidationSerial = e.StalenessBound, e.Validation.Serial
 	}
+	if e.Unsettled.From != 0 && earlierBound != nil { // the generations that an earlier restore undid have yet to return
+		e.noteRepeatedBound(earlierBound)
+	}
 	e.saveProgress()
+}
+
+// noteRepeatedBound is for a bound that the lost incarnation may have had in any of the undone generations, even if it is raised again.
+func (e *Exchange) noteRepeatedBound(bound *uint32) {
+	mayBeRepeat := e.state.IsClosed() || e.Unsettled.From != 0
+	if e.state.Level >= wire.Level4 && mayBeRepeat && e.Resumed.Bound != nil && *bound < *e.Resumed.Bound {
+		e.Resumed.Bound = bound
+		e.saveProgress()
+	}
 }
 
 // MayHaveReached says whether a generation is in the future, and yet may have begun in the incarnation that was lost.

@@ -70,6 +70,7 @@ func (e *Exchange) changeConfig(c *wire.ExchangeChange) (done []string) {
 	next.Settings = e.settingsAfter(c)
 	if *next.StalenessBound != *e.StalenessBound {
 		next.StaleBelow = e.oldestAccepted()
+		e.noteRepeatedBound(next.StalenessBound)
 	}
 	if n := len(e.HalfLives); *next.HalfLife != *e.HalfLife && (n == 0 || e.HalfLives[n-1].Through < e.Generation) {
 		next.HalfLives = append(slices.Clip(e.HalfLives), wire.EarlierHalfLife{Through: e.Generation, HalfLife: *e.HalfLife})
