@@ -219,6 +219,30 @@ def test_an_undone_shards_uploads_do_not_go_to_one_that_comes_with_a_manifest(sc
         scene.connect()
 
 
+def test_uploads_for_a_shard_that_was_appended_between_two_restores_return(scene: Scene) -> None:
+    scene.back_up()
+    scene.restore()
+    scene.set("--shards", 3)
+    scene.back_up()
+    scene.upload([2])
+    scene.restore()
+    assert scene.connect() == {2: "receipt"}
+
+
+def test_a_shard_that_comes_with_a_manifest_after_a_second_restore_gets_no_undone_upload(scene: Scene) -> None:
+    scene.back_up()
+    scene.restore()
+    scene.set("--shards", 3)
+    scene.back_up()
+    scene.set("--shards", 4)
+    scene.upload([3])
+    scene.restore()
+    scene.pin("abc")
+    scene.pin("abcx")
+    with pytest.raises(logitx.SetAsideError, match="--confirm-repeated"):
+        scene.connect()
+
+
 def test_a_site_that_opens_no_copy_learns_the_pin_all_the_same(scene: Scene) -> None:
     scene.back_up()
     scene.pin("ab")

@@ -120,10 +120,17 @@ class MadeFor:
         """Nothing names the items, so only the operator knows whether an undone shard has returned with the same."""
         if now.unconfirmed_from is not None:
             may_have_returned = now.incarnation != self.incarnation and self.shards > now.unconfirmed_from
-            return _UNCONFIRMED if may_have_returned else _FITS
+            return _UNCONFIRMED if may_have_returned and not now._has_appended_none_since(self.incarnation) else _FITS
         # A pin that came with an undone shard's return is no pin of the earlier items.
         may_have_returned = now.lengthened_in > self.incarnation and self.shards > self.first_shards
         return _OTHER_ITEMS if may_have_returned and now.manifests else _FITS
+
+    def _has_appended_none_since(self, incarnation: int) -> bool:
+        """Whether the shards in doubt were all there by the end of that incarnation, so that its uploads mean these.
+
+        `lengthened_in` does not show an append that came with a further manifest.
+        """
+        return 0 < self.lengthened_in <= incarnation and len(self.manifests) <= 1
 
     def shares_a_manifest(self, other: MadeFor) -> bool:
         return not dict(self.manifests).keys().isdisjoint(dict(other.manifests))
