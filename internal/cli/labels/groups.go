@@ -58,6 +58,11 @@ var (
 	// mayBeThousands matches a number whose comma is a decimal point in some countries and not in others.
 	mayBeThousands = regexp.MustCompile(`^[+-]?[1-9]\d{0,2},\d{3}$`)
 	firstDigits    = regexp.MustCompile(`\d+`)
+	// wholeNumber matches one that a spreadsheet may have given decimals. Other numbers may be names, such as the releases 1.1 and 1.10.
+	wholeNumber = regexp.MustCompile(`^(-?\d+)(?:[.,]0+)?$`)
+	dicomAge    = regexp.MustCompile(`^(\d{3})([DWMY])$`)
+	// openAbove matches an age that was capped to hide the patient, such as "90+" and ">89".
+	openAbove = regexp.MustCompile(`^(?:(>=?|≥) ?(\d+)|(\d+) ?\+)$`)
 )
 
 func numberIn(cell string) (_ float64, isNumber bool) {
@@ -68,6 +73,22 @@ func numberIn(cell string) (_ float64, isNumber bool) {
 	return number, err == nil
 }
 
+// placeIn gives a number that is in the same band as a cell.
+func (g GroupBy) placeIn(cell string) (_ float64, isKnown bool) {
+	if age := dicomAge.FindStringSubmatch(cell); age != nil {
+		count, _ := numberIn(age[1])
+		return count / map[string]float64{"D": 365.25, "W": 365.25 / 7, "M": 12, "Y": 1}[age[2]], true
+	}
+	if capped := openAbove.FindStringSubmatch(cell); capped != nil {
+		least, _ := numberIn(capped[2] + capped[3])
+		if capped[1] == ">" {
+			least++
+		}
+		return least, least >= g.Cuts[len(g.Cuts)-1]
+	}
+	return numberIn(cell)
+}
+
 func formatNumber(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
 
 // groupColumn gathers the groups of one column.
@@ -76,6 +97,8 @@ type groupColumn struct {
 	column int
 	groups map[string]*group
 	byItem map[uint64]*group
+	// negatives has a line for each number below 0 that was put in a band.
+	negatives map[float64]int
 }
 
 type group struct {
@@ -92,7 +115,7 @@ func (g *group) name() string {
 }
 
 func newGroupColumn(by GroupBy) *groupColumn {
-	return &groupColumn{GroupBy: by, groups: map[string]*group{}, byItem: map[uint64]*group{}}
+	return &groupColumn{GroupBy: by, groups: map[string]*group{}, byItem: map[uint64]*group{}, negatives: map[float64]int{}}
 }
 
 func (c *groupColumn) find(t *sheet.Table) (column int) {
@@ -110,16 +133,25 @@ func (c *groupColumn) read(t *sheet.Table, row sheet.Row, item uint64) {
 	name := strings.Join(strings.Fields(norm.NFC.String(t.Text(row, c.column))), " ")
 	key, found := sheet.Key(name), &group{spellings: map[string]int{}}
 	number, isNumber := numberIn(name)
+	if len(c.Cuts) > 0 {
+		number, isNumber = c.placeIn(name)
+	}
 	switch {
+	case len(c.Cuts) > 0 && !isNumber && openAbove.MatchString(name):
+		t.Fault(row.Line, "%.40q under %q may belong to several bands; leave out the cuts above it", name, t.Headings[c.column])
+		return
 	case len(c.Cuts) > 0 && !isNumber:
 		t.Fault(row.Line, "%.40q under %q is no plain number, such as 42 or 0.5; leave the cell empty if it is not known", name, t.Headings[c.column])
 		return
 	case len(c.Cuts) > 0:
 		name, found.order = c.bandOf(number)
 		key = name
+		if number < 0 {
+			c.negatives[number] = row.Line
+		}
 	case isNumber:
-		name = formatNumber(number)
-		key = "=" + name
+		name = wholeNumber.ReplaceAllString(name, "$1")
+		key = "=" + strings.Replace(strings.ToLower(name), ",", ".", 1)
 		found.order, found.isNumber = number, true
 	default: // "5-17" comes before "18-64"
 		found.order, _ = numberIn(firstDigits.FindString(name))
@@ -164,6 +196,11 @@ func (c *groupColumn) check(t *sheet.Table) {
 	heading := t.Headings[c.column]
 	if len(c.groups) == 0 && t.Err() == nil {
 		t.Fault(0, "the column %q is empty in every row that has a label", heading)
+	}
+	if len(c.negatives) == 1 && c.Cuts[0] > 0 {
+		for number, line := range c.negatives {
+			t.Fault(line, "%s is the only value below 0 under %q, so it may stand for \"not known\"; leave such cells empty, or add a cut at 0 if it is measured", formatNumber(number), heading)
+		}
 	}
 	if len(c.groups) <= wire.MaxGroups {
 		return
