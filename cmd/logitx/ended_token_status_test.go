@@ -6,6 +6,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // missRotation leaves only node3 running. It has not heard that the token in old.json was replaced.
@@ -46,4 +49,15 @@ func TestANodeWithNoMajorityTellsATokenOnlyWhyItWaits(t *testing.T) {
 	// The limit L-26. An operator whose token has not ended looks the same to this node.
 	s := must(d.client("old.json").StatusAt(t.Context(), 2))
 	d.contains("the status", strings.Join(s.Summary, "\n"), "Not serving", "node1 is unreachable", "node3 is waiting")
+}
+
+// It cannot tell whether the token has ended, and the others would later take the report from it.
+func TestANodeWithNoMajorityTakesNoReportFromASite(t *testing.T) {
+	d := newDesk(t)
+	missRotation(t, d)
+	site := d.client("site.json")
+	err := site.CallAt(t.Context(), 2, http.MethodPut, client.ExchangePath("xray")+"/report", wire.Report{Release: wire.ReleaseNumber}, nil)
+	if err == nil || wire.IsFinal(err) {
+		t.Errorf("the report gets %v", err)
+	}
 }

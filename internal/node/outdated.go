@@ -40,7 +40,8 @@ func (n *Node) CheckClient(c Caller, isOutdated bool) error {
 			isServed = refusal == nil && !e.MayGetUndoneUploads()
 		}
 	})
-	if !isFinalized {
+	mayNote := (!isFinalized || isOutdated) && n.Ledger.Ready() == nil // a node that is cut off may have missed the token's end
+	if mayNote && !isFinalized {
 		n.Recent.Client(clientsKey(n.ActivityKey(c.Of), c.Role), c.Name, isOutdated)
 	}
 	if !isOutdated || isServed {
@@ -49,7 +50,7 @@ func (n *Node) CheckClient(c Caller, isOutdated bool) error {
 	refusal := wire.Refuse(wire.NeedsUpgrade, "this program uses logitx 0.1 or 0.2, which the cluster no longer serves. "+
 		"Install the logitx package of release %s from the operator, and start it again. Its waiting uploads are kept", wire.ReleaseNumber)
 	refusal.Next = "update the logitx package, and keep the spool as it is"
-	if c.Role == wire.RoleSite {
+	if mayNote && c.Role == wire.RoleSite {
 		n.Recent.Contact(n.ActivityKey(c.Of), c.Name, refusal)
 	}
 	return refusal

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -20,10 +21,15 @@ func (a *API) agentReport(w http.ResponseWriter, r *http.Request, c node.Caller)
 		return err
 	}
 	report, err := report.Checked()
-	if err == nil {
-		a.node.Recent.Reported(a.node.ActivityKey(c.Of), c.Name, report)
+	if err != nil {
+		return err
 	}
-	return noContent(w, err)
+	// The report spreads to all nodes, so this one must know that the token still holds.
+	if err := a.node.Read(c, func(*exchange.Exchange) error { return nil }); err != nil {
+		return err
+	}
+	a.node.Recent.Reported(a.node.ActivityKey(c.Of), c.Name, report)
+	return noContent(w, nil)
 }
 
 func (a *API) lost(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
