@@ -25,6 +25,9 @@ func (n *Node) QualityByGroup(ctx context.Context, c Caller) (groupings []wire.G
 		return nil, err
 	}
 	err = n.runAsRead(ctx, c)(func() { groupings = panel.ByGroup() })
+	if c.Role != wire.RoleAdmin {
+		quality.Coarsen(groupings)
+	}
 	return groupings, err
 }
 

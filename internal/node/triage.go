@@ -37,6 +37,9 @@ func (n *Node) ScoreTriage(b Barrier, c Caller, set *exchange.ValidationSet, sha
 			return refusal
 		}
 		e := s.Exchanges[c.Exchange]
+		if c.Role == wire.RoleSite && e.Sites[c.ID].Withdrawn { // it may learn no more of the validation labels
+			answer.Scored, wanted = false, false
+		}
 		isSoftmax = e.SingleLabel
 		if !isAlone {
 			sensitivityPercent = e.SensitivityPercent

@@ -54,15 +54,38 @@ func (p *Panel) ByGroup() []wire.GroupingQuality {
 		cell.Behind = g.size >= leastGap && g.size > leastErrors*g.standardError
 	}
 	for _, grouping := range described {
-		for i, group := range grouping.Groups {
-			var aurocs []*float64
-			for _, cell := range group.Classes {
-				aurocs = append(aurocs, cell.ValidationAUROC)
-			}
-			grouping.Groups[i].ValidationAUROC = meanOfKnown(aurocs)
+		for i := range grouping.Groups {
+			averageClasses(&grouping.Groups[i])
 		}
 	}
 	return described
+}
+
+// Coarsen is for those who may not know the validation labels. Exact numbers of cases would show the labels of a very small group,
+// or of the few items that are in none. So it rounds them down, and takes out the figures that rest on too few.
+func Coarsen(groupings []wire.GroupingQuality) {
+	for _, grouping := range groupings {
+		for i := range grouping.Groups {
+			group := &grouping.Groups[i]
+			for class := range group.Classes {
+				cell := &group.Classes[class]
+				cell.Positives -= cell.Positives % fewestGroupCases
+				cell.Negatives -= cell.Negatives % fewestGroupCases
+				if min(cell.Positives, cell.Negatives) == 0 {
+					cell.ValidationAUROC, cell.Interval = nil, nil
+				}
+			}
+			averageClasses(group)
+		}
+	}
+}
+
+func averageClasses(group *wire.GroupQuality) {
+	var aurocs []*float64
+	for _, cell := range group.Classes {
+		aurocs = append(aurocs, cell.ValidationAUROC)
+	}
+	group.ValidationAUROC = meanOfKnown(aurocs)
 }
 
 func countItems(g wire.Grouping) wire.GroupingQuality {
