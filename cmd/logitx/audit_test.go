@@ -114,3 +114,20 @@ func TestAnAuditMutesALiarAndAllOfItOutlastsARestartAndARestore(t *testing.T) {
 		t.Error(shown)
 	}
 }
+
+func TestAppendedShardsAreSaidToNeedADrawOfTheirOwn(t *testing.T) {
+	d := newDesk(t)
+	d.dev("")
+	x := d.modelledExchange()
+	d.fails("exchange audit draw xray --unaudited --out audit.csv", "leave out --unaudited")
+	d.run("exchange audit draw xray --out audit.csv")
+	x.labelDrawnItems("audit.csv", 4)
+	d.run("exchange audit load xray audit.csv", "protects every class")
+
+	x.task.Shards += 2
+	d.run(fmt.Sprint("exchange set xray --shards ", x.task.Shards))
+	d.run("exchange quality xray", "does not protect these classes", "class0 (2 shards)", "audit draw xray --unaudited")
+	d.run("exchange audit draw xray --unaudited --per-shard 50 --out more.csv", "100 items, 50 of each shard")
+	x.labelDrawnItems("more.csv", 4)
+	d.run("exchange audit load xray more.csv", "protects every class")
+}

@@ -76,6 +76,9 @@ The AUROC cannot see a fault that is only in a site's uploads, so read the warni
 
 func printQuality(w io.Writer, x *wire.Exchange, q *wire.Quality, everySite bool) error {
 	fmt.Fprintln(w, qualityHeadline(q))
+	if q.ValidationAUROC != nil {
+		printMeasured(w, q.Measured, x.Shards)
+	}
 	if len(q.Trend) > 1 {
 		fmt.Fprintln(w, trendLine(q.Trend))
 	}
@@ -103,6 +106,18 @@ func printQuality(w io.Writer, x *wire.Exchange, q *wire.Quality, everySite bool
 	})
 }
 
+// printMeasured says where the published labels are made from other uploads than the AUROC supposes.
+func printMeasured(w io.Writer, m wire.Measured, shards uint32) {
+	if m.LeftOutSites > 0 {
+		fmt.Fprintf(w, "That leaves out %d of the %d sites that have live uploads, since their models are not scored on this set, or only a sample of their predictions is kept.\n",
+			m.LeftOutSites, m.LeftOutSites+m.Sites)
+	}
+	if all := uint64(m.Sites) * uint64(shards); m.LiveUploads < all {
+		fmt.Fprintf(w, "It is the figure of a shard that all the measured sites have uploaded. On average they have uploaded %d%% of the shards, so the labels may be worse.\n",
+			100*m.LiveUploads/all)
+	}
+}
+
 func classNote(c *wire.ClassQuality) string {
 	var notes []string
 	if slices.Contains(c.WarningKinds, wire.WarnClassBehind) {
@@ -123,7 +138,7 @@ func qualityHeadline(q *wire.Quality) string {
 		return "This exchange has no validation set, so the consensus cannot be measured and models are not calibrated. " +
 			"Nothing corrects a shifted model, there can be no audit, and an agent cannot tell poor teachers from good ones. Uploads are still compared with each other."
 	case q.ValidationAUROC == nil:
-		return "No site has recent predictions for the validation set, so the consensus cannot be measured yet."
+		return "No site has both live uploads and recent predictions for the validation set, so the consensus cannot be measured yet."
 	}
 	headline := fmt.Sprintf("In generation %d the consensus has an AUROC of %.3f on the %d validation items.", q.Generation.Generation, *q.ValidationAUROC, q.ValidationItems)
 	if q.BestSiteAUROC != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/logitx/internal/consensus/scoring"
+	"github.com/lanternway/logitx/internal/exchange/prediction"
 )
 
 // The node that fits a model also decides whether a column of the validation set looks wrong. This file has what it needs of the state.
@@ -15,7 +16,7 @@ func (e *Exchange) SomeJudgeShowsSkill() bool { return scoring.AnyShowsSkill(e.r
 // It tests only the site that it finds, since it may have to pass thousands.
 func (e *Exchange) HasAUROC(class int, isGood func(AUROC) bool) bool {
 	for id, site := range e.Sites {
-		if site.predictions != nil && site.Active() && isGood(site.predictions.AUROCs[class]) && e.CurrentPredictions(uint32(id)) != nil {
+		if site.predictions != nil && site.Active() && isGood(site.summary.AUROCs[class]) && e.currentSummary(uint32(id)) != nil {
 			return true
 		}
 	}
@@ -32,9 +33,12 @@ func (e *Exchange) HasHospital() bool {
 	return false
 }
 
+// Polled has the predictions that Opinions has tested, by site. One serves all the classes of a fit, since each test reads up to a megabyte.
+type Polled map[uint32]*prediction.Predictions
+
 // Opinions gives the validation predictions of at most so many judges that answer a class, other than one site.
 // They may be thinned, and must not be modified.
-func (e *Exchange) Opinions(class int, except uint32, most int) (opinions [][]byte) {
+func (e *Exchange) Opinions(class int, except uint32, most int, polled Polled) (opinions [][]byte) {
 	for id, site := range e.Sites {
 		if len(opinions) == most {
 			break
@@ -42,7 +46,12 @@ func (e *Exchange) Opinions(class int, except uint32, most int) (opinions [][]by
 		if uint32(id) == except || site.predictions == nil || site.predictions.Positives[class] == 0 || !site.mayJudge() {
 			continue
 		}
-		if p := e.CurrentPredictions(uint32(id)); p != nil {
+		p, isKnown := polled[uint32(id)]
+		if !isKnown {
+			p = e.CurrentPredictions(uint32(id))
+			polled[uint32(id)] = p
+		}
+		if p != nil && p.Positives[class] != 0 {
 			items := len(p.Values) / len(p.Positives)
 			opinions = append(opinions, p.Values[class*items:][:items])
 		}

@@ -47,6 +47,8 @@ type Exchange struct {
 	hospitals     siteSet
 	everMuted     siteSet
 	checksums     checksums
+	// wholePredictions counts the sites whose predictions are not thinned.
+	wholePredictions sum
 	// tooFewAsTested is true if too few had taken part when the sites were last tested, and none has changed since.
 	tooFewAsTested bool
 	// hashes are those with which its own rows count in the Checksum.

@@ -21,39 +21,44 @@ func (e *Exchange) TestQuality() {
 	}
 }
 
-// LogitsApart is the span of the middle half of the hospitals in a class, or 0 if the class is fitted.
-func (e *Exchange) LogitsApart(class int) float64 {
-	positives, items := e.ValidationCases(class)
-	if min(positives, items-positives) >= scoring.FewestCases {
-		return 0
+// LogitsApart gives, for each class, the span of the middle half of the hospitals' mean logits, or 0 if the class is fitted.
+func (e *Exchange) LogitsApart() []float64 {
+	var unfitted []int
+	for class := range e.Classes {
+		if positives, items := e.ValidationCases(class); min(positives, items-positives) < scoring.FewestCases {
+			unfitted = append(unfitted, class)
+		}
 	}
-	levels := e.hospitalLevels(class)
-	if len(levels) < 2 {
-		return 0
+	apart := make([]float64, len(e.Classes))
+	if len(unfitted) == 0 {
+		return apart
 	}
-	quarter := len(levels) / 4
-	return levels[len(levels)-1-quarter] - levels[quarter]
+	for i, levels := range e.hospitalLevels(unfitted) {
+		if quarter := len(levels) / 4; len(levels) >= 2 {
+			slices.Sort(levels)
+			apart[unfitted[i]] = levels[len(levels)-1-quarter] - levels[quarter]
+		}
+	}
+	return apart
 }
 
-// hospitalLevels gives the mean logit of each hospital's validation predictions for a class that is not fitted, in rising order.
+// hospitalLevels gives the mean logits of the hospitals' validation predictions in each of some classes that are not fitted.
 // They include the offset that such a class gets if it has a case.
-func (e *Exchange) hospitalLevels(class int) (levels []float64) {
+func (e *Exchange) hospitalLevels(classes []int) [][]float64 {
 	const valuesPerLogit = 8
+	levels := make([][]float64, len(classes))
 	for id, site := range e.Hospitals() {
-		if !site.Active() {
+		summary := e.currentSummary(id)
+		if summary == nil || !site.Active() {
 			continue
 		}
-		p := e.CurrentPredictions(id)
-		if p == nil || p.Positives[class] == 0 {
-			continue
+		calibration := e.Calibration(e.Weigh(id, summary.Revision).Calibration)
+		for i, class := range classes {
+			if summary.Positives[class] != 0 {
+				_, offset := calibration.Class(class)
+				levels[i] = append(levels[i], float64(int(summary.Sums[class])+summary.Items*int(offset))/float64(summary.Items*valuesPerLogit))
+			}
 		}
-		items, sum := len(p.Values)/len(e.Classes), 0
-		for _, value := range p.Values[class*items:][:items] {
-			sum += int(int8(value))
-		}
-		_, offset := e.Calibration(e.Weigh(id, p.Revision).Calibration).Class(class)
-		levels = append(levels, float64(sum+items*int(offset))/float64(items*valuesPerLogit))
 	}
-	slices.Sort(levels)
 	return levels
 }

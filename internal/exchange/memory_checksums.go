@@ -148,6 +148,7 @@ var (
 	requestsLayout    = checksum.LayoutOf[[]Request]()
 	trendLayout       = checksum.LayoutOf[Trend]()
 	predictionsLayout = checksum.LayoutOf[prediction.Predictions]()
+	summaryLayout     = checksum.LayoutOf[prediction.Summary]()
 	earlierLayout     = checksum.LayoutOf[[]prediction.EarlierPredictions]()
 	judgesLayout      = checksum.LayoutOf[[]scoring.Judges]()
 )
@@ -205,7 +206,7 @@ func (s *Site) checksum() checksum.Sum {
 // briefChecksum covers what is asked of every site by those who go through all of them.
 func (s *Site) briefChecksum() checksum.Sum {
 	return checksum.Sum(0).WithText(s.Name).WithText(s.Kind).WithText(s.Region).WithText(string(s.Findings.Fault.Kind)).WithText(string(s.Findings.Skill)).With(
-		checksum.Flag(s.Revoked), checksum.Flag(s.Withdrawn), uint64(s.pool), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, s.LostReceipts, s.Freed.Slots) +
+		checksum.Flag(s.Revoked), checksum.Flag(s.Withdrawn)|checksum.Flag(s.Models.NewestIsFixed)<<1, uint64(s.pool), uint64(s.PositivesCap), s.OwnQuotaBytes, s.Forgotten, s.LostReceipts, s.Freed.Slots) +
 		s.earlierRowsChecksum()
 }
 
@@ -325,7 +326,9 @@ func newestChecksum(p *prediction.Predictions) checksum.Sum {
 
 func (s *Site) holdPredictions(p *prediction.Predictions) {
 	s.predictions = p
+	s.summary = p.Summary()
 	s.storedPredictionsChecksum = newestChecksum(p)
+	s.storedSummaryChecksum = summaryChecksum(&s.summary)
 	if p != nil {
 		s.storedEarlierChecksum = earlierLayout.Of(0, &p.Earlier)
 	}
@@ -335,6 +338,23 @@ func (s *Site) holdPredictions(p *prediction.Predictions) {
 func (e *Exchange) testedPredictions(s *Site) *prediction.Predictions {
 	e.state.expect(s.storedPredictionsChecksum, newestChecksum(s.predictions))
 	return s.predictions
+}
+
+// summaryChecksum is 0 for a site that has no predictions.
+func summaryChecksum(s *prediction.Summary) checksum.Sum {
+	if s.Items == 0 {
+		return 0
+	}
+	return summaryLayout.Of(0, s)
+}
+
+// testedSummary is nil for a site that has no predictions.
+func (e *Exchange) testedSummary(s *Site) *prediction.Summary {
+	e.state.expect(s.storedSummaryChecksum, summaryChecksum(&s.summary))
+	if s.summary.Items == 0 {
+		return nil
+	}
+	return &s.summary
 }
 
 // testedEarlier is for a site that has predictions.

@@ -200,6 +200,9 @@ func TestAuditLabelsComeInPartsAndWrongOnesAreRefused(t *testing.T) {
 			t.Fatalf("with %d of 2 classes labelled, the rule is %d", class, m.e().Rule())
 		}
 		part := auditing(300)
+		for i := range part.Audit.Items { // on all three shards
+			part.Audit.Items[i] *= 2
+		}
 		copy(part.Audit.Labels[300*(1-class):], bytes.Repeat([]byte{wire.NotLabelled}, 300))
 		m.must(part)
 		m.restart()

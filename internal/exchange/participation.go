@@ -63,7 +63,7 @@ func (e *Exchange) addToTurnout(t *turnout, s *Site, since uint32, did bool) {
 	if !s.Active() {
 		return
 	}
-	expected := did || s.UploadedIn >= since
+	expected := did || s.UploadedIn >= since && !e.isShutOut(s)
 	enrolled := expected || !s.TokenHash.IsNoToken()
 	contributes := expected && (s.Live > 0 || e.maySendAgain(s))
 	t.enrolled += oneIf(enrolled)
@@ -80,6 +80,11 @@ func (e *Exchange) addToTurnout(t *turnout, s *Site, since uint32, did bool) {
 		t.poolsUploaded |= oneIf(did) << s.pool
 		t.poolsContributing |= oneIf(contributes) << s.pool
 	}
+}
+
+// isShutOut is true, from level 4, of a site whose uploads are refused until it has a model that is not fixed. No wait can bring it back.
+func (e *Exchange) isShutOut(s *Site) bool {
+	return e.state.Level >= wire.Level4 && e.ForbidFixedModels && s.Models.NewestIsFixed
 }
 
 // maySendAgain is true, from level 3, of a site whose uploads may be missing only because of a loss or a restore.

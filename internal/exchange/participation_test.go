@@ -196,3 +196,19 @@ func TestTheFirstSiteThatIsBackAfterARestoreAgesNobodyOut(t *testing.T) {
 		})
 	}
 }
+
+func TestAGenerationDoesNotWaitForSitesWhoseFixedModelsAreForbidden(t *testing.T) {
+	for level, passed := range map[wire.Level]uint32{wire.Level3: 0, wire.Level4: 5} {
+		r := newRollOut(t, level)
+		r.run(0, 10, 1, 1)
+		r.revision++
+		for site := uint32(2); site < 10; site++ {
+			u := flipUpload(site, site, r.revision, r.x().Generation)
+			u.For.Fixed = true
+			r.Apply(Command{Record: &Record{StampMs: r.clockMs, Uploads: []Upload{u}}})
+		}
+		r.wait(1)
+		r.adminOp(AdminOp{Change: &wire.ExchangeChange{ForbidFixedModels: new(true)}})
+		r.run(0, 2, 5, passed)
+	}
+}

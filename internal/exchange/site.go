@@ -16,6 +16,7 @@ type Site struct {
 
 	// predictions is nil if the site has none for the present validation set.
 	predictions *prediction.Predictions
+	summary     prediction.Summary
 	recent      recentShards
 
 	// group is a hospital's, and pool is a clinic's: see pools.place. A hospital's pool is wire.HospitalPool.
@@ -27,6 +28,7 @@ type Site struct {
 	storedChecksum, storedBriefChecksum, storedCountChecksum               checksum.Sum
 	storedUploadChecksum, storedScoresChecksum, storedWeighingChecksum     checksum.Sum
 	storedPredictionsChecksum, storedEarlierChecksum, storedRecentChecksum checksum.Sum
+	storedSummaryChecksum                                                  checksum.Sum
 	// These are as in Exchange.hashes.
 	profileHash, predictionsHash sum
 	// testedIn is the last command that tested the checksum.

@@ -68,28 +68,57 @@ func (e *Exchange) learnersUntilNow() []LearnerFigures {
 }
 
 func (e *Exchange) learnerFigures() LearnerFigures {
-	var students, consensus, hospitals, clinics ranking
-	for _, student := range e.students() {
-		students.add(student.AUROCs)
-	}
+	var consensus []AUROC
 	if points := e.TestedTrend().Points; len(points) > 0 {
-		consensus.add(points[len(points)-1].Consensus)
+		consensus = points[len(points)-1].Consensus
+	}
+	// From level 4 all are measured on the consensus's classes, since a model's own may be the easy ones.
+	isAlike := e.state.Level >= wire.Level4 && prediction.MeanAUROC(consensus) != nil
+	measured := func(aurocs []AUROC) []AUROC {
+		if isAlike {
+			return onClassesOf(consensus, aurocs)
+		}
+		return aurocs
+	}
+	var students, whole, hospitals, clinics ranking
+	whole.add(consensus)
+	for _, student := range e.students() {
+		students.add(measured(student.AUROCs))
 	}
 	serial := e.TestedValidation().Serial
 	e.testSites()
-	for _, site := range e.Sites {
+	for id, site := range e.Sites {
 		switch {
 		case site.Kind != wire.Hospital:
-			if site.Triage.ValidationSerial == serial {
-				clinics.add(site.Triage.AUROCs)
+			if site.Triage.ValidationSerial == serial && prediction.MeanAUROC(site.Triage.AUROCs) != nil {
+				clinics.add(measured(site.Triage.AUROCs))
 			}
 		case site.Active():
-			if p := e.testedPredictions(site); p != nil {
-				hospitals.add(p.AUROCs)
+			if summary := e.testedSummary(site); summary != nil && (e.state.Level < wire.Level4 || e.isStandard(uint32(id), consensus)) {
+				hospitals.add(measured(summary.AUROCs))
 			}
 		}
 	}
-	return LearnerFigures{e.Generation, students.best(), consensus.best(), hospitals.best(), clinics.median()}
+	return LearnerFigures{e.Generation, students.best(), whole.best(), hospitals.best(), clinics.median()}
+}
+
+// isStandard says whether a site could be named as the best single one.
+func (e *Exchange) isStandard(id uint32, consensus []AUROC) bool {
+	summary, findings := e.currentSummary(id), &e.Sites[id].Findings
+	return summary != nil && findings.Skill != wire.WarnTooGood && !findings.Fault.Accuses() && prediction.AnswersAll(summary.AUROCs, consensus)
+}
+
+// onClassesOf gives a model's figures in the classes that the consensus has. Where the model does not answer, it is as good as a guess.
+func onClassesOf(consensus, aurocs []AUROC) (kept []AUROC) {
+	for class, auroc := range aurocs {
+		if auroc == prediction.NoAUROC {
+			auroc = prediction.PerfectAUROC / 2
+		}
+		if consensus[class] != prediction.NoAUROC {
+			kept = append(kept, auroc)
+		}
+	}
+	return kept
 }
 
 // A ranking has the mean AUROCs of some models.

@@ -18,6 +18,8 @@ type Totals struct {
 	GroupsDisagreeOn []uint32
 	// WithPredictions counts the sites of which any validation predictions are kept, even if their score has lapsed.
 	WithPredictions int
+	// Measured says whom the AUROC of the consensus describes.
+	Measured wire.Measured
 
 	// seen counts the sites so far.
 	seen int
@@ -59,6 +61,9 @@ func (t *Totals) Add(e *Exchange, of Stretch) {
 		if site.HasPredictions() {
 			t.WithPredictions++
 		}
+		if site.Live > 0 {
+			t.addLive(e, id)
+		}
 		e.addToTurnout(&t.turnout, site, since, site.UploadedIn == e.Generation)
 		if site.Receipts > 0 && site.Active() {
 			t.lastOfRegionS[site.Region] = max(t.lastOfRegionS[site.Region], site.UploadedAtS)
@@ -69,6 +74,15 @@ func (t *Totals) Add(e *Exchange, of Stretch) {
 			}
 		}
 	}
+}
+
+func (t *Totals) addLive(e *Exchange, id uint32) {
+	if summary := e.currentSummary(id); summary == nil || summary.Items != e.ValidationShape().Items {
+		t.Measured.LeftOutSites++
+		return
+	}
+	t.Measured.Sites++
+	t.Measured.LiveUploads += e.Sites[id].Live
 }
 
 func (t *Totals) addFindings(site *Site) {

@@ -10,9 +10,10 @@ type Quality struct {
 	AuditItemsNeeded uint32 `json:"audit_items_needed"`
 	// UnauditedShards lists the shards that have no audit label in a class which has some elsewhere, or the first 16,384 of them.
 	UnauditedShards []uint32 `json:"unaudited_shards,omitempty"`
-	// ValidationAUROC is that of the consensus rule applied to the sites' newest validation predictions, as a mean over
-	// the classes that have one. It cannot see a fault that is only in the uploads; the sites' warnings do.
+	// ValidationAUROC is that of the consensus rule applied to the newest validation predictions of the sites that have live uploads,
+	// as a mean over the classes that have one. It cannot see a fault that is only in the uploads; the sites' warnings do.
 	ValidationAUROC *float64 `json:"validation_auroc"`
+	Measured        Measured `json:"measured,omitzero"`
 	// BestSite is the single site with the highest such mean, and BestSiteAUROC is its mean.
 	BestSite      string         `json:"best_site,omitempty"`
 	BestSiteAUROC *float64       `json:"best_site_auroc"`
@@ -36,6 +37,15 @@ type Quality struct {
 	Learning []LearningPoint `json:"learning,omitempty"`
 	// Groupings has an entry for each grouping of the validation set.
 	Groupings []GroupingQuality `json:"groupings,omitempty"`
+}
+
+// Measured divides the sites that have live uploads by whether the AUROC of the consensus describes them.
+type Measured struct {
+	// Sites counts those that it does, and LiveUploads their uploads. It takes each of them to have uploaded every shard.
+	Sites       uint32 `json:"sites"`
+	LiveUploads uint64 `json:"live_uploads"`
+	// LeftOutSites counts those with no score that still holds, and those of whose predictions only a sample is kept.
+	LeftOutSites uint32 `json:"left_out_sites"`
 }
 
 // ClassQuality is the quality of one class.

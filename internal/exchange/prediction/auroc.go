@@ -40,3 +40,13 @@ func MeanAUROC(aurocs []AUROC) *float64 {
 	}
 	return AUROC((sum + classes/2) / classes).Fraction()
 }
+
+// AnswersAll says whether a model has an AUROC in every class in which the consensus has one.
+func AnswersAll(model, consensus []AUROC) bool {
+	for class, auroc := range consensus {
+		if auroc != NoAUROC && model[class] == NoAUROC {
+			return false
+		}
+	}
+	return true
+}

@@ -27,6 +27,32 @@ type Predictions struct {
 	Earlier []EarlierPredictions
 }
 
+// A Summary is what reports need of Predictions, which may be a thousand times as large. It is not saved.
+type Summary struct {
+	Revision uint64
+	// Items is how many the Values have, and Sums adds those up in each class.
+	Items     int
+	Sums      []int32
+	Positives []byte
+	AUROCs    []AUROC
+}
+
+// Summary is empty for nil.
+func (p *Predictions) Summary() Summary {
+	if p == nil || len(p.Positives) == 0 {
+		return Summary{}
+	}
+	s := Summary{Revision: p.Revision, Items: len(p.Values) / len(p.Positives), Sums: make([]int32, len(p.Positives)), Positives: p.Positives, AUROCs: p.AUROCs}
+	for class := range s.Sums {
+		var sum int32
+		for _, value := range p.Values[class*s.Items:][:s.Items] {
+			sum += int32(int8(value))
+		}
+		s.Sums[class] = sum
+	}
+	return s
+}
+
 // EarlierPredictions are as much of a model's Predictions as it takes to judge its uploads.
 type EarlierPredictions struct {
 	// Row is where it is saved, apart from the others, or every score would write them all again. The rows count up from 0.

@@ -47,6 +47,9 @@ func AddQuality(e *exchange.Exchange, q *wire.Quality, t *exchange.Totals, of ex
 func consensusQuality(e *exchange.Exchange, t *exchange.Totals) wire.Quality {
 	q := Figures(e, t)
 	e.DescribeAudit(&q)
+	if e.HasValidationSet() {
+		q.Measured = t.Measured
+	}
 	for _, point := range e.Trend.Points {
 		q.Trend = append(q.Trend, wire.QualityPoint{
 			Generation: point.Generation, ValidationAUROC: prediction.MeanAUROC(point.Consensus), BestSiteAUROC: point.BestOverall.Fraction(),

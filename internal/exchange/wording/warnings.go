@@ -138,9 +138,9 @@ func warnOfUncalibratedClasses(e *exchange.Exchange, q *wire.Quality) {
 		}
 	}
 	var phrases []string
-	for i := range q.Classes {
+	for i, apart := range e.LogitsApart() {
 		c := &q.Classes[i]
-		if apart := e.LogitsApart(i); apart > exchange.FarApartLogits {
+		if apart > exchange.FarApartLogits {
 			phrases = append(phrases, fmt.Sprintf("%s (%.1f logits)", c.Class, apart))
 		} else if wasApart[i] {
 			phrases = append(phrases, c.Class+" (by their scores on the earlier validation set)")

@@ -35,7 +35,7 @@ func TestARegionIncludesItsHospitalsAndALoneTeacherTakesItsClassAlong(t *testing
 	} {
 		n.enrolIn(s.region, s.kind, s.name)
 		n.abstention = s.name != "h1"
-		n.score(s.name, n.Honest(uint64(i), 0.5))
+		n.publish(s.name, n.Honest(uint64(i), 0.5))
 	}
 	n.enrolIn("south", wire.Clinic, "unstarted")
 	var got []string
@@ -53,7 +53,7 @@ func TestEveryContributorIsOnExactlyOnePage(t *testing.T) {
 	for i := range 2*contributionsPerPage + 1 {
 		want = append(want, fmt.Sprintf("zone: %02d", i))
 		n.enrolIn(want[i], wire.Clinic, fmt.Sprint("c", i))
-		n.score(fmt.Sprint("c", i), n.Honest(uint64(i), 1))
+		n.publish(fmt.Sprint("c", i), n.Honest(uint64(i), 1))
 	}
 	for _, c := range n.contributions() {
 		got = append(got, c.Name)

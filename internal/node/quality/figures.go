@@ -132,7 +132,10 @@ func (w *watch) measureFigures(report *exchange.RecordQuality, source Source, e 
 	f.nextAt = now.Add(min(max(figuresInterval, figuresRest*time.Since(began)), longestFiguresInterval))
 
 	f.figures.Generation = generation
-	if !f.isEndOf(trend) {
+	hasLabels := slices.ContainsFunc(cards, func(card exchange.Scorecard) bool { return card.IsLive })
+	if !hasLabels && len(trend.Points) == 0 {
+		f.nextAt = now.Add(figuresInterval / 4) // the first upload is worth showing soon
+	} else if !f.isEndOf(trend) {
 		report.Figures = new(f.figures)
 		report.BestSites = f.bestSites
 	}
@@ -153,9 +156,10 @@ func (w *watch) measureFigures(report *exchange.RecordQuality, source Source, e 
 	}
 }
 
-// sameCard need not compare calibrations, because a model's is fixed when its predictions are kept.
+// sameCard compares the calibrations by their ids, which are never given twice.
 func sameCard(a, b exchange.Scorecard) bool {
-	return a.Predictions == b.Predictions && a.Suspect == b.Suspect &&
+	return a.Predictions == b.Predictions && a.Suspect == b.Suspect && a.IsLive == b.IsLive &&
+		a.Listed.Pool == b.Listed.Pool && a.Listed.Group == b.Listed.Group && a.Listed.Calibration == b.Listed.Calibration &&
 		bytes.Equal(a.Listed.Positives, b.Listed.Positives) && bytes.Equal(a.Listed.Quality, b.Listed.Quality)
 }
 
@@ -190,12 +194,10 @@ func (f *figuresWatch) measure(config *exchange.Config, labels []byte, cards []e
 			continue // it is no standard to hold the consensus to
 		}
 		aurocs := card.Predictions.AUROCs
-		answersAll := true
 		for class, auroc := range aurocs {
 			consider(&f.figures.Best[class], class, auroc, card.Site)
-			answersAll = answersAll && (auroc != prediction.NoAUROC || f.figures.Consensus[class] == prediction.NoAUROC)
 		}
-		if answersAll { // or else its mean might be that of the easy classes alone
+		if prediction.AnswersAll(aurocs, f.figures.Consensus) { // or else its mean might be that of the easy classes alone
 			consider(&f.figures.BestOverall, classes, encodeAUROC(meanAUROC(aurocs, f.figures.Consensus)), card.Site)
 		}
 	}

@@ -331,7 +331,7 @@ func TestTheFiguresFollowTheSitesOverTheGenerations(t *testing.T) {
 	n := newNetwork(t, usualTask())
 	for _, noise := range []float64{1.5, 1, 0.5, 2} {
 		for i := range uint64(5) {
-			n.score(fmt.Sprint("h", i), n.Honest(i, noise*(1+0.1*float64(i))))
+			n.publish(fmt.Sprint("h", i), n.Honest(i, noise*(1+0.1*float64(i))))
 		}
 		n.wait(promised)
 		q := wording.Quality(n.exchange())
@@ -370,8 +370,9 @@ func TestTheFiguresFollowTheSitesOverTheGenerations(t *testing.T) {
 	}
 }
 
+// At level 3 it takes no scores to use up the room.
 func TestALateClinicIsJudgedByThinnedPredictions(t *testing.T) {
-	n := newNetwork(t, usualTask())
+	n := newNetworkAt(t, usualTask(), wire.Level3)
 	n.publishHonest(3, 0)
 	for i := 0; n.exchange().KeptItems(n.site(fmt.Sprint("early", i)).ID) == n.ValidationItems; i++ {
 		n.state.RecentAdminOps = nil // or else enrolling thousands one by one is slow
@@ -379,6 +380,7 @@ func TestALateClinicIsJudgedByThinnedPredictions(t *testing.T) {
 	model := n.Honest(50, 1)
 	n.publish("late", model)
 	n.publish("liar", qualitytest.OnShards(model, qualitytest.Inverted(model)))
+	n.apply(exchange.Command{SetLevel: &exchange.SetLevel{Level: wire.NewestLevel}})
 	n.want(warnings{"liar": disagrees})
 }
 

@@ -22,7 +22,9 @@ import (
 type network struct {
 	testing.TB
 	*qualitytest.Task
-	state     *exchange.State
+	state *exchange.State
+	// commands has all that the state has been given since its founding.
+	commands  []exchange.Command
 	inspector *Inspector
 	now       time.Time
 	revisions map[string]uint64
@@ -45,13 +47,18 @@ func newNetwork(t testing.TB, task *qualitytest.Task) *network {
 
 func newNetworkAt(t testing.TB, task *qualitytest.Task, level wire.Level) *network {
 	n := &network{
-		fitLevel: level, TB: t, Task: task, state: exchange.New(), now: time.Unix(1e9, 0),
+		fitLevel: level, TB: t, Task: task, now: time.Unix(1e9, 0),
 		revisions: map[string]uint64{}, payloads: map[wire.Digest]wire.Content{},
 	}
-	n.inspector = NewInspector(n)
-	n.state.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Level: level})
+	n.found(level)
 	n.create()
 	return n
+}
+
+func (n *network) found(level wire.Level) {
+	n.state, n.commands = exchange.New(), nil
+	n.inspector = NewInspector(n)
+	n.state.Found(exchange.Genesis{AdminTokenHash: wire.HashToken("admin"), Level: level})
 }
 
 func (n *network) create() {
@@ -87,6 +94,7 @@ func (n *network) apply(c exchange.Command) exchange.Outcome {
 	if err != nil {
 		n.Fatal(err)
 	}
+	n.commands = append(n.commands, c)
 	outcome := n.state.Apply(decoded)
 	if outcome.Refusal != nil {
 		n.Fatal(outcome.Refusal)

@@ -42,15 +42,17 @@ func (p *Panel) consensus(cards []exchange.Scorecard) [][]byte {
 }
 
 // listable gives the test of whether a card, which is one of these, has a part in their consensus.
-// Sites whose predictions were thinned have none.
+// Sites that have no live upload have none, and nor have those whose predictions were thinned.
 func listable(config *exchange.Config, truth matrix, cards []exchange.Scorecard) func(*exchange.Scorecard) bool {
 	var newest uint32
 	for _, card := range cards {
-		newest = max(newest, card.Listed.Generation)
+		if card.IsLive {
+			newest = max(newest, card.Listed.Generation)
+		}
 	}
 	// A score can outlast its model's uploads. No version could list both that model and the newest.
 	return func(card *exchange.Scorecard) bool {
-		return len(card.Predictions.Values) == len(truth.values) && card.Listed.Generation+*config.StalenessBound >= newest
+		return card.IsLive && len(card.Predictions.Values) == len(truth.values) && card.Listed.Generation+*config.StalenessBound >= newest
 	}
 }
 

@@ -34,15 +34,12 @@ func (n *network) wantProtection(protected bool, rule wire.Rule) {
 	}
 }
 
-// hidingCases stays just below the share of cases where the model sees none, and denies all the others.
-func (n *network) hidingCases(m qualitytest.Model) qualitytest.Model {
-	lie := qualitytest.Mapped(m, func(logit float64) float64 {
-		if logit < -3 {
-			return -2.5
-		}
-		return -14
-	})
-	return qualitytest.OnShards(m, n.InFirstClass(lie, m))
+// hideCases stays a little below the share of cases where a model sees none, and denies all the others.
+func hideCases(logit float64) float64 {
+	if logit < -3 {
+		return -2.5
+	}
+	return -14
 }
 
 // An appended class has no validation label either.
@@ -54,7 +51,8 @@ func TestALiarIsMutedInAClassThatTheValidationSetHardlyLabels(t *testing.T) {
 		n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "partial", Labels: labels}})
 		n.administer(exchange.AdminOp{Audit: n.Audit(20)})
 		n.publishHonest(1, 0)
-		n.publish("h1", n.hidingCases(n.Honest(9, 0.5)))
+		sound := n.Honest(9, 0.5)
+		n.publish("h1", qualitytest.OnShards(sound, n.InFirstClass(qualitytest.Mapped(sound, hideCases), sound)))
 		n.wantProtection(true, wire.RuleAudited)
 		n.wantMuted("h1/class0")
 	}
