@@ -26,11 +26,6 @@ func (a *API) agentReport(w http.ResponseWriter, r *http.Request, c node.Caller)
 	return noContent(w, err)
 }
 
-func (a *API) lost(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
-	receipts, err := a.node.Lost(c)
-	return reply(w, wire.Lost{Receipts: receipts}, err)
-}
-
 func (a *API) models(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var models wire.Models
 	if err := readJSON(w, r, maxSiteBody, &models); err != nil {
