@@ -9,18 +9,24 @@ import (
 )
 
 // spareShards have room for enough audit items to protect an exchange of 256 further shards.
-const spareShards = 400
+const spareShards = 600
 
-// protect gives audit labels to the spare shards that follow those in use, so that nobody is muted by them.
+// protect gives most audit labels to the spare shards that follow those in use, so that nobody is muted by them.
+// Each shard in use needs one label in each class too. That is a 0, for an item to which all sites give a low value.
 func (t *trial) protect(inUse int) {
+	const blank = 255
 	var numbers []int
+	for shard := range inUse {
+		numbers = append(numbers, shard*items, shard*items+1)
+	}
 	for i := range spareShards * items {
 		numbers = append(numbers, inUse*items+i)
 	}
 	var labels []byte
-	for class := range slices.Chunk(validationTruth(), len(validationTruth())/classes) {
-		for i := range numbers {
-			labels = append(labels, class[i%len(class)])
+	for class, truth := range slices.Collect(slices.Chunk(validationTruth(), len(validationTruth())/classes)) {
+		labels = append(labels, slices.Repeat([][]byte{{blank, 0}, {0, blank}}[class%2], inUse)...)
+		for i := range spareShards * items {
+			labels = append(labels, truth[i%len(truth)])
 		}
 	}
 	t.want("giving audit labels", t.ask(t.admin, "PATCH", "/audit", api.Object{"items": numbers, "labels": labels, "unchecked": true}, nil), "yes")

@@ -80,6 +80,7 @@ func playCompanies(t *trial, audited bool) {
 	}
 	for shard := 1; shard < shards && len(t.failures) < 4; shard++ {
 		v := t.newest(shard)
+		t.want("the versions, with none for a mute", v.Number, len(frames[shard]))
 		t.want("the rule", v.Rule, map[bool]int{false: 1, true: 2}[audited])
 		t.want(fmt.Sprintf("the receipts of the sites %08b", shard), len(v.List), len(frames[shard]))
 		t.want(fmt.Sprintf("the labels of the sites %08b", shard), v.Labels, t.labelsOf(v, frames[shard], 0))

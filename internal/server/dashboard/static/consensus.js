@@ -60,7 +60,7 @@ export function showConsensus(exchange, overview) {
   byId("measured").hidden = !measured;
   byId("unmeasured").hidden = measured;
   show(byId("unmeasured"), prose(quality.validation_items
-    ? "The figures will appear here once sites have sent their predictions for the validation set."
+    ? "The figures will appear here once sites have uploaded, and have sent their predictions for the validation set."
     : "Quality is measured on a validation set: items whose true labels only the coordinator knows. This exchange has none, " +
       "so it can neither measure the consensus nor tell better models from worse ones. The operator can add one with `logitx exchange replace-validation`."));
   show(byId("class"), element("option", { value: "" }, "All classes"), quality.classes.map((c, i) => element("option", { value: i }, c.class)));
@@ -131,8 +131,9 @@ function judgeProgress(exchange, quality) {
   if (!quality.validation_items) {
     return { tone: "neutral", headline: "Not measured", detail: "This exchange has no validation set to measure it on." };
   }
+  if (quality.shortage.empty === exchange.shards) return { tone: "neutral", headline: "No labels yet", detail: "No site has uploaded a shard." };
   if (now === null) {
-    return { tone: "neutral", headline: "Too early to say", detail: "No site has recent predictions for the validation set." };
+    return { tone: "neutral", headline: "Too early to say", detail: "No site that has uploaded has recent predictions for the validation set." };
   }
   const past = recent(quality);
   const best = quality.best_site_auroc;
@@ -146,7 +147,6 @@ function judgeProgress(exchange, quality) {
   if (now < NEAR_CHANCE) return verdict("bad", "No better than a guess");
   if (fall >= SERIOUS) return verdict("warn", "No, it has slipped", `, down from ${since(peak)}`);
   if (best !== null && now <= best - SERIOUS) return verdict("warn", "Behind the best site");
-  if (quality.shortage.empty === exchange.shards) return verdict("neutral", "No labels yet", ", but no site has uploaded a shard");
   if (!peak) return verdict("neutral", "Too early to say", ", with no earlier generation to compare");
   if (now >= past[0].validation_auroc + NOTICEABLE) return verdict("good", "Yes, it is improving", `, up from ${since(past[0])}`);
   return verdict("good", "It is holding steady", `, against ${since(past[0])}`);
@@ -188,8 +188,10 @@ function showMeasures() {
     change: difference(c.validation_auroc, before?.class_aurocs[index]),
   }));
   classTable.show(rows, { rowClass: (c) => c.index === chosen && "chosen" });
+  const leftOut = latest.measured?.left_out_sites;
+  const whom = leftOut ? ` It leaves out ${counted(leftOut, "site")} with live uploads, whose predictions are missing or not kept whole.` : "";
   show(byId("auroc-note"), `AUROC is 1 if every case is ranked above every non-case, and 0.5 for a guess. It is measured on the sites' predictions for ${
-    counted(latest.validation_items, "validation item")}, so a fault that is only in a site's uploads shows as a warning about that site, and not here.`);
+    counted(latest.validation_items, "validation item")}, so a fault that is only in a site's uploads shows as a warning about that site, and not here.${whom}`);
   const unlabelled = rows.filter((c) => c.validation_positives === 0 && (chosen === undefined || c.index === chosen));
   show(byId("class-note"), unlabelled.length > 0 && prose(`The validation set has no positive case of ${some(unlabelled.map((c) => c.class))}, so there is nothing to measure. ` +
     "An appended class needs validation labels, which `logitx exchange replace-validation` gives it."));
