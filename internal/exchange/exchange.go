@@ -123,6 +123,8 @@ type Progress struct {
 	// These are empty but after a restore with no list from level 2.
 	Unsettled   Unsettled   `json:",omitzero"`
 	Unconfirmed Unconfirmed `json:",omitzero"`
+	// KeptShards is as in wire.Appends. It is replaced, never modified.
+	KeptShards *[]wire.KeptShards `json:",omitempty"`
 	// Identity is 0 if the exchange was created at level 0.
 	Identity wire.Mark `json:",omitempty"`
 	// Protected says that the audit protects every class: see reviewProtection.

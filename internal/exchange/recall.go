@@ -89,6 +89,7 @@ func (s *State) noteResumption(g *Genesis) {
 		atS, _ = wire.IncarnationAt(g.BackupTime, 0)
 	}
 	for _, e := range s.Exchanges {
+		e.noteKeptShards()
 		e.resume(max(e.Generation, e.mostReached()), atS)
 		if g.LacksRecords && s.Level >= wire.Level2 && !e.Deleted {
 			if g.Provisional { // an override cannot tell how much time it has lost, and mostly it is none

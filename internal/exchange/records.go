@@ -62,7 +62,7 @@ func (p Progress) withLocal(own Progress) Progress {
 	p.Key = own.Key
 	p.StartedMs = own.StartedMs
 	p.Resumed, p.GivenBack = own.Resumed, own.GivenBack
-	p.Unsettled = own.Unsettled
+	p.Unsettled, p.KeptShards = own.Unsettled, own.KeptShards
 	p.LapsedBelow = own.LapsedBelow
 	p.FirstVersions = own.FirstVersions
 	p.FirstBucket, p.NextToFree = own.FirstBucket, own.NextToFree

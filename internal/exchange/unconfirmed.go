@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -51,7 +52,17 @@ func (e *Exchange) UnconfirmedAppends() *wire.Appends {
 	if !e.IsUnconfirmed() || e.Unconfirmed == e.presentCounts() {
 		return nil
 	}
-	return &wire.Appends{FromClass: e.Unconfirmed.Classes, FromShard: e.Unconfirmed.Shards}
+	return &wire.Appends{FromClass: e.Unconfirmed.Classes, FromShard: e.Unconfirmed.Shards, Kept: *cmp.Or(e.KeptShards, new([]wire.KeptShards))}
+}
+
+// noteKeptShards is for the end of an incarnation. Its own uploads are for the shards that it has now, even if those are in doubt
+// for the uploads of earlier ones. The caller must save the progress.
+func (e *Exchange) noteKeptShards() {
+	doubted := e.UnconfirmedAppends()
+	e.KeptShards = nil
+	if e.state.Level >= wire.Level4 && doubted != nil && doubted.FromShard < e.Shards {
+		e.KeptShards = new(append(slices.Clip(doubted.Kept), wire.KeptShards{Incarnation: e.state.Incarnation, Shards: e.Shards}))
+	}
 }
 
 // AwaitConfirmation is for a client that has not compared its classes and items with the exchange's.

@@ -131,6 +131,14 @@ type Exchange struct {
 type Appends struct {
 	FromClass uint32 `json:"from_class"`
 	FromShard uint32 `json:"from_shard"`
+	// Kept has the earlier incarnations that had some of those very shards. It is empty below level 4.
+	Kept []KeptShards `json:"kept,omitempty"`
+}
+
+// KeptShards says that an exchange's first so many shards are those that it had in an earlier incarnation.
+type KeptShards struct {
+	Incarnation uint32 `json:"history"`
+	Shards      uint32 `json:"shards"`
 }
 
 // Exclusions counts, for each class, how often a site's teaching has been struck out. No count ever falls, so an agent

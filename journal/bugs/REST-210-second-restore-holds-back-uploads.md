@@ -8,8 +8,9 @@ State: fixed.
 
 **Cause.** The first restore's doubt about that shard outlasted the second, and the client applied it to uploads of any earlier incarnation.
 
-**Fix.** The client sends an upload if no shard has been appended in a later incarnation than the upload's. The description already said that, so nodes of 0.3 and 0.4 serve too.
+**Fix.** From level 4 each restore notes how many shards it has kept of the incarnation that ends, and the description has that as `kept`. The client sends an upload whose own incarnation had that very shard.
+Below level 4 it knows that only of the incarnation of the last append. A first attempt let any later incarnation pass too. That was wrong for a restore from the backup of an abandoned incarnation, whose shard may have other items.
 
-**Cost.** Such uploads still wait for `--confirm-repeated` if the client is of 0.3 or 0.4, or if further shards are appended before the site returns, or any came with a manifest.
+**Cost.** With a client of 0.3 or 0.4, such uploads still wait for `--confirm-repeated`.
 
-**Test.** `test_uploads_for_a_shard_that_was_appended_between_two_restores_return`. `test_a_shard_that_comes_with_a_manifest_after_a_second_restore_gets_no_undone_upload` holds the other side.
+**Test.** `test_uploads_for_a_shard_that_was_appended_between_two_restores_return` and the one after it. The next two hold the uploads that must still wait.

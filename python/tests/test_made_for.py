@@ -229,6 +229,32 @@ def test_uploads_for_a_shard_that_was_appended_between_two_restores_return(scene
     assert scene.connect() == {2: "receipt"}
 
 
+def test_they_return_beside_a_further_append_and_after_a_third_restore(scene: Scene) -> None:
+    scene.back_up()
+    scene.restore()
+    scene.set("--shards", 3)
+    scene.back_up()
+    scene.upload([2])
+    scene.restore()
+    scene.set("--shards", 4)
+    scene.back_up()
+    scene.restore()
+    assert scene.connect() == {2: "receipt"}
+
+
+def test_an_upload_waits_if_a_restore_brings_back_an_earlier_shard_of_its_number(scene: Scene) -> None:
+    scene.back_up()
+    scene.restore()
+    scene.set("--shards", 3)
+    scene.cluster.run("backup", scene.folder / "with the earlier shard")
+    scene.restore()
+    scene.set("--shards", 3)
+    scene.upload([2])
+    scene.cluster.restore(scene.folder / "with the earlier shard")
+    with pytest.raises(logitx.SetAsideError, match="--confirm-repeated"):
+        scene.connect()
+
+
 def test_a_shard_that_comes_with_a_manifest_after_a_second_restore_gets_no_undone_upload(scene: Scene) -> None:
     scene.back_up()
     scene.restore()

@@ -7,7 +7,7 @@ position keeps its meaning. A restore can undo classes, shards and pins, and oth
 from __future__ import annotations
 
 import json
-from dataclasses import astuple, dataclass, replace
+from dataclasses import astuple, dataclass, field, replace
 from enum import Enum
 from functools import lru_cache
 from typing import NamedTuple
@@ -61,6 +61,8 @@ class MadeFor:
     """The incarnation in which shards were last appended without a manifest."""
     unconfirmed_from: int | None = None
     """The first shard that may have taken the place of an undone one, until the operator confirms that none has."""
+    kept: tuple[tuple[int, int], ...] = field(default=(), compare=False)
+    """Earlier incarnations, each with how many of the present shards it had too. This is not saved."""
 
     @classmethod
     def of(cls, credentials: Credentials) -> MadeFor:
@@ -71,8 +73,11 @@ class MadeFor:
         listed += [(earlier["digest"], earlier["shards"]) for earlier in described.get("earlier_manifests", ())]
         listed += [(described.get("extended_manifest") or described.get("manifest"), x.shards)]
         manifests = tuple({mark_of(digest): shards for digest, shards in listed if digest}.items())
-        unconfirmed_from = described.get("unconfirmed_appends", {}).get("from_shard")
-        items = x.shards, first_shards, manifests, described.get("lengthened_in", 0), unconfirmed_from
+        doubted, lengthened_in = described.get("unconfirmed_appends", {}), described.get("lengthened_in", 0)
+        kept = [(earlier["history"], earlier["shards"]) for earlier in doubted.get("kept", ())]
+        if lengthened_in and len(manifests) <= 1:  # or else a later append may have come with a manifest
+            kept.append((lengthened_in, x.shards))
+        items = x.shards, first_shards, manifests, lengthened_in, doubted.get("from_shard"), tuple(kept)
         return cls(credentials.origin, x.name, described["history"], x.classes, *items)
 
     def part(self, *, classes: int | None = None, shard: int | None = None) -> MadeFor:
@@ -119,18 +124,12 @@ class MadeFor:
     def _compare_unlisted_items(self, now: MadeFor) -> Verdict:
         """Nothing names the items, so only the operator knows whether an undone shard has returned with the same."""
         if now.unconfirmed_from is not None:
-            may_have_returned = now.incarnation != self.incarnation and self.shards > now.unconfirmed_from
-            return _UNCONFIRMED if may_have_returned and not now._has_appended_none_since(self.incarnation) else _FITS
+            certain = max(now.unconfirmed_from, dict(now.kept).get(self.incarnation, 0))
+            may_have_returned = now.incarnation != self.incarnation and self.shards > certain
+            return _UNCONFIRMED if may_have_returned else _FITS
         # A pin that came with an undone shard's return is no pin of the earlier items.
         may_have_returned = now.lengthened_in > self.incarnation and self.shards > self.first_shards
         return _OTHER_ITEMS if may_have_returned and now.manifests else _FITS
-
-    def _has_appended_none_since(self, incarnation: int) -> bool:
-        """Whether the shards in doubt were all there by the end of that incarnation, so that its uploads mean these.
-
-        `lengthened_in` does not show an append that came with a further manifest.
-        """
-        return 0 < self.lengthened_in <= incarnation and len(self.manifests) <= 1
 
     def shares_a_manifest(self, other: MadeFor) -> bool:
         return not dict(self.manifests).keys().isdisjoint(dict(other.manifests))
@@ -143,7 +142,7 @@ class MadeFor:
         return replace(self, incarnation=now.incarnation, shards=now.shards, manifests=tuple(manifests.items()))
 
     def encode(self) -> bytes:
-        text = json.dumps(astuple(self), separators=(",", ":"))
+        text = json.dumps(astuple(self)[:-1], separators=(",", ":"))
         return f"{checksum(text)} {text}".encode()
 
 
