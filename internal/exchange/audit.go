@@ -235,8 +235,9 @@ func (e *Exchange) AuditScales() []AuditScale {
 			Labelled: among, Cases: found, BareShards: int(e.Shards), Fitted: min(cases, items-cases) >= scoring.FewestCases,
 			Usable: !scoring.DifferInPrevalence(found, among, cases, items),
 		}
-		// A poor guess is easy to beat, and a liar would pay for its lies with that.
-		if !s.Fitted || items < protectingItems {
+		// A guess from so few cases is easy to beat, and a liar would pay for its lies with that.
+		// In a fitted class the models are calibrated to the validation set, so only its own guess is fair to them.
+		if !s.Fitted {
 			cases, items = cases+found, items+among
 		}
 		s.Guess = scoring.Guess(cases, items)

@@ -8,7 +8,8 @@ State: fixed.
 
 **Cause.** The audit measures each upload against a guess, which it took from the validation set. With no label there, that guess was the lowest value, so a liar earned the most on every case.
 
-**Fix.** Where the class is not fitted, or has under 300 validation labels, the audit's own labels count towards the guess too. Only the leader uses the guess, so this needs no level.
+**Fix.** Where the class is not fitted, the audit's own labels count towards the guess too. Only the leader uses the guess, so this needs no level.
+A first attempt did the same for any set of under 300 items. That muted sites in the fixtures of earlier releases, whose models are calibrated to the validation set's share of cases.
 
 **Cost.** None.
 

@@ -150,7 +150,7 @@ const FailingBalance = -393216
 
 // Entry is what an upload adds to its site's balance in a class. It takes the validation labels of the class, the model's
 // loss, and the calibrated values and the truth of the shard's audit items.
-// Its guess is from the validation set alone, so a small set must have the same share of cases as the audit.
+// The class must be fitted, or else the guess would take in the labels of all shards.
 func Entry(validation []byte, loss int, values []int, truth []byte) int {
 	_, cases := count(validation, validation)
 	items := len(validation)
