@@ -148,7 +148,7 @@ func (t *checkedTable) test(class int) (fault wire.ColumnFault, best int) {
 	}
 	switch missed := cases[class] - hits[class]; {
 	case chanceOfHits(rows, rows-marks, cases[class], missed) <= passingChance: // it avoids its cases, as when 0 and 1 are swapped
-		return wire.ColumnDisagrees, class
+		return wire.ColumnDisagrees, best
 	case chanceOfHits(rows, marks+missed, cases[class], cases[class]) > passingChance:
 		return wire.ColumnUntestable, class
 	case own > passingChance || best != class:
