@@ -44,11 +44,11 @@ func TestMutesAndANewRuleReachThoseWhoFollowALongList(t *testing.T) {
 	follow(wire.RuleUnaudited, 1, 1)
 	c.administer(crowdExchange, exchange.AdminOp{Amend: &exchange.Amend{Role: wire.RoleSite, Name: "site0", Amendment: wire.Amendment{Mute: &wire.MuteChange{Class: "c1"}}}})
 	follow(wire.RuleUnaudited, 1, 0)
-	// The labels are for a spare shard, since they would fit none of these uploads.
-	c.administer(crowdExchange, exchange.AdminOp{Change: &wire.ExchangeChange{Shards: 2}})
-	audit := &wire.AuditChange{Labels: bytes.Repeat([]byte{0, 1}, 300)}
+	// The labels would fit none of these uploads. So they are for spare shards, but for the one that every shard needs.
+	c.administer(crowdExchange, exchange.AdminOp{Change: &wire.ExchangeChange{Shards: 4}})
+	audit := &wire.AuditChange{Items: []uint64{0}, Labels: bytes.Repeat(append([]byte{1}, bytes.Repeat([]byte{0, 1}, 150)...), 2)}
 	for item := range uint64(300) {
-		audit.Items = append(audit.Items, 300+item)
+		audit.Items = append(audit.Items, 300+3*item)
 	}
 	c.administer(crowdExchange, exchange.AdminOp{Audit: audit})
 	c.upload(loud, 2, 99)
