@@ -14,7 +14,8 @@ func (s *State) replaceAllAdmins(a *AdminOp) (string, *wire.Refusal) {
 		return "", refusal
 	}
 	for _, u := range s.testedUsers() {
-		if u.Role == wire.RoleAdmin && !u.Revoked {
+		awaitsToken := u.NeedsToken && s.Level >= wire.Level4 // after a restore, the operator would give it a new one
+		if u.Role == wire.RoleAdmin && (!u.Revoked || awaitsToken) {
 			revoked, _ := s.changeUser(&ChangeUser{Name: u.Name, UserChange: wire.UserChange{Revoke: true}}, a.Time) // it refuses only an unknown user
 			what += "; " + revoked
 		}
