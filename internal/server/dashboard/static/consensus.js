@@ -131,9 +131,8 @@ function judgeProgress(exchange, quality) {
   if (!quality.validation_items) {
     return { tone: "neutral", headline: "Not measured", detail: "This exchange has no validation set to measure it on." };
   }
-  if (quality.shortage.empty === exchange.shards) return { tone: "neutral", headline: "No labels yet", detail: "No site has uploaded a shard." };
   if (now === null) {
-    return { tone: "neutral", headline: "Too early to say", detail: "No site that has uploaded has recent predictions for the validation set." };
+    return { tone: "neutral", headline: "Too early to say", detail: "No site has both live uploads and recent predictions for the validation set." };
   }
   const past = recent(quality);
   const best = quality.best_site_auroc;
@@ -147,6 +146,7 @@ function judgeProgress(exchange, quality) {
   if (now < NEAR_CHANCE) return verdict("bad", "No better than a guess");
   if (fall >= SERIOUS) return verdict("warn", "No, it has slipped", `, down from ${since(peak)}`);
   if (best !== null && now <= best - SERIOUS) return verdict("warn", "Behind the best site");
+  if (quality.shortage.empty === exchange.shards) return verdict("neutral", "No labels yet", ", but no site has uploaded a shard");
   if (!peak) return verdict("neutral", "Too early to say", ", with no earlier generation to compare");
   if (now >= past[0].validation_auroc + NOTICEABLE) return verdict("good", "Yes, it is improving", `, up from ${since(past[0])}`);
   return verdict("good", "It is holding steady", `, against ${since(past[0])}`);
