@@ -21,7 +21,7 @@ var leftOut = map[string][]string{
 		"Meta.ClockMs", "Meta.IncarnationRaisedBy", "Meta.IncarnationIsProvisional", "Meta.BackedUpUnixMs", "Meta.ClockMarks", "Meta.Losses",
 		"Meta.Closed", "Meta.BackupNotedMs", "Meta.PendingList", "Meta.PendingAccess", "Meta.PendingChanges",
 		"Progress.StartedMs", "Progress.CrowdedIn", "Progress.CrowdedFor", "Progress.GivenBack", "Profile.ScoresTakenBack",
-		"Progress.Unsettled", "Progress.LapsedBelow", "Progress.FirstVersions", "Profile.Heard",
+		"Progress.Unsettled", "Progress.LapsedBelow", "Progress.FirstVersions", "Progress.KeptShards", "Profile.Heard",
 	},
 	"it only orders the commands that are under way": {
 		"Meta.RecentAdminOps", "Meta.Requests", "Meta.Decided", "Meta.Reservations", "Meta.Stagings", "Profile.Serial", "Profile.Declined", "Profile.Plans",
