@@ -84,7 +84,7 @@ func (c *cluster) fill() recorded {
 		kind := []string{"clinic", "hospital"}[i%2]
 		command(fmt.Sprintf("site add %s-%d --exchange kept --kind %[1]s --region r%[2]d --out kept/%[1]s-%[2]d.json", kind, i))
 	}
-	command("exchange audit load kept audit.csv")
+	command("exchange audit load kept audit.csv --unchecked")
 	upload := func(seed string) string {
 		return must(c.try([]string{"PYTHONPATH=" + c.oldPython}, must(python()), "fill.py", seed))
 	}
