@@ -47,6 +47,8 @@ type Exchange struct {
 	hospitals     siteSet
 	everMuted     siteSet
 	checksums     checksums
+	// wholePredictions counts the sites whose predictions are not thinned.
+	wholePredictions sum
 	// tooFewAsTested is true if too few had taken part when the sites were last tested, and none has changed since.
 	tooFewAsTested bool
 	// hashes are those with which its own rows count in the Checksum.
@@ -121,6 +123,8 @@ type Progress struct {
 	// These are empty but after a restore with no list from level 2.
 	Unsettled   Unsettled   `json:",omitzero"`
 	Unconfirmed Unconfirmed `json:",omitzero"`
+	// KeptShards is as in wire.Appends. It is replaced, never modified.
+	KeptShards *[]wire.KeptShards `json:",omitempty"`
 	// Identity is 0 if the exchange was created at level 0.
 	Identity wire.Mark `json:",omitempty"`
 	// Protected says that the audit protects every class: see reviewProtection.

@@ -8,9 +8,12 @@ type Quality struct {
 	ValidationItems uint32 `json:"validation_items"`
 	// AuditItemsNeeded is how many labelled audit items protect a class.
 	AuditItemsNeeded uint32 `json:"audit_items_needed"`
-	// ValidationAUROC is that of the consensus rule applied to the sites' newest validation predictions, as a mean over
-	// the classes that have one. It cannot see a fault that is only in the uploads; the sites' warnings do.
+	// UnauditedShards lists the shards that have no audit label in a class which has some elsewhere, or the first 16,384 of them.
+	UnauditedShards []uint32 `json:"unaudited_shards,omitempty"`
+	// ValidationAUROC is that of the consensus rule applied to the newest validation predictions of the sites that have live uploads,
+	// as a mean over the classes that have one. It cannot see a fault that is only in the uploads; the sites' warnings do.
 	ValidationAUROC *float64 `json:"validation_auroc"`
+	Measured        Measured `json:"measured,omitzero"`
 	// BestSite is the single site with the highest such mean, and BestSiteAUROC is its mean.
 	BestSite      string         `json:"best_site,omitempty"`
 	BestSiteAUROC *float64       `json:"best_site_auroc"`
@@ -36,6 +39,15 @@ type Quality struct {
 	Groupings []GroupingQuality `json:"groupings,omitempty"`
 }
 
+// Measured divides the sites that have live uploads by whether the AUROC of the consensus describes them.
+type Measured struct {
+	// Sites counts those that it does, and LiveUploads their uploads. It takes each of them to have uploaded every shard.
+	Sites       uint32 `json:"sites"`
+	LiveUploads uint64 `json:"live_uploads"`
+	// LeftOutSites counts those with no score that still holds, and those of whose predictions only a sample is kept.
+	LeftOutSites uint32 `json:"left_out_sites"`
+}
+
 // ClassQuality is the quality of one class.
 type ClassQuality struct {
 	Class string `json:"class"`
@@ -51,7 +63,11 @@ type ClassQuality struct {
 	// AuditItems counts the items that have an audit label in the class, and AuditPositives its cases among them.
 	AuditItems     uint32 `json:"audit_items"`
 	AuditPositives uint32 `json:"audit_positives"`
-	// Protected says that those are enough for the audit to stop one site from ruining the class.
+	// SurplusAuditItems counts those that are beyond their shard's share, and so do not count towards AuditItemsNeeded.
+	SurplusAuditItems uint32 `json:"surplus_audit_items,omitempty"`
+	// UnauditedShards counts the shards that have no audit label in the class. It is 0 if none has one.
+	UnauditedShards uint32 `json:"unaudited_shards,omitempty"`
+	// Protected says that the labels are enough for the audit to stop one site from ruining the class, on any of the shards.
 	Protected bool `json:"protected"`
 	// AuditDoubt, if set, says why its labels protect nothing now.
 	AuditDoubt AuditDoubt `json:"audit_doubt,omitempty"`

@@ -150,6 +150,7 @@ const FailingBalance = -393216
 
 // Entry is what an upload adds to its site's balance in a class. It takes the validation labels of the class, the model's
 // loss, and the calibrated values and the truth of the shard's audit items.
+// The class must be fitted, or else the guess would take in the labels of all shards.
 func Entry(validation []byte, loss int, values []int, truth []byte) int {
 	_, cases := count(validation, validation)
 	items := len(validation)

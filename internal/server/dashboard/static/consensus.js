@@ -60,7 +60,7 @@ export function showConsensus(exchange, overview) {
   byId("measured").hidden = !measured;
   byId("unmeasured").hidden = measured;
   show(byId("unmeasured"), prose(quality.validation_items
-    ? "The figures will appear here once sites have sent their predictions for the validation set."
+    ? "The figures will appear here once sites have uploaded, and have sent their predictions for the validation set."
     : "Quality is measured on a validation set: items whose true labels only the coordinator knows. This exchange has none, " +
       "so it can neither measure the consensus nor tell better models from worse ones. The operator can add one with `logitx exchange replace-validation`."));
   show(byId("class"), element("option", { value: "" }, "All classes"), quality.classes.map((c, i) => element("option", { value: i }, c.class)));
@@ -132,7 +132,7 @@ function judgeProgress(exchange, quality) {
     return { tone: "neutral", headline: "Not measured", detail: "This exchange has no validation set to measure it on." };
   }
   if (now === null) {
-    return { tone: "neutral", headline: "Too early to say", detail: "No site has recent predictions for the validation set." };
+    return { tone: "neutral", headline: "Too early to say", detail: "No site has both live uploads and recent predictions for the validation set." };
   }
   const past = recent(quality);
   const best = quality.best_site_auroc;
@@ -188,8 +188,10 @@ function showMeasures() {
     change: difference(c.validation_auroc, before?.class_aurocs[index]),
   }));
   classTable.show(rows, { rowClass: (c) => c.index === chosen && "chosen" });
+  const leftOut = latest.measured?.left_out_sites;
+  const whom = leftOut ? ` It leaves out ${counted(leftOut, "site")} with live uploads, whose predictions are missing or not kept whole.` : "";
   show(byId("auroc-note"), `AUROC is 1 if every case is ranked above every non-case, and 0.5 for a guess. It is measured on the sites' predictions for ${
-    counted(latest.validation_items, "validation item")}, so a fault that is only in a site's uploads shows as a warning about that site, and not here.`);
+    counted(latest.validation_items, "validation item")}, so a fault that is only in a site's uploads shows as a warning about that site, and not here.${whom}`);
   const unlabelled = rows.filter((c) => c.validation_positives === 0 && (chosen === undefined || c.index === chosen));
   show(byId("class-note"), unlabelled.length > 0 && prose(`The validation set has no positive case of ${some(unlabelled.map((c) => c.class))}, so there is nothing to measure. ` +
     "An appended class needs validation labels, which `logitx exchange replace-validation` gives it."));
