@@ -58,7 +58,7 @@ Administrators whom a thief has added can bring each other back, so --revoke-adm
 			}
 			return withLock(ctx, path, replace)
 		})
-		return errors.Join(err, unsaved.Await(cmd.Context(), *timeout))
+		return errors.Join(err, unsaved.Await(cmd.Context(), *timeout, err == nil))
 	}
 	return cmd
 }

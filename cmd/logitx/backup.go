@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -63,13 +64,20 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 		}
 		path, inSeries := args[0], cmd.Flags().Changed("keep")
 		var series backup.Series
+		var place *backup.Place
 		if inSeries {
 			// A backup that lacks uploads must not displace one that has them.
 			if *keep < 1 || path == console.Stream || *allowMissing {
 				return console.Misuse(cmd, errors.New("--keep needs a number from 1 and a folder, and does not go with --allow-missing"))
 			}
-			if err := os.MkdirAll(path, 0o700); err != nil {
+			if place, err = backup.NewPlace(path, filepath.Dir(credentialsFile(cmd))); err != nil {
 				return err
+			}
+			if err := place.Enter(); err != nil {
+				return err
+			}
+			if place.NotRemembered != nil {
+				cmd.PrintErrln("logitx:", place.NotRemembered)
 			}
 			// Two runs at once would leave one backup too many.
 			folder, err := os.Open(path)
@@ -100,6 +108,9 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 			s, err = streamBackup(ctx, cmd, c, timeout, *allowMissing, recipients)
 		} else {
 			s, err = backup.Save(ctx, c, path, timeout, *allowMissing, recipients...)
+		}
+		if err == nil && inSeries {
+			err = place.Check()
 		}
 		if err != nil {
 			return err

@@ -89,7 +89,7 @@ func followLog(ctx context.Context, cmd *cobra.Command, c *client.Client, timeou
 		return console.Misuse(cmd, errors.New("--keep needs a number from 1, and --full-every and --timeout need 1s or more"))
 	}
 	err := logbackup.Follow(ctx, c, logbackup.Options{
-		Dir: *flags.follow, Keys: *flags.keys, Keep: keep, FullEvery: *flags.fullEvery, FullAfterBytes: logbackup.MostLogBytes,
+		Dir: *flags.follow, Home: filepath.Dir(credentialsFile(cmd)), Keys: *flags.keys, Keep: keep, FullEvery: *flags.fullEvery, FullAfterBytes: logbackup.MostLogBytes,
 		Timeout: timeout, Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 	})
 	if refusal := wire.AsRefusal(err); wire.IsRefusal(err, wire.BadToken) {
@@ -168,11 +168,4 @@ func recipientsOf(identities []age.Identity) []age.Recipient {
 		}
 	}
 	return nil
-}
-
-// unsavedActs is for the client of a command, which must await it last.
-func unsavedActs(cmd *cobra.Command) *client.Unsaved {
-	return &client.Unsaved{Noticed: func() {
-		cmd.PrintErrln("logitx: this is in force, but not yet in the log backup; the command succeeds only once it is")
-	}}
 }

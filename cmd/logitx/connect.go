@@ -73,7 +73,7 @@ func withPatientClient(cmd *cobra.Command, run func(ctx context.Context, c *clie
 		}
 		defer c.Close()
 		err = run(cmd.Context(), c, *timeout, args)
-		return errors.Join(err, unsaved.Await(cmd.Context(), *timeout))
+		return errors.Join(err, unsaved.Await(cmd.Context(), *timeout, err == nil && changesWhatIsSaved(cmd)))
 	}
 	return cmd
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lanternway/logitx/internal/base/pace"
@@ -81,6 +82,18 @@ func (n *Node) NoteLogSaved(c Caller, saved wire.SavedLog) error {
 	}})
 }
 
+// precedesLogBackup is true of the two acts that need not wait for a log backup which a restore or an override has interrupted:
+// the new token without which its job cannot start, and the opening. The next restore would undo both, saved or not.
+func (n *Node) precedesLogBackup(a *exchange.AdminOp) (precedes bool) {
+	n.Machine.View(func(s *exchange.State) {
+		isJobsToken := a.ChangeUser != nil && !a.ChangeUser.Revoke && slices.ContainsFunc(s.Users, func(u exchange.User) bool {
+			return u.Name == a.ChangeUser.Name && u.Role == wire.RoleBackup
+		})
+		precedes = s.LogBackup.Interrupted && (isJobsToken || a.Open != nil)
+	})
+	return precedes
+}
+
 // confirm waits for the log backup to have the acts up to a point, which this node has applied.
 func (n *Node) confirm(c Caller, point wire.AuditPoint) error {
 	if c.ConfirmsLater == nil {
@@ -113,7 +126,9 @@ func (n *Node) AwaitSaved(c Caller, point wire.AuditPoint) error {
 func (n *Node) awaitSaved(point wire.AuditPoint, wait time.Duration) error {
 	for began := time.Now(); ; time.Sleep(logBackupPoll) {
 		var kept, awaited bool
-		n.Machine.View(func(s *exchange.State) { kept, awaited = s.Has(point), s.AwaitsLogBackup(point.AuditEntries) })
+		n.Machine.View(func(s *exchange.State) {
+			kept, awaited = s.Has(point), s.LogBackup.Interrupted || s.AwaitsLogBackup(point.AuditEntries)
+		})
 		switch {
 		case kept && !awaited:
 			return asError(n.checkIntact())

@@ -24,6 +24,8 @@ type Summary struct {
 	Checksum wire.Digest `json:"checksum"`
 	// Missing counts the live uploads whose content no node had.
 	Missing int `json:"missing"`
+	// Stored is set by Save.
+	Stored Stored `json:"-"`
 
 	stateFormat byte
 }
@@ -70,27 +72,28 @@ func CheckFile(path string, identities ...age.Identity) (Summary, error) {
 // Save writes a backup to a new file, as Create does. It checks the backup as it arrives.
 // timeout is how long the cluster may be silent or refuse.
 func Save(ctx context.Context, c *client.Client, path string, timeout time.Duration, allowMissing bool, recipients ...age.Recipient) (s Summary, err error) {
-	err = Create(path, recipients, func(begin func() (io.Writer, error)) (err error) {
+	stored, err := Create(path, recipients, func(begin func() (io.Writer, error)) (err error) {
 		s, err = fetch(ctx, c, timeout, allowMissing, begin)
 		return err
 	})
+	s.Stored = stored
 	return s, err
 }
 
 // Create makes a new file that only its owner can read. That appears whole and synced, or not at all.
 // fill calls begin for each try. With recipients, no plaintext reaches the disk.
-func Create(path string, recipients []age.Recipient, fill func(begin func() (io.Writer, error)) error) error {
+func Create(path string, recipients []age.Recipient, fill func(begin func() (io.Writer, error)) error) (stored Stored, _ error) {
 	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("%s exists already, and a backup never replaces a file", path)
+		return stored, fmt.Errorf("%s exists already, and a backup never replaces a file", path)
 	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
-		return err
+		return stored, err
 	}
 	defer dir.Close()
 	f, err := os.CreateTemp(dir.Name(), filepath.Base(path)+".partial-")
 	if err != nil {
-		return err
+		return stored, err
 	}
 	defer os.Remove(f.Name())
 	defer f.Close()
@@ -99,16 +102,17 @@ func Create(path string, recipients []age.Recipient, fill func(begin func() (io.
 		if err := f.Truncate(0); err != nil {
 			return nil, err
 		}
-		out, err = Encrypt(&steadyWriter{file: f}, recipients)
+		stored = Stored{}
+		out, err = Encrypt(io.MultiWriter(&steadyWriter{file: f}, &stored), recipients)
 		return out, err
 	})
 	if err != nil {
-		return err
+		return stored, err
 	}
 	if err := errors.Join(out.Close(), f.Sync()); err != nil {
-		return err
+		return stored, err
 	}
-	return errors.Join(os.Rename(f.Name(), path), dir.Sync())
+	return stored, errors.Join(os.Rename(f.Name(), path), dir.Sync())
 }
 
 // fetch checks a backup as it passes it on. It calls begin for each try.

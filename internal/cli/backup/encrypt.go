@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"filippo.io/age"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/lanternway/logitx/internal/cli/console"
 )
@@ -19,11 +21,14 @@ const ageMagic = "age-encryption.org/"
 // ParseRecipients reads public keys. Its error does not repeat one, which may be a secret key that was given by mistake.
 func ParseRecipients(keys []string) (recipients []age.Recipient, _ error) {
 	for _, key := range keys {
-		parsed, err := age.ParseRecipients(strings.NewReader(key))
+		parsed, err := age.ParseRecipients(trimLines(key))
 		if err != nil {
 			return nil, errors.New(`--encrypt-to takes a public key that begins with age1, as "logitx backup-key" prints it`)
 		}
 		recipients = append(recipients, parsed...)
+	}
+	if _, err := Encrypt(io.Discard, recipients); err != nil {
+		return nil, fmt.Errorf("the keys of --encrypt-to cannot be used: %w\nNext: give only post-quantum keys, which begin with age1pq, or only others", err)
 	}
 	return recipients, nil
 }
@@ -33,16 +38,29 @@ func LoadIdentities(path string) ([]age.Identity, error) {
 	if path == "" {
 		return nil, nil
 	}
-	f, err := os.Open(path)
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close()
-	identities, err := age.ParseIdentities(f)
+	// An editor on Windows may have saved it with a byte order mark, or as UTF-16.
+	text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	var identities []age.Identity
+	if err == nil {
+		identities, err = age.ParseIdentities(trimLines(string(text)))
+	}
 	if err != nil {
 		return nil, fmt.Errorf(`%s is not a secret key from "logitx backup-key" or age-keygen`, path)
 	}
 	return identities, nil
+}
+
+// trimLines drops the spaces that a password vault or an editor may have put around a key.
+func trimLines(text string) io.Reader {
+	var trimmed strings.Builder
+	for line := range strings.Lines(text) {
+		trimmed.WriteString(strings.TrimSpace(line) + "\n")
+	}
+	return strings.NewReader(trimmed.String())
 }
 
 type plainWriter struct{ io.Writer }
@@ -87,8 +105,10 @@ func Decrypt(name string, from io.Reader, identities []age.Identity) (io.Reader,
 		return nil, fmt.Errorf("%s is encrypted, and no key was given\nNext: %w", name, ErrNoKey)
 	}
 	plain, err := age.Decrypt(r, identities...)
-	if err != nil {
-		return nil, fmt.Errorf("%s is encrypted, and the key does not open it: %w\nNext: %w", name, err, ErrNoKey)
+	if _, isUnmatched := errors.AsType[*age.NoIdentityMatchError](err); isUnmatched {
+		return nil, fmt.Errorf("%s is encrypted, and the key does not open it: %w\nNext: %w. If this is that key, the file's first bytes are damaged", name, err, ErrNoKey)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s is encrypted, and its first bytes are damaged or cannot be read: %w", name, err)
 	}
 	return plain, nil
 }

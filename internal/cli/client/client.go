@@ -99,6 +99,7 @@ func New(credentials wire.Credentials, options Options) (*Client, error) {
 	}
 	c.revoked = options.Revoked
 	c.unsaved = options.Unsaved
+	c.unsaved.askThrough(c)
 	c.hedges.readAt = make([]atomic.Pointer[time.Time], c.Nodes())
 	for range c.Nodes() {
 		c.reading = append(c.reading, make(chan struct{}, conns))
@@ -187,7 +188,7 @@ func (c *Client) Send(r *http.Request) (*http.Response, error) {
 	resp, err := c.http.Do(r)
 	if node, known := r.Context().Value(nodeKey{}).(int); known && err == nil {
 		c.NoteAdvice(node, resp.Header)
-		c.unsaved.note(c, resp.Header)
+		c.unsaved.note(resp.Header)
 	}
 	if err != nil || resp.StatusCode/100 == 2 || resp.StatusCode == http.StatusNotModified {
 		return resp, err

@@ -32,6 +32,9 @@ func (c *Client) commandAfter(ctx context.Context, after wire.CommandPoint, node
 	for tries := 1; ; tries++ {
 		order.Set(wire.AfterHeader, after.String())
 		answer, err := c.callAt(ctx, node, method, path, in)
+		if err == nil {
+			c.unsaved.noteAnswer()
+		}
 		if !wire.IsRefusal(err, wire.Overtaken) {
 			return answer, err
 		}

@@ -12,7 +12,11 @@ import (
 	"github.com/lanternway/logitx/internal/wire"
 )
 
-const savedLogPath = "/v1/log/saved"
+const (
+	savedLogPath = "/v1/log/saved"
+	// allActs is the query that waits for every act so far.
+	allActs = ""
+)
 
 // ReadLogAt asks one node for the entries after a position or, with none, for the end of its log.
 // The node waits a little for more if its audit log has knownActs lines.
@@ -22,9 +26,7 @@ func (c *Client) ReadLogAt(ctx context.Context, node int, after *wire.LogPositio
 		path += fmt.Sprintf("?after=%d&hash=%d&acts=%d", after.Index, after.Hash, knownActs)
 	}
 	answer, err := c.callAt(ctx, node, http.MethodGet, path, nil)
-	if wire.IsRefusal(err, wire.NotFound) {
-		return wire.LogBatch{}, wire.Refuse(wire.NeedsUpgrade, "a log backup needs level %d, and %s runs an earlier release", wire.Level3, c.credentials.Addresses[node])
-	} else if err != nil {
+	if err != nil {
 		return wire.LogBatch{}, err
 	}
 	return wire.ParseLogBatch(answer)
@@ -40,19 +42,30 @@ func (c *Client) StopLogBackup(ctx context.Context) error {
 	return c.Call(ctx, http.MethodDelete, savedLogPath, nil, nil)
 }
 
-// Unsaved notes the acts that are in force, and that the log backup did not have yet. It lets a command finish its own work,
+// Unsaved gathers the evidence that the log backup has a command's acts. It lets the command finish its own work,
 // such as putting a new token into its file, and wait for the log backup last. Whoever gives one to a client must call Await.
 type Unsaved struct {
-	// Noticed is called at the first such act.
+	// Noticed is called at the first act that the log backup did not have yet.
 	Noticed func()
 
 	mu sync.Mutex
-	// queries are those of the requests that wait for the acts, and asker is a client whose token still works.
+	// queries are those of the requests that wait for such acts, and asker is a client whose token still works.
 	queries []string
 	asker   *Client
+	// isAnswered says that a node has accepted an act. Its answer speaks for all earlier acts too.
+	isAnswered bool
 }
 
-func (u *Unsaved) note(c *Client, answer http.Header) {
+func (u *Unsaved) askThrough(c *Client) {
+	if u == nil {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.asker = c
+}
+
+func (u *Unsaved) note(answer http.Header) {
 	query := answer.Get(wire.UnsavedHeader)
 	if u == nil || query == "" {
 		return
@@ -62,7 +75,16 @@ func (u *Unsaved) note(c *Client, answer http.Header) {
 	if len(u.queries) == 0 {
 		u.Noticed()
 	}
-	u.queries, u.asker = append(u.queries, query), c
+	u.queries = append(u.queries, query)
+}
+
+func (u *Unsaved) noteAnswer() {
+	if u == nil {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.isAnswered = true
 }
 
 // NoteOwnRotation says that the client's token has been replaced by another. If the answer to that was lost, Await asks
@@ -78,29 +100,35 @@ func (c *Client) NoteOwnRotation(token string, answerWasLost bool) {
 	credentials.Token = token
 	u.asker, _ = New(credentials, Options{Revoked: c.revoked}) // c was made of the same
 	if answerWasLost {
-		u.queries = append(u.queries, "")
+		u.queries = append(u.queries, allActs)
 	}
 }
 
 // ErrUnsaved says that a command has done its work, but that the log backup is not known to have it.
 var ErrUnsaved = errors.New("the act is in force, but not yet in the log backup, so a restore could undo it")
 
-// Await succeeds once the log backup has every act that was noted, or is no longer in use.
-func (u *Unsaved) Await(ctx context.Context, timeout time.Duration) error {
+// Await succeeds once a node has said that the log backup has every act that was noted, or that the cluster has none.
+// claimsChange says that the command is about to report a change as made. If no node has accepted an act of its own, it has found
+// the work done by an earlier run, and so it waits for every act so far.
+func (u *Unsaved) Await(ctx context.Context, timeout time.Duration, claimsChange bool) error {
 	u.mu.Lock()
 	queries, asker := slices.Clone(u.queries), u.asker
+	if claimsChange && !u.isAnswered {
+		queries = append(queries, allActs)
+	}
 	u.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, query := range queries {
 		switch err := asker.Call(ctx, http.MethodGet, savedLogPath+"?"+query, nil, nil); {
-		case err == nil, wire.IsRefusal(err, wire.NotFound): // a release without the route has no log backup
+		case err == nil:
+		case query == allActs && LacksRoute(err): // most nodes run a release from before log backups
 		case wire.IsRefusal(err, wire.Conflict):
 			return err
 		case wire.IsFinal(err):
 			return fmt.Errorf("%w; this token cannot ask again (%v)\nNext: have another administrator see in \"logitx status\" that the log backup is up to date", ErrUnsaved, err)
 		default:
-			return fmt.Errorf("%w\nNext: see that \"logitx backup --follow\" is running. It then saves the act, and \"logitx status\" says so. "+
+			return fmt.Errorf("%w\nNext: see that \"logitx backup --follow\" is running, and read its messages. It then saves the act, and \"logitx status\" says so. "+
 				"To do without a log backup, run \"logitx backup --unfollow\"", ErrUnsaved)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,7 +37,25 @@ func (e *NoAnswer) Error() string {
 	return s
 }
 
-var errSilent = errors.New("no reply")
+var (
+	errSilent         = errors.New("no reply")
+	errEarlierRelease = errors.New("it runs an earlier release, which does not know this request")
+)
+
+// LacksRoute says whether err is the refusal of a request that the node's release does not know.
+func LacksRoute(err error) bool {
+	return wire.IsRefusal(err, wire.NotFound) && strings.HasPrefix(wire.AsRefusal(err).Detail, "there is no route")
+}
+
+func mostAre(errs []error, target error) bool {
+	count := 0
+	for _, err := range errs {
+		if err == target {
+			count++
+		}
+	}
+	return count > len(errs)/2
+}
 
 // AtAnyNode is Along a route that starts at the node that answered last.
 func AtAnyNode[T any](ctx context.Context, c *Client, try func(ctx context.Context, node int) (T, error)) (T, error) {
@@ -47,6 +66,7 @@ func AtAnyNode[T any](ctx context.Context, c *Client, try func(ctx context.Conte
 // It moves on at once after a failure, and after the route's HedgeAfter if a node is silent, but then
 // leaves that call running: a slow link needs it, and a paused node costs nothing more.
 // So try may be running at several nodes, though never twice at one, and never after Along has returned.
+// A node that lacks the request's route speaks only for its own release, so that refusal is final once most nodes have given it.
 func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx context.Context, node int) (T, error)) (T, error) {
 	type outcome struct {
 		node  int
@@ -120,6 +140,12 @@ func Along[T any](ctx context.Context, c *Client, route Route, try func(ctx cont
 		case o := <-outcomes:
 			if o.err == nil && route.hedges != nil {
 				route.hedges.readAt[o.node].Store(new(time.Now()))
+			}
+			if LacksRoute(o.err) {
+				failed.Errors[o.node] = errEarlierRelease
+				if !mostAre(failed.Errors, errEarlierRelease) {
+					o.err = errEarlierRelease
+				}
 			}
 			if o.err == nil || wire.IsDecided(o.err) {
 				c.noteAnswer(o.node)

@@ -24,9 +24,9 @@ func (c *Client) Finalize(ctx context.Context, level wire.Level) error {
 	return err
 }
 
-// passOverOldNode has a request go on to the next node, if this one lacks the route.
+// passOverOldNode has a request go on to the next node if this one lacks the route, even if most do.
 func passOverOldNode(err error) error {
-	if wire.IsRefusal(err, wire.NotFound) {
+	if LacksRoute(err) {
 		return errors.New("it runs a release from before levels")
 	}
 	return err

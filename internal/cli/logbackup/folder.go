@@ -25,6 +25,8 @@ const (
 	// fullFile, with ".age" if it is encrypted, is the chain's full backup. It is nextFile until the follower has accepted it.
 	fullFile = "full.backup"
 	nextFile = "next.backup"
+	// sumFile has the backup.Stored of the full backup, and is written before that appears. Release 0.4 wrote none.
+	sumFile = "full.json"
 	// A chain has asideSuffix while it is being made or deleted, so that a kill leaves no half of one.
 	asideSuffix = ".aside"
 )
@@ -59,20 +61,25 @@ type chainHead struct {
 func listChains(dir string) (chains []*chain, _ error) {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if match := chainName.FindStringSubmatch(entry.Name()); match != nil {
-			number, _ := strconv.Atoi(match[1]) // nine digits
+		if number, isChain := chainNumber(entry.Name()); isChain {
 			chains = append(chains, openChain(filepath.Join(dir, entry.Name()), number))
 		}
 	}
 	return chains, err
 }
 
+func chainNumber(name string) (number int, isChain bool) {
+	match := chainName.FindStringSubmatch(name)
+	if match == nil {
+		return 0, false
+	}
+	number, _ = strconv.Atoi(match[1]) // nine digits
+	return number, true
+}
+
 func openChain(dir string, number int) *chain {
 	c := &chain{dir: dir, number: number}
-	text, err := os.ReadFile(filepath.Join(dir, chainFile))
-	if err == nil {
-		err = strictjson.Unmarshal(text, &c.chainHead)
-	}
+	err := readJSON(filepath.Join(dir, chainFile), &c.chainHead)
 	if err == nil && c.Format != chainFormat {
 		err = fmt.Errorf("it has format %d, and this release reads format %d", c.Format, chainFormat)
 	}
@@ -82,11 +89,19 @@ func openChain(dir string, number int) *chain {
 	return c
 }
 
+func readJSON(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return strictjson.Unmarshal(text, v)
+}
+
 func makeChain(parent string, number int, head chainHead) (*chain, error) {
 	head.Format = chainFormat
 	c := &chain{chainHead: head, number: number, dir: filepath.Join(parent, fmt.Sprintf("chain-%09d", number))}
 	aside := c.dir + asideSuffix
-	if err := os.MkdirAll(aside, 0o700); err != nil {
+	if err := os.Mkdir(aside, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	if err := config.WriteJSON(filepath.Join(aside, chainFile), head); err != nil {

@@ -1,6 +1,7 @@
 package logbackup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,12 +13,10 @@ import (
 	"time"
 
 	"filippo.io/age"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/base/pace"
 	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
-	"github.com/lanternway/logitx/internal/disk/dirs"
 	"github.com/lanternway/logitx/internal/wire"
 )
 
@@ -37,6 +36,8 @@ const (
 // Options tell Follow what to do.
 type Options struct {
 	Dir string
+	// Home is a directory outside Dir's volume, in which the follower remembers which folder Dir is.
+	Home string
 	// Keys are the public ones to encrypt to.
 	Keys []string
 	// Keep is how many full backups stay, each with the log after it.
@@ -53,6 +54,9 @@ type follower struct {
 	Options
 	client     *client.Client
 	recipients []age.Recipient
+	place      *backup.Place
+	// lock is nil while Dir does not lead to the folder.
+	lock *os.File
 	// trail is nil until there is a chain to write to.
 	trail   *trail
 	segment segmentWriter
@@ -76,13 +80,11 @@ func Follow(ctx context.Context, c *client.Client, o Options) error {
 	}
 	o.Keys = slices.Sorted(slices.Values(o.Keys))
 	f := &follower{Options: o, client: c, recipients: recipients}
-	lock, err := lockFolder(o.Dir)
-	if err != nil {
+	if f.place, err = backup.NewPlace(o.Dir, o.Home); err != nil {
 		return err
 	}
-	defer lock.Close()
-	defer f.leaveTrail()
-	if err := f.open(); err != nil {
+	defer f.leaveFolder()
+	if err := f.open(); err != nil && !errors.Is(err, backup.ErrElsewhere) {
 		return err
 	}
 	var complainedAt time.Time
@@ -95,6 +97,8 @@ func Follow(ctx context.Context, c *client.Client, o Options) error {
 			complainedAt = time.Time{}
 			o.Log.Info("the log is being saved again")
 		case err == nil:
+		case client.LacksRoute(err):
+			return wire.Refuse(wire.NeedsUpgrade, "a log backup needs level %d, and most nodes run an earlier release", wire.Level3)
 		case errors.Is(err, errRefused), wire.IsFinal(err):
 			return err
 		default:
@@ -109,9 +113,6 @@ func Follow(ctx context.Context, c *client.Client, o Options) error {
 
 // lockFolder leaves the folder's own lock to "logitx backup DIR --keep".
 func lockFolder(dir string) (*os.File, error) {
-	if err := dirs.Make(vfs.Default, dir); err != nil {
-		return nil, err
-	}
 	lock, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -122,18 +123,29 @@ func lockFolder(dir string) (*os.File, error) {
 	return lock, nil
 }
 
-func (f *follower) open() error {
+// open takes the folder, and goes on with its trail if that is whole.
+func (f *follower) open() (err error) {
+	if err := f.place.Enter(); err != nil {
+		return err
+	}
+	if f.place.NotRemembered != nil {
+		f.Log.Warn("the folder cannot be remembered", "error", f.place.NotRemembered)
+	}
+	if f.lock, err = lockFolder(f.Dir); err != nil {
+		return err
+	}
 	if err := removeLeftovers(f.Dir); err != nil {
 		f.Log.Warn("an unfinished backup still takes room; delete it yourself", "error", err)
 	}
 	chains, err := listChains(f.Dir)
 	if err != nil {
+		f.leaveFolder()
 		return err
 	}
 	t, err := resume(chains)
 	switch {
 	case err != nil:
-		f.Log.Error("the newest chain cannot be replayed, so a new one begins", "error", err)
+		f.Log.Error("the newest chain is not known to be whole, so a new one begins", "error", err)
 	case t == nil:
 	case !t.isEncryptedTo(f.Keys):
 		f.Log.Info("the keys have changed, so a new chain begins")
@@ -146,8 +158,16 @@ func (f *follower) open() error {
 
 // step saves one batch, and then does whatever that has made due.
 func (f *follower) step(ctx context.Context) error {
+	if f.lock == nil {
+		if err := f.open(); err != nil {
+			return err
+		}
+	}
 	batch, err := f.fetch(ctx)
 	if err != nil {
+		return err
+	}
+	if err := f.checkFolder(); err != nil {
 		return err
 	}
 	f.isBehind = batch.State == nil
@@ -165,7 +185,7 @@ func (f *follower) step(ctx context.Context) error {
 		return err
 	}
 	age := time.Duration(f.saved.ClockMs-min(f.trail.chain.ClockMs, f.saved.ClockMs)) * time.Millisecond
-	if (age >= f.FullEvery || f.trail.chainBytes >= f.FullAfterBytes) && f.trail.chain.hasFull() {
+	if (age >= f.FullEvery || f.trail.chainBytes >= f.FullAfterBytes) && f.trail.hasOwnFull() {
 		return f.beginChain(&batch, true)
 	}
 	return nil
@@ -176,7 +196,7 @@ func (f *follower) save(batch *wire.LogBatch) error {
 	if batch.End == t.end {
 		return nil
 	}
-	record, err := encodeRecord(batch, t.hasBackup, f.recipients)
+	record, err := encodeRecord(batch, t.hasBackup(), f.recipients)
 	if err != nil {
 		return err
 	}
@@ -184,27 +204,51 @@ func (f *follower) save(batch *wire.LogBatch) error {
 		f.checkTrail()
 		return err
 	}
-	t.end, t.incarnation, t.confirms = batch.End, batch.Incarnation, t.hasBackup
+	t.end, t.incarnation, t.confirms = batch.End, batch.Incarnation, t.hasBackup()
 	t.chainBytes += int64(len(record))
-	t.files[f.segment.file.Name()] = f.segment.bytes
+	t.files[f.segment.file.Name()] = &knownFile{Stored: f.segment.stored}
 	return nil
 }
 
-// checkTrail gives up a trail that has lost a file.
+// checkFolder lets go of everything if Dir no longer leads to the folder that is locked. The next step looks for it again.
+func (f *follower) checkFolder() error {
+	err := f.place.Check()
+	if err == nil && !isAt(f.lock, f.lock.Name()) {
+		err = fmt.Errorf("%s has been replaced or deleted", f.lock.Name())
+	}
+	if err != nil {
+		f.leaveFolder()
+	}
+	return err
+}
+
+func isAt(file *os.File, path string) bool {
+	open, openErr := file.Stat()
+	named, namedErr := os.Stat(path)
+	return openErr == nil && namedErr == nil && os.SameFile(open, named)
+}
+
+// checkTrail gives up a trail that could no longer be replayed from Dir.
 func (f *follower) checkTrail() (whole bool) {
 	err := f.trail.check()
+	if f.checkFolder() != nil {
+		return false
+	}
 	if err != nil {
-		f.Log.Error("a file of the log backup has gone, so a new chain begins", "error", err)
+		f.Log.Error("a file of the log backup is damaged or has gone, so a new chain begins", "error", err)
 		f.leaveTrail()
 	}
 	return err == nil
 }
 
-// report is what confirms acts. All that it speaks of is synced, and follows a full backup.
+// report is what confirms acts. All that it speaks of is synced, follows a full backup, and has just been found unchanged.
 func (f *follower) report(ctx context.Context) error {
 	isDue := f.saved.AuditPoint != f.reported.AuditPoint || time.Since(f.reportedAt) >= reportEvery
-	if !isDue || !f.trail.confirms || !f.checkTrail() {
+	if !isDue || !f.checkTrail() || !f.trail.confirms {
 		return nil
+	}
+	if err := cmp.Or(f.noteConfirmed(), f.checkFolder()); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(f.Timeout, longestRequest))
 	defer cancel()
@@ -228,9 +272,6 @@ func (f *follower) beginAfterGap(batch *wire.LogBatch) error {
 
 // beginChain begins one at the end of a batch that has a state.
 func (f *follower) beginChain(batch *wire.LogBatch, continues bool) error {
-	if err := dirs.Make(vfs.Default, f.Dir); err != nil {
-		return err
-	}
 	chains, err := listChains(f.Dir)
 	if err != nil {
 		return err
@@ -261,6 +302,14 @@ func (f *follower) beginChain(batch *wire.LogBatch, continues bool) error {
 	}
 	f.Log.Info("began a chain", "chain", c.dir, "after_entry", c.After.Index)
 	return f.trail.addFile(filepath.Join(c.dir, chainFile))
+}
+
+func (f *follower) leaveFolder() {
+	f.leaveTrail()
+	if f.lock != nil {
+		_ = f.lock.Close() // nothing was written to it
+	}
+	f.lock = nil
 }
 
 func (f *follower) leaveTrail() {

@@ -32,7 +32,7 @@ func await(t *testing.T, what string, done func() bool) {
 func always(m *model) func(*http.Request) *model { return func(*http.Request) *model { return m } }
 
 func testOptions(dir string) Options {
-	return Options{Dir: dir, Keep: 14, FullEvery: time.Hour, FullAfterBytes: MostLogBytes, Timeout: time.Minute, Log: quiet}
+	return Options{Dir: dir, Home: filepath.Dir(dir), Keep: 14, FullEvery: time.Hour, FullAfterBytes: MostLogBytes, Timeout: time.Minute, Log: quiet}
 }
 
 // follow runs a follower until the test ends, or stop is called.

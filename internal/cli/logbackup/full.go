@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/logitx/internal/cli/backup"
+	"github.com/lanternway/logitx/internal/config"
 )
 
 // The pause after a full backup that has failed doubles, up to the longest. That is short if acts are waiting for the backup.
@@ -51,7 +52,7 @@ func (f *follower) tendFullBackup(ctx context.Context, incarnation uint32) {
 		}
 	default:
 	}
-	if b.done != nil || f.trail.chain.hasFull() || time.Now().Before(b.notBefore) {
+	if b.done != nil || f.trail.hasOwnFull() || time.Now().Before(b.notBefore) {
 		return
 	}
 	ctx, b.cancel = context.WithCancel(ctx)
@@ -60,6 +61,9 @@ func (f *follower) tendFullBackup(ctx context.Context, incarnation uint32) {
 	go func() {
 		_ = os.Remove(next) // Save says so if it is still there
 		s, err := backup.Save(ctx, f.client, next, f.Timeout, false, f.recipients...)
+		if err == nil { // it may have been damaged while it was being written
+			err = (&knownFile{Stored: s.Stored}).test(next)
+		}
 		done <- fullResult{s, err}
 	}()
 }
@@ -75,12 +79,20 @@ func (f *follower) acceptFull(ctx context.Context, next string, result fullResul
 	if len(f.Keys) > 0 {
 		path += ".age"
 	}
+	if err := f.ensureConfirmedFile(); err != nil {
+		return err
+	}
+	if err := config.WriteJSON(filepath.Join(f.trail.chain.dir, sumFile), result.Stored); err != nil {
+		return err
+	}
 	if err := renameDurably(next, path); err != nil {
 		return err
 	}
-	if err := f.trail.beginAt(path); err != nil {
-		return err
+	known := &knownFile{Stored: result.Stored}
+	if info, err := os.Stat(path); err == nil && info.Size() == known.Bytes { // it has just been read back
+		known.tested = stampOf(info)
 	}
+	f.trail.beginAt(path, known)
 	f.full.pause = 0
 	f.Log.Info("saved a full backup", "file", path, "live_uploads", result.Uploads)
 	if err := backup.Report(ctx, f.client, result.Summary, min(f.Timeout, longestRequest)); err != nil {
@@ -94,7 +106,7 @@ func (f *follower) acceptFull(ctx context.Context, next string, result fullResul
 
 func (f *follower) putOffFull(why error) {
 	b, longest := &f.full, longestFullPause
-	if !f.trail.hasBackup {
+	if !f.trail.hasBackup() {
 		longest = longestAwaitedFullPause
 	}
 	b.pause = min(max(2*b.pause, time.Second), longest)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/fsm"
 	"github.com/lanternway/logitx/internal/fsm/state"
@@ -48,6 +50,8 @@ var (
 type model struct {
 	// backedUp has the shards as they were in the backup that it was restored from.
 	backedUp map[[2]uint32]shardView
+	// lacksRoutes makes it a node of a release from before log backups, which never catches up.
+	lacksRoutes bool
 
 	sync.Mutex
 	t         *testing.T
@@ -239,8 +243,11 @@ func (t *tape) beginChain(continues bool) {
 
 func (t *tape) takeFull() {
 	file := must(os.Create(filepath.Join(t.chain.dir, fullFile)))
-	t.writeBackup(file)
+	var stored backup.Stored
+	t.writeBackup(io.MultiWriter(file, &stored))
 	ensure(file.Close())
+	ensure(config.WriteJSON(filepath.Join(t.chain.dir, sumFile), stored))
+	ensure(config.WriteJSON(filepath.Join(t.dir, confirmedFile), confirmed{})) // a tape confirms nothing
 	t.hasFull = true
 }
 
@@ -303,6 +310,13 @@ const entriesInABatch = 4
 func (m *model) answer(w http.ResponseWriter, r *http.Request) {
 	m.Lock()
 	defer m.Unlock()
+	if m.lacksRoutes && strings.HasPrefix(r.URL.Path, "/v1/log") {
+		refuse(w, wire.Refuse(wire.NotFound, "there is no route %s %q", r.Method, r.URL.Path))
+		return
+	} else if m.lacksRoutes {
+		refuse(w, wire.Refuse(wire.Unavailable, "it is catching up"))
+		return
+	}
 	switch r.URL.Path {
 	case "/v1/log":
 		index, absent := strconv.ParseUint(r.FormValue("after"), 10, 64)

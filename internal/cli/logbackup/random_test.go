@@ -135,7 +135,7 @@ func (v shardView) labels(t *testing.T, payloads map[wire.Digest]wire.Content) m
 func (p *play) saveAndNote() {
 	p.tick(0)
 	saved := p.save()
-	now := moment{segment: p.segment.file.Name(), bytes: p.segment.bytes, sent: len(p.sent), decisions: decisions(p.state), shards: viewShards(p.state)}
+	now := moment{segment: p.segment.file.Name(), bytes: p.segment.stored.Bytes, sent: len(p.sent), decisions: decisions(p.state), shards: viewShards(p.state)}
 	if p.IntN(4) > 0 && p.noteSaved(saved) == nil {
 		p.drawn["LogSaved"]++
 	}

@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"filippo.io/age"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/logitx/internal/cli/backup"
 	"github.com/lanternway/logitx/internal/exchange"
@@ -36,7 +35,7 @@ type ReplayOptions struct {
 	// Out is the new backup, which is encrypted to Recipients. With no Out, only the list is made.
 	Out        string
 	Recipients []age.Recipient
-	// Scratch is where the state's rows lie meanwhile, in a folder of their own.
+	// Scratch is the directory whose disk has the state's rows meanwhile.
 	Scratch string
 	// AllowMissing stops at the last whole part of a log that is damaged. Confirmed acts may then be undone.
 	AllowMissing bool
@@ -60,6 +59,7 @@ type replay struct {
 	ReplayOptions
 	Replayed
 	authority wire.Digest
+	source    *source
 	// chains begins with the one whose backup it is.
 	chains []*chain
 	// lastGood is the last index at which nothing was known to be wrong. No record that ends after stopAt is applied.
@@ -79,22 +79,24 @@ var (
 )
 
 // Replay applies a folder's log to its newest full backup or, if that is damaged, to an earlier one that the log reaches back to.
-// It fails unless it comes to the last record on whose strength acts may have been confirmed.
+// It fails unless it comes to the last act that may have been confirmed.
 func Replay(ctx context.Context, o ReplayOptions) (Replayed, error) {
-	chains, err := chainsToReplay(o.Dir)
+	from, err := openSource(o.Dir)
 	if err != nil {
 		return Replayed{}, err
 	}
+	chains := from.chains
+	removeAbandonedScratch(o.Scratch)
 	var failures []error
 	for i, c := range slices.Backward(chains) {
 		if !c.hasFull() {
 			continue
 		}
-		r := &replay{ReplayOptions: o, chains: chains[i:], stopAt: math.MaxUint64}
+		r := &replay{ReplayOptions: o, source: from, chains: chains[i:], stopAt: math.MaxUint64}
 		err := r.run(ctx)
 		if errors.Is(err, errBadLog) && o.AllowMissing {
 			failures = append(failures, err)
-			r = &replay{ReplayOptions: o, chains: chains[i:], stopAt: r.lastGood}
+			r = &replay{ReplayOptions: o, source: from, chains: chains[i:], stopAt: r.lastGood}
 			err = r.run(ctx)
 		}
 		if err == nil {
@@ -117,11 +119,23 @@ func Replay(ctx context.Context, o ReplayOptions) (Replayed, error) {
 	return Replayed{}, errors.Join(failures...)
 }
 
-func chainsToReplay(dir string) ([]*chain, error) {
-	if _, err := os.Stat(filepath.Join(dir, chainFile)); err == nil {
-		return []*chain{openChain(dir, 0)}, nil
+// A source is a follower's folder, or one chain of it.
+type source struct {
+	chains     []*chain
+	isOneChain bool
+	goal       goal
+}
+
+// openSource reads the goal before the chains, since a follower may be adding to both.
+func openSource(dir string) (*source, error) {
+	if _, err := os.Stat(filepath.Join(dir, chainFile)); err != nil {
+		s := &source{goal: readGoal(dir)}
+		s.chains, err = listChains(dir)
+		return s, err
 	}
-	return listChains(dir)
+	absolute, err := filepath.Abs(dir)
+	number, _ := chainNumber(filepath.Base(absolute))
+	return &source{chains: []*chain{openChain(dir, number)}, isOneChain: true, goal: readGoal(filepath.Dir(absolute))}, err
 }
 
 func (r *replay) run(ctx context.Context) (err error) {
@@ -129,17 +143,14 @@ func (r *replay) run(ctx context.Context) (err error) {
 	r.authority = r.chains[0].Authority
 	full, err := backup.Open(r.From, r.Identities)
 	if errors.Is(err, backup.ErrNoKey) {
-		return err
+		return r.blameKeyOrBackup(err)
 	} else if err != nil {
 		return r.blameBackup(err)
 	}
 	defer full.Close()
-	scratch, err := os.MkdirTemp(r.Scratch, "logitx-replay-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(scratch)
-	if r.store, err = state.Open(vfs.Default, scratch, slog.New(slog.DiscardHandler)); err != nil {
+	scratch := newScratchFS(r.Scratch)
+	defer scratch.close()
+	if r.store, err = state.Open(scratch, "rows", slog.New(slog.DiscardHandler)); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.store.Close()) }()
@@ -152,10 +163,40 @@ func (r *replay) run(ctx context.Context) (err error) {
 	if err := r.applyLog(ctx); err != nil {
 		return err
 	}
+	if err := r.checkEnd(); err != nil {
+		return err
+	}
 	if err := r.makeList(); err != nil || r.Out == "" {
 		return err
 	}
 	return r.writeBackup(ctx, saved)
+}
+
+// checkEnd fails a log that has ended before the last confirmed act, unless that was asked for.
+func (r *replay) checkEnd() error {
+	from := r.source
+	switch err := from.goal.check(r.state.AuditPoint(), r.chains, !from.isOneChain); {
+	case err == nil, r.stopAt != math.MaxUint64:
+	case from.isOneChain && from.goal.Chain > r.chains[0].number:
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%s is an earlier chain: %v", r.Dir, err))
+	default:
+		return fmt.Errorf("%w: %w", errBadLog, err)
+	}
+	return nil
+}
+
+// blameKeyOrBackup is for a full backup that the key does not open. A chain's batches are encrypted to the same keys.
+func (r *replay) blameKeyOrBackup(noKey error) error {
+	for record, err := range r.chains[0].records() {
+		if err != nil {
+			break
+		}
+		if _, err := record.batch(r.Identities); err != nil {
+			return noKey
+		}
+		return r.blameBackup(errors.New("its first bytes are damaged, for the key opens the log beside it"))
+	}
+	return r.blameBackup(noKey)
 }
 
 // blameBackup leaves out a full disk and the like, which an earlier backup would meet too.
@@ -198,7 +239,11 @@ func (r *replay) applyLog(ctx context.Context) error {
 				return nil
 			case err != nil:
 				return fmt.Errorf("%w: %w", errBadLog, err)
-			case broken != nil, record.End.Index <= r.cursor.Index():
+			case broken != nil:
+			case record.End.Index <= r.cursor.Index():
+				if record.Incarnation > r.state.Incarnation { // the log of a restored cluster begins again at low indexes
+					broken = fmt.Errorf("%s is of history %d, and does not go on from the log of history %d", record.segment, record.Incarnation, r.state.Incarnation)
+				}
 			case record.AfterIndex > r.cursor.Index():
 				broken = holeBefore(&record, r.cursor.Index())
 			default:

@@ -30,7 +30,7 @@ func (r *replay) writeBackup(ctx context.Context, saved map[wire.Digest]struct{}
 		return err
 	}
 	defer rows.Close()
-	return backup.Create(r.Out, r.Recipients, func(begin func() (io.Writer, error)) error {
+	_, err = backup.Create(r.Out, r.Recipients, func(begin func() (io.Writer, error)) error {
 		file, err := begin()
 		if err != nil {
 			return err
@@ -48,6 +48,7 @@ func (r *replay) writeBackup(ctx context.Context, saved map[wire.Digest]struct{}
 		r.Checksum = out.Checksum()
 		return out.End(nil)
 	})
+	return err
 }
 
 // copyPayloads reads the full backup to its end, which shows whether all of it was whole.

@@ -169,13 +169,13 @@ func (c *chain) describeTornEnd() string {
 // A segmentWriter appends records to a chain. It never appends to a segment that another process has written, or that a write has
 // failed on, so nothing follows a torn end.
 type segmentWriter struct {
-	file  *os.File
-	bytes int64
+	file   *os.File
+	stored backup.Stored
 }
 
 // append returns once the record is synced. firstIndex is that of its first entry, which no whole and synced record of the chain has.
 func (w *segmentWriter) append(c *chain, firstIndex uint64, record []byte) (err error) {
-	isNew := w.file == nil || w.bytes >= segmentBytes
+	isNew := w.file == nil || w.stored.Bytes >= segmentBytes
 	if isNew {
 		w.close()
 		path := filepath.Join(c.dir, fmt.Sprintf("%020d.log", firstIndex))
@@ -191,12 +191,12 @@ func (w *segmentWriter) append(c *chain, firstIndex uint64, record []byte) (err 
 		err = dirs.Sync(vfs.Default, c.dir)
 	}
 	if err != nil {
-		_ = w.file.Truncate(w.bytes) // or the next process might find the record in the cache, and take it for synced
+		_ = w.file.Truncate(w.stored.Bytes) // or the next process might find the record in the cache, and take it for synced
 		w.close()
 		return err
 	}
-	w.bytes += int64(len(record))
-	return nil
+	_, err = w.stored.Write(record)
+	return err
 }
 
 func (w *segmentWriter) close() {

@@ -3,6 +3,7 @@ package logbackup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,17 +21,18 @@ type trail struct {
 	chain       *chain
 	end         wire.LogPosition
 	incarnation uint32
-	hasBackup   bool
+	// full is the path of the full backup, or empty.
+	full string
 	// confirms is that of the last record that this process has written.
 	confirms bool
 	// chainBytes is the length of the chain's log.
 	chainBytes int64
-	// files has the least size of each, by path.
-	files map[string]int64
+	// files are by path.
+	files map[string]*knownFile
 }
 
 func newTrail(c *chain) *trail {
-	return &trail{chain: c, end: c.After, incarnation: c.Incarnation, files: map[string]int64{}}
+	return &trail{chain: c, end: c.After, incarnation: c.Incarnation, files: map[string]*knownFile{}}
 }
 
 // resume reads what earlier processes have left. It gives nil if there is no chain to go on with.
@@ -49,8 +51,13 @@ func resume(chains []*chain) (*trail, error) {
 		}
 	}
 	if path, exists := chains[first].full(); exists {
-		t.hasBackup = true
-		return t, t.addFile(path)
+		t.full = path
+		sumPath, known := filepath.Join(chains[first].dir, sumFile), new(knownFile)
+		if err := readJSON(sumPath, &known.Stored); err != nil {
+			return nil, fmt.Errorf("nothing shows that %s is whole: %w", path, err)
+		}
+		t.files[path] = known
+		return t, known.test(path)
 	}
 	return t, nil
 }
@@ -63,6 +70,15 @@ func (t *trail) read(c *chain) error {
 		return fmt.Errorf("the log ends at entry %d before %s, which begins after entry %d", t.end.Index, c.dir, c.After.Index)
 	}
 	t.enter(c)
+	// Each segment is noted before its records are read, so that a change in between cannot pass for its right content.
+	paths, err := c.segments()
+	for _, path := range append(paths, filepath.Join(c.dir, chainFile)) {
+		err = errors.Join(err, t.addFile(path))
+	}
+	if err != nil {
+		return err
+	}
+	hasRecord := map[string]bool{}
 	for r, err := range c.records() {
 		if err != nil {
 			return err
@@ -74,13 +90,14 @@ func (t *trail) read(c *chain) error {
 			t.end, t.incarnation = r.End, r.Incarnation
 		}
 		t.chainBytes += int64(len(r.body))
-		if _, known := t.files[r.segment]; !known {
-			if err := t.addFile(r.segment); err != nil {
-				return err
-			}
+		hasRecord[r.segment] = true
+	}
+	for _, path := range paths {
+		if !hasRecord[path] { // the next segment may take its name
+			delete(t.files, path)
 		}
 	}
-	return errors.Join(t.addFile(filepath.Join(c.dir, chainFile)), dirs.Sync(vfs.Default, c.dir), dirs.Sync(vfs.Default, filepath.Dir(c.dir)))
+	return errors.Join(dirs.Sync(vfs.Default, c.dir), dirs.Sync(vfs.Default, filepath.Dir(c.dir)))
 }
 
 func holeBefore(r *record, reached uint64) error {
@@ -89,7 +106,7 @@ func holeBefore(r *record, reached uint64) error {
 
 func (t *trail) enter(c *chain) { t.chain, t.chainBytes = c, 0 }
 
-// addFile also syncs the file, since a process that was killed may not have.
+// addFile notes what a file has now. It also syncs the file, since a process that was killed may not have.
 func (t *trail) addFile(path string) error {
 	f, err := os.Open(path)
 	if err != nil {
@@ -100,34 +117,37 @@ func (t *trail) addFile(path string) error {
 	if err != nil {
 		return err
 	}
-	t.files[path] = info.Size()
+	known := &knownFile{tested: stampOf(info)}
+	if _, err := io.Copy(&known.Stored, f); err != nil {
+		return err
+	}
+	t.files[path] = known
 	return f.Sync()
 }
 
 // beginAt says that the chain has got its full backup, so that the chains before are no longer needed.
-func (t *trail) beginAt(full string) error {
+func (t *trail) beginAt(full string, known *knownFile) {
 	for path := range t.files {
 		if filepath.Dir(path) != t.chain.dir {
 			delete(t.files, path)
 		}
 	}
-	err := t.addFile(full)
-	t.hasBackup = err == nil
-	return err
+	t.files[full], t.full = known, full
 }
 
-// check fails if a file has been deleted or cut short. Writes to an open file would go on succeeding.
+// check fails unless every file still has the bytes that were written. Writes to an open file go on succeeding when it has been deleted.
 func (t *trail) check() error {
-	for path, size := range t.files {
-		info, err := os.Stat(path)
-		if err != nil {
+	for path, known := range t.files {
+		if err := known.test(path); err != nil {
 			return err
-		}
-		if info.Size() < size {
-			return fmt.Errorf("%s has been cut short", path)
 		}
 	}
 	return nil
 }
+
+func (t *trail) hasBackup() bool { return t.full != "" }
+
+// hasOwnFull says whether the chain that is being written has got its full backup.
+func (t *trail) hasOwnFull() bool { return t.hasBackup() && filepath.Dir(t.full) == t.chain.dir }
 
 func (t *trail) isEncryptedTo(keys []string) bool { return slices.Equal(t.chain.Keys, keys) }

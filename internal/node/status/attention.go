@@ -54,7 +54,7 @@ func WithLogBackupNotes(notes, attention []string, b *wire.LogBackup) (_, _ []st
 	switch {
 	case b == nil:
 	case b.Interrupted:
-		attention = append(attention, "The log backup has been off since a restore or an override. Start `logitx backup --follow`. "+
+		attention = append(attention, "The log backup has been off since a restore or an override. Acts take effect, but are not confirmed. Start `logitx backup --follow`. "+
 			"If `logitx user list` shows its user as needs_token, run `logitx user rotate` first. To do without it, run `logitx backup --unfollow`.")
 	case b.LagS > logBackupBehind.Seconds():
 		attention = append(attention, fmt.Sprintf("The log backup is %s behind, and lacks %d of the acts in the audit log. Acts take effect, but are not confirmed. "+
