@@ -72,9 +72,19 @@ func group(root *cobra.Command, title string, commands ...*cobra.Command) {
 	}
 }
 
+// endingSignals has SIGHUP too, except under nohup. The kernel sends it when a terminal closes, and also to
+// a whole process group that loses its parent while one of its members is paused.
+func endingSignals() []os.Signal {
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if signal.Ignored(syscall.SIGHUP) {
+		return signals
+	}
+	return append(signals, syscall.SIGHUP)
+}
+
 func main() {
 	// The first signal ends cmd.Context(); a second ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), endingSignals()...)
 	context.AfterFunc(ctx, stop)
 	cobra.EnableCommandSorting = false
 	root := rootCommand()

@@ -61,8 +61,7 @@ with another node, so that it can come back even while a third is dead. deploy/l
 		}
 		slog.Info("starting", "node", cfg.Name, "release", wire.Release(), "cluster", cfg.Cluster, "data", cfg.DataDir)
 		server.PrepareHeap()
-		signalled, stopSignals := endOnHangUp(cmd.Context())
-		defer stopSignals()
+		signalled := cmd.Context()
 		ctx, goingDown, stopWatching := server.WatchMachine(signalled)
 		defer stopWatching()
 		goingdown.Repeat()
@@ -73,13 +72,4 @@ with another node, so that it can come back even while a third is dead. deploy/l
 		return err
 	}
 	return cmd
-}
-
-// endOnHangUp keeps SIGHUP from ending a node with no word. The kernel sends it when a terminal closes, and also to
-// a whole process group that loses its parent while one of its members is paused.
-func endOnHangUp(parent context.Context) (context.Context, context.CancelFunc) {
-	if signal.Ignored(syscall.SIGHUP) {
-		return context.WithCancel(parent)
-	}
-	return signal.NotifyContext(parent, syscall.SIGHUP)
 }
