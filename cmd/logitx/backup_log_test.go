@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/cli/client"
+	"github.com/lanternway/logitx/internal/cli/console"
 	"github.com/lanternway/logitx/internal/cli/local"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -154,6 +155,11 @@ func TestAfterTheLossOfAllDisksTheLogBackupGivesEveryActAndTheSameLabels(t *test
 		t.Errorf("the upload of the full backup had receipt %s, and now has %s", early.ID, again.ID)
 	}
 	must(old.client("last.json").Exchange(t.Context(), "x"))
+	var allLost bytes.Buffer
+	ensure(console.PrintJSON(&allLost, wire.Lost{Receipts: must(d.client("admin.json").Lost(t.Context(), "x"))}))
+	if got := d.run("exchange lost x --json"); got != allLost.String() || strings.Count(got, `"id"`) != 24 || strings.Count(d.run("exchange lost x"), "\n") != 1+24 {
+		t.Errorf("the command lists these as lost: %s\nand the route these: %s", got, &allLost)
+	}
 	for name, site := range sites {
 		var lost wire.Lost
 		ensure(site.client.Call(t.Context(), http.MethodGet, "/v1/exchanges/x/lost", nil, &lost))

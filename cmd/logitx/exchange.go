@@ -144,28 +144,6 @@ func exchangeShowCommand() *cobra.Command {
 	})
 }
 
-func exchangeLostCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "lost NAME", Short: "List the uploads that are lost, and that their sites have not sent again", Args: console.Arguments(1),
-		Long: `List the uploads whose content was on no node, and that their sites have not sent again. Their shards have
-gone on without them. A site's Python client sends such an upload again by itself, if its spool still has it and
-the model is not stale. "logitx audit-log" names every receipt that was ever lost.`,
-	}
-	asJSON := jsonFlag(cmd)
-	return withClient(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		lost, err := c.Lost(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return console.PrintJSON(cmd.OutOrStdout(), wire.Lost{Receipts: lost})
-		}
-		return console.PrintTable(cmd.OutOrStdout(), "SITE,SHARD,RECEIPT,REVISION,GENERATION,LEFT IN VERSION", lost, func(f wire.ReceiptStatus) []any {
-			return []any{f.Site, f.Shard, f.ID, f.Revision, f.Generation, f.EndVersion}
-		})
-	})
-}
-
 func printExchanges(w io.Writer, exchanges []wire.Exchange) error {
 	return console.PrintTable(w, "EXCHANGE,CLASSES,SHARDS,ITEMS PER SHARD,GENERATION,OLDEST ACCEPTED", exchanges, func(x wire.Exchange) []any {
 		return []any{x.Name, len(x.Classes), x.Shards, x.ItemsPerShard, x.Generation.Generation, x.OldestAccepted}

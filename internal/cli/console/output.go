@@ -17,16 +17,40 @@ func PrintJSON(w io.Writer, v any) error {
 
 // PrintTable aligns a row for each item under the headings, which are separated by commas.
 func PrintTable[T any](w io.Writer, headings string, items []T, row func(T) []any) error {
-	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(t, strings.ReplaceAll(headings, ",", "\t"))
+	t := NewTable(w, headings)
 	for _, item := range items {
-		var cells []string
-		for _, cell := range row(item) {
-			cells = append(cells, oneCell.Replace(fmt.Sprint(cell)))
+		if err := t.Add(row(item)...); err != nil {
+			return err
 		}
-		fmt.Fprintln(t, strings.Join(cells, "\t"))
 	}
 	return t.Flush()
+}
+
+// alignedRows bounds the memory of a Table. A longer one is aligned in stretches.
+const alignedRows = 100_000
+
+// A Table is PrintTable for rows that come one by one. It must be flushed.
+type Table struct {
+	*tabwriter.Writer
+	rows int
+}
+
+func NewTable(w io.Writer, headings string) *Table {
+	t := &Table{Writer: tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	fmt.Fprintln(t, strings.ReplaceAll(headings, ",", "\t"))
+	return t
+}
+
+func (t *Table) Add(row ...any) error {
+	var cells []string
+	for _, cell := range row {
+		cells = append(cells, oneCell.Replace(fmt.Sprint(cell)))
+	}
+	fmt.Fprintln(t, strings.Join(cells, "\t"))
+	if t.rows++; t.rows%alignedRows == 0 {
+		return t.Flush()
+	}
+	return nil
 }
 
 func FormatBytes(n int64) string {
