@@ -30,6 +30,7 @@ as large as the live uploads and the ledger's state, which "logitx status" shows
 for every site. "logitx verify FILE" checks that a copy is still whole, and "logitx restore" uses it.
 
 With --keep it goes into DIR, under a name that has the time. Once it is whole, the oldest such files there are deleted.
+It fails if DIR is not the folder of the earlier runs, as when its volume is not mounted.
 
 With - the backup goes to standard output, and the summary to standard error. A stream cannot begin again if its node
 fails, so check the exit status. What a failure leaves has no checksum at its end, and "logitx verify -" refuses it.` + logBackupHelp,

@@ -30,7 +30,8 @@ upload's content. Once the first full backup is whole, an administrator's act st
 only when it is in DIR. Receipts never wait. --unfollow ends that; stop the follower first, or it begins again.
 
 With --replay it needs no cluster. It applies the log in DIR to the last full backup there, and writes OUT, an ordinary backup
-for "logitx restore". The restored cluster has every confirmed act, and sites send the later uploads again.
+for "logitx restore". It fails if DIR lacks a confirmed act. The restored cluster declares lost the uploads since that
+full backup, and their sites send again those that they still can.
 OUT is encrypted to the key of --identity, unless --encrypt-to names another.`
 
 // defaultChains is how many full backups a follower keeps.

@@ -1,0 +1,13 @@
+# REST-212. A replay left its unencrypted rows behind at a signal
+
+State: fixed.
+
+**How it showed.** An independent check saw a folder `logitx-replay-*` remain after SIGHUP.
+
+**Cause.** Only a deferred call removed it, which SIGHUP, SIGKILL, SIGQUIT, a broken pipe and a second interrupt all skip.
+
+**Fix.** The rows lie in files that are unlinked before their first byte, behind a file system whose names are in memory. A replay removes the folders that 0.4 left beside its output. Every command now ends cleanly at SIGHUP.
+
+**Test.** `TestAReplayHasNoRowsThatAKillWouldLeaveAndRemovesThoseOfRelease04`
+
+**Cost.** One open descriptor for each file of the rows.
