@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
+	"github.com/lanternway/logitx/internal/node"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -45,5 +47,38 @@ func TestARetryStrikesItsUploadOffAnInquiry(t *testing.T) {
 	declared := n.commit(exchange.Command{DeclareLost: &exchange.DeclareLost{Epoch: epoch, Inquiry: opened.Inquiry, Payloads: digests}})
 	if len(declared.Lost) > 0 {
 		t.Errorf("%v was declared lost just after its site had sent it again", declared.Lost)
+	}
+}
+
+func TestReceiptsAreGivenWhileTheLostUploadsAreListed(t *testing.T) {
+	c := newCrowd(startCluster(t, 1)[0], 4, 2, oneValue)
+	losers, other := c.sites[:3], c.sites[3:]
+	c.upload(losers, 1, 7)
+	epoch, digests := c.Ledger.Membership().Epoch, []wire.Digest{c.contentOf(7).Digest()}
+	opened := c.commit(exchange.Command{OpenInquiry: &exchange.OpenInquiry{Epoch: epoch, By: "another node", Payloads: digests}})
+	c.commit(exchange.Command{DeclareLost: &exchange.DeclareLost{Epoch: epoch, Inquiry: opened.Inquiry, Payloads: digests}})
+
+	var revision uint64
+	for _, caller := range []struct {
+		exchange.Principal
+		want []string
+	}{{c.principal(adminToken), []string{"site0", "site1", "site2"}}, {losers[1], []string{"site1"}}, {other[0], nil}} {
+		var got []string
+		var err error
+		waitUntil(t, "the node is in touch", func() bool {
+			got = nil
+			err = c.EachLost(node.Caller{Principal: caller.Principal, Of: crowdExchange}, func(lost []wire.ReceiptStatus) error {
+				if got = append(got, lost[0].Site); len(lost) != 2 || lost[1].Site != lost[0].Site {
+					t.Errorf("one site's are %+v", lost)
+				}
+				revision++
+				c.upload(other, revision, 8)
+				return nil
+			})
+			return !isOutOfTouch(err)
+		})
+		if err != nil || !slices.Equal(got, caller.want) {
+			t.Errorf("%s is told of %q: %v", caller.Name, got, err)
+		}
 	}
 }
