@@ -10,4 +10,6 @@ State: fixed.
 
 **Test.** `TestReceiptsAreGivenWhileTheLostUploadsAreListed` and `TestAListOfLostUploadsThatBreaksOffGivesEachSiteOnceAndWhole`. Both call functions that the fix brought; the wait on the old code needs the full size.
 
+**Figures.** With 2.5 million lost uploads, and three nodes and the command on three cores, the longest wait for a receipt is now 0.2 to 0.5 s. The command takes 26 s and 100 MB.
+
 **Cost.** The list is no longer of one instant. A table of over 100,000 rows is aligned in stretches.

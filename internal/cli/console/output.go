@@ -2,6 +2,7 @@
 package console
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -31,14 +32,24 @@ const alignedRows = 100_000
 
 // A Table is PrintTable for rows that come one by one. It must be flushed.
 type Table struct {
-	*tabwriter.Writer
-	rows int
+	aligner *tabwriter.Writer
+	// aligned gathers a stretch, which the aligner gives cell by cell.
+	aligned bytes.Buffer
+	to      io.Writer
+	rows    int
 }
 
 func NewTable(w io.Writer, headings string) *Table {
-	t := &Table{Writer: tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
-	fmt.Fprintln(t, strings.ReplaceAll(headings, ",", "\t"))
+	t := &Table{to: w}
+	t.aligner = tabwriter.NewWriter(&t.aligned, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(t.aligner, strings.ReplaceAll(headings, ",", "\t"))
 	return t
+}
+
+func (t *Table) Flush() error {
+	_ = t.aligner.Flush() // it writes to memory
+	_, err := t.aligned.WriteTo(t.to)
+	return err
 }
 
 func (t *Table) Add(row ...any) error {
@@ -46,7 +57,7 @@ func (t *Table) Add(row ...any) error {
 	for _, cell := range row {
 		cells = append(cells, oneCell.Replace(fmt.Sprint(cell)))
 	}
-	fmt.Fprintln(t, strings.Join(cells, "\t"))
+	fmt.Fprintln(t.aligner, strings.Join(cells, "\t"))
 	if t.rows++; t.rows%alignedRows == 0 {
 		return t.Flush()
 	}
