@@ -2,7 +2,7 @@
 
 State: fixed.
 
-**How it showed.** In an independent check the first run exited with 1 while the job was down, and the second with 0. A restore undid the import.
+**How it showed.** In an independent check the first run exited with 1 while the job was down, and the second with 0. A restore undid the import. A repeated `manifest pin` did the same (OPS-301).
 
 **Cause.** A command waited only for acts that it had sent, and the repeat had nothing to send. `upgrade finalize` never waited.
 

@@ -285,6 +285,8 @@ func (r *replay) apply(record *record) error {
 		r.state.Apply(command)
 		r.state.TakeUses()
 	}
+	// Otherwise the checksum of every later batch would go through all that an expiry has left due.
+	r.state.RewriteDue(1, math.MaxInt)
 	if refusal := r.state.CheckIntact(); refusal != nil {
 		return errors.New("the state has changed in this machine's memory\nNext: repeat the command on another machine")
 	}
@@ -299,7 +301,7 @@ func (r *replay) apply(record *record) error {
 	r.Entries += r.cursor.Index() - before
 	r.Progress(r.Entries)
 	r.unsavedBytes += len(batch.Entries)
-	if r.state.Unsaved() < mostUnsavedRows && r.unsavedBytes < mostUnsavedBytes {
+	if r.state.Unsaved()+r.state.UnsavedExpired() < mostUnsavedRows && r.unsavedBytes < mostUnsavedBytes {
 		return nil
 	}
 	return r.saveRows()

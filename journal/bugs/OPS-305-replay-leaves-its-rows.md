@@ -1,4 +1,4 @@
-# REST-212. A replay left its unencrypted rows behind at a signal
+# OPS-305. A replay left its unencrypted rows behind at a signal
 
 State: fixed.
 
@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** The rows lie in files that are unlinked before their first byte, behind a file system whose names are in memory. A replay removes the folders that 0.4 left beside its output. Every command now ends cleanly at SIGHUP.
 
-**Test.** `TestAReplayHasNoRowsThatAKillWouldLeaveAndRemovesThoseOfRelease04`
+**Test.** `TestAReplayHasNoRowsThatAKillWouldLeaveAndRemovesThoseOfRelease04`. The script that showed it waits for the folder to appear, so it was rerun as a copy that waits for the open files and then looks for anything that is left.
 
 **Cost.** One open descriptor for each file of the rows.
