@@ -278,3 +278,30 @@ func TestOneNodeOfAnEarlierReleaseDoesNotEndAFollower(t *testing.T) {
 		t.Errorf("a follower of an earlier release's cluster got %v", err)
 	}
 }
+
+func TestOldChainsThatAreCopiedBackDoNotHideTheNewOnes(t *testing.T) {
+	t.Parallel()
+	m, old, dir := newModel(t), t.TempDir(), t.TempDir()
+	c := serve(t, always(m))
+	stop := follow(t, c, old)
+	m.confirmedAct()
+	stop()
+	m.addUser()
+	stop = follow(t, c, dir)
+	act := m.confirmedAct()
+	stop()
+	copyBack := func(name string) { ensure(os.CopyFS(dir+"/"+name, os.DirFS(old+"/chain-000000001"))) }
+	copyBack("chain-000000004")
+	ensure(os.Rename(old+"/confirmed.json", dir+"/confirmed.json"))
+	if r, _, err := replayOf(t, dir); err == nil || !strings.Contains(err.Error(), "chain-000000001 is of a later time") {
+		t.Errorf("act %d was confirmed, and the replay comes to %d: %v", act, r.AuditEntries, err)
+	}
+
+	removeAll(dir, "chain-000000004")
+	stop = follow(t, c, dir)
+	m.confirmedAct()
+	copyBack("chain-000000004")
+	act = m.confirmedAct()
+	stop()
+	wantReplay(t, dir, act, []int{1, 4, 5})
+}

@@ -235,7 +235,7 @@ func (f *follower) checkTrail() (whole bool) {
 		return false
 	}
 	if err != nil {
-		f.Log.Error("a file of the log backup is damaged or has gone, so a new chain begins", "error", err)
+		f.Log.Error("the folder could no longer be replayed to its end, so a new chain begins", "error", err)
 		f.leaveTrail()
 	}
 	return err == nil

@@ -1,6 +1,7 @@
 package logbackup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -175,12 +176,24 @@ func (r *replay) run(ctx context.Context) (err error) {
 // checkEnd fails a log that has ended before the last confirmed act, unless that was asked for.
 func (r *replay) checkEnd() error {
 	from := r.source
-	switch err := from.goal.check(r.state.AuditPoint(), r.chains, !from.isOneChain); {
+	switch err := cmp.Or(r.checkOrder(), from.goal.check(r.state.AuditPoint(), r.chains, !from.isOneChain)); {
 	case err == nil, r.stopAt != math.MaxUint64:
 	case from.isOneChain && from.goal.Chain > r.chains[0].number:
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%s is an earlier chain: %v", r.Dir, err))
 	default:
 		return fmt.Errorf("%w: %w", errBadLog, err)
+	}
+	return nil
+}
+
+// checkOrder fails if a chain with a lower number begins after the replay's end, as when old chains have been copied into
+// a folder that has begun again at 1.
+func (r *replay) checkOrder() error {
+	all := r.source.chains
+	for _, c := range slices.Backward(all[:len(all)-len(r.chains)]) {
+		if cmp.Or(cmp.Compare(c.Incarnation, r.state.Incarnation), cmp.Compare(c.After.Index, r.cursor.Index())) > 0 {
+			return fmt.Errorf("%s is of a later time than the chains with higher numbers; move those out of the folder, and repeat this", c.dir)
+		}
 	}
 	return nil
 }

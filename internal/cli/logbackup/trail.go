@@ -136,7 +136,17 @@ func (t *trail) beginAt(full string, known *knownFile) {
 }
 
 // check fails unless every file still has the bytes that were written. Writes to an open file go on succeeding when it has been deleted.
+// It also fails if a chain with a higher number has been copied into the folder, since a replay would take that.
 func (t *trail) check() error {
+	entries, err := os.ReadDir(filepath.Dir(t.chain.dir))
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if number, _ := chainNumber(entry.Name()); number > t.chain.number {
+			return fmt.Errorf("%s has appeared beside %s", entry.Name(), t.chain.dir)
+		}
+	}
 	for path, known := range t.files {
 		if err := known.test(path); err != nil {
 			return err
