@@ -100,7 +100,7 @@ func TestAConsortiumRunsByTheGuide(t *testing.T) {
 	endAll(nodes)
 
 	d := anotherDesk(t)
-	backup := must(filepath.Glob(old.file("series/*")))[0]
+	backup := old.series()[0]
 	from := fmt.Sprintf(" --backup %s --identity %s --revocations %s", backup, old.file("backup.key"), old.file("revocations.json"))
 	d.run("restore --dir . --data-dir {name} --authority " + old.file("authority.json") + hosts + from)
 	for node := range 3 {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -42,7 +43,7 @@ func TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce(t *testing.T) {
 	for range 3 {
 		old.run("backup series --keep 2 --encrypt-to " + key + job)
 	}
-	series := must(filepath.Glob(old.file("series/*")))
+	series := old.series()
 	if len(series) != 2 || strings.Contains(old.read("series/"+filepath.Base(series[1])), wire.MediaBackup) {
 		t.Fatalf("the folder has %q, which should be two encrypted backups", series)
 	}
@@ -245,7 +246,7 @@ func TestBackupsAtOnceLeaveOne(t *testing.T) {
 			runs.Go(func() { _, _, _ = d.try("backup series --keep 1") }) // one may tire of waiting
 		}
 		runs.Wait()
-		if left := must(filepath.Glob(d.file("series/*"))); len(left) != 1 {
+		if left := d.series(); len(left) != 1 {
 			t.Fatalf("the folder has %q", left)
 		}
 	}
@@ -354,4 +355,9 @@ func TestAnOverrideRefusesAListOfOver16MiBAndGoesOnWithoutIt(t *testing.T) {
 	d.run("site revoke clinic-7 --exchange xray --timeout 2m")
 	d.run("open")
 	d.wantRefusals("once it is open", map[string]wire.Reason{"site.json": wire.BadToken})
+}
+
+// series gives everything in the folder of that name but its mark.
+func (d desk) series() []string {
+	return slices.DeleteFunc(must(filepath.Glob(d.file("series/*"))), func(path string) bool { return filepath.Base(path) == ".logitx-folder" })
 }
