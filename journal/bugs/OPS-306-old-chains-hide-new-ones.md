@@ -8,6 +8,6 @@ State: fixed.
 
 **Fix.** A follower that sees a higher number begins a new chain before it confirms. A replay fails if a chain with a lower number begins after its end.
 
-**Test.** `TestOldChainsThatAreCopiedBackDoNotHideTheNewOnes`
+**Test.** `TestOldChainsThatAreCopiedBackDoNotHideTheNewOnes`. The script that showed it replaces the folder, for which the job now waits (FILE-203). It was rerun as a copy that deletes the copy of the mark, as the message says.
 
 **Cost.** The follower lists its folder before each report.
