@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/cli/local"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 const notSaved = "in force, but not yet in the log backup, so a restore could undo it"
@@ -111,4 +112,23 @@ func TestASeriesOfBackupsIsNotBegunAgainInABareMountPoint(t *testing.T) {
 	advice := strings.Fields(stderr)
 	ensure(os.Remove(advice[len(advice)-1]))
 	d.run(nightly)
+}
+
+func TestAfterARestoreOfTheFirstFullBackupCommandsWaitForTheLogBackup(t *testing.T) {
+	if knownbug.Expect(t, "REST-311", "has succeeded without the log backup") {
+		return
+	}
+	old := newDesk(t)
+	node, follower, host := old.foundWithLogBackup()
+	end(follower, syscall.SIGKILL)
+	end(node, syscall.SIGKILL)
+
+	d, first := anotherDesk(t), old.file("logs/chain-000000001/full.backup")
+	d.run(fmt.Sprintf("restore --dir . --data-dir {name} --backup %s --authority %s %s", first, old.file("authority.json"), host))
+	d.run("create --config node1.json --backup " + first)
+	d.serve(1)
+	d.run("status --wait --timeout 2m")
+	if _, _, err := d.try("site revoke a --exchange x"); err == nil {
+		t.Error("the revocation has succeeded without the log backup")
+	}
 }

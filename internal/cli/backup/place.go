@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,7 +18,7 @@ import (
 	"github.com/lanternway/logitx/internal/disk/dirs"
 )
 
-// markFile, in a folder of backups, has a random text that no other folder has.
+// markFile, in a folder of backups, has a random text that no other folder has, and after that the one which it replaced.
 const markFile = ".logitx-folder"
 
 // A Place tells a folder of backups from whatever else its path may lead to, above all the bare mount point of its volume.
@@ -71,13 +72,13 @@ func (p *Place) Enter() error {
 	return nil
 }
 
-// Check fails unless the path leads to the folder that was entered, or to a whole copy of it.
+// Check fails unless the path leads to the folder that was entered, or to a whole copy of it with the newest mark.
 func (p *Place) Check() error {
 	mark, err := readMark(filepath.Join(p.dir, markFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if mark == p.mark {
+	if slices.Contains(strings.Fields(mark), p.newest()) {
 		return nil
 	}
 	anew := "delete " + p.copyPath
@@ -85,6 +86,25 @@ func (p *Place) Check() error {
 		anew = "start this command again"
 	}
 	return fmt.Errorf("%s %w\nNext: mount the volume. If that folder is gone for good, and backups are to begin anew at this path, %s", p.dir, ErrElsewhere, anew)
+}
+
+func (p *Place) newest() string { return strings.Fields(p.mark)[0] }
+
+// Renew gives the folder a new mark, so that no earlier copy passes for it, such as one that is left beneath a new volume.
+// The folder keeps the mark before too, in case the process dies between the two writes.
+func (p *Place) Renew() error {
+	if p.NotRemembered != nil {
+		return nil
+	}
+	mark := rand.Text()
+	if err := config.WriteLine(filepath.Join(p.dir, markFile), mark+" "+p.newest()); err != nil {
+		return err
+	}
+	if err := config.WriteLine(p.copyPath, mark); err != nil {
+		return err
+	}
+	p.mark = mark
+	return nil
 }
 
 // readMark never gives an empty mark without an error, so that a file which has lost its content still marks its folder.

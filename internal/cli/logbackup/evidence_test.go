@@ -305,3 +305,24 @@ func TestOldChainsThatAreCopiedBackDoNotHideTheNewOnes(t *testing.T) {
 	stop()
 	wantReplay(t, dir, act, []int{1, 4, 5})
 }
+
+func TestAFollowerDoesNotGoBackToTheFolderThatItsOwnWasCopiedFrom(t *testing.T) {
+	t.Parallel()
+	m, dir := newModel(t), t.TempDir()
+	c, log := serve(t, always(m)), new(messages)
+	stop := follow(t, c, dir)
+	m.confirmedAct()
+	stop()
+	ensure(os.CopyFS(dir+".beneath", os.DirFS(dir)))
+	stop = follow(t, c, dir)
+	m.confirmedAct()
+	stop()
+	ensure(os.Rename(dir, dir+".away"))
+	ensure(os.Rename(dir+".beneath", dir))
+	act := m.addUser()
+	follow(t, c, dir, log.collect)
+	await(t, "the follower to notice", func() bool { return log.has("its volume is not mounted") || m.hasConfirmed(act) })
+	if m.hasConfirmed(act) {
+		t.Error("the act is confirmed")
+	}
+}

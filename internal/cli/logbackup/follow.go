@@ -57,6 +57,8 @@ type follower struct {
 	place      *backup.Place
 	// lock is nil while Dir does not lead to the folder.
 	lock *os.File
+	// hasRenewedMark says that it has done so since it took the lock.
+	hasRenewedMark bool
 	// trail is nil until there is a chain to write to.
 	trail   *trail
 	segment segmentWriter
@@ -247,6 +249,12 @@ func (f *follower) report(ctx context.Context) error {
 	if !isDue || !f.checkTrail() || !f.trail.confirms {
 		return nil
 	}
+	if !f.hasRenewedMark {
+		if err := f.place.Renew(); err != nil {
+			f.Log.Warn("the folder's mark could not be renewed, so an earlier copy of the folder may pass for it", "error", err)
+		}
+		f.hasRenewedMark = true
+	}
 	if err := cmp.Or(f.noteConfirmed(), f.checkFolder()); err != nil {
 		return err
 	}
@@ -309,7 +317,7 @@ func (f *follower) leaveFolder() {
 	if f.lock != nil {
 		_ = f.lock.Close() // nothing was written to it
 	}
-	f.lock = nil
+	f.lock, f.hasRenewedMark = nil, false
 }
 
 func (f *follower) leaveTrail() {
