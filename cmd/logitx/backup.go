@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -29,6 +30,7 @@ as large as the live uploads and the ledger's state, which "logitx status" shows
 for every site. "logitx verify FILE" checks that a copy is still whole, and "logitx restore" uses it.
 
 With --keep it goes into DIR, under a name that has the time. Once it is whole, the oldest such files there are deleted.
+It fails if DIR is not the folder of the earlier runs, as when its volume is not mounted.
 
 With - the backup goes to standard output, and the summary to standard error. A stream cannot begin again if its node
 fails, so check the exit status. What a failure leaves has no checksum at its end, and "logitx verify -" refuses it.` + logBackupHelp,
@@ -63,13 +65,20 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 		}
 		path, inSeries := args[0], cmd.Flags().Changed("keep")
 		var series backup.Series
+		var place *backup.Place
 		if inSeries {
 			// A backup that lacks uploads must not displace one that has them.
 			if *keep < 1 || path == console.Stream || *allowMissing {
 				return console.Misuse(cmd, errors.New("--keep needs a number from 1 and a folder, and does not go with --allow-missing"))
 			}
-			if err := os.MkdirAll(path, 0o700); err != nil {
+			if place, err = backup.NewPlace(path, filepath.Dir(credentialsFile(cmd))); err != nil {
 				return err
+			}
+			if err := place.Enter(); err != nil {
+				return err
+			}
+			if place.NotRemembered != nil {
+				cmd.PrintErrln("logitx:", place.NotRemembered)
 			}
 			// Two runs at once would leave one backup too many.
 			folder, err := os.Open(path)
@@ -100,6 +109,9 @@ fails, so check the exit status. What a failure leaves has no checksum at its en
 			s, err = streamBackup(ctx, cmd, c, timeout, *allowMissing, recipients)
 		} else {
 			s, err = backup.Save(ctx, c, path, timeout, *allowMissing, recipients...)
+		}
+		if err == nil && inSeries {
+			err = place.Check()
 		}
 		if err != nil {
 			return err

@@ -30,7 +30,8 @@ upload's content. Once the first full backup is whole, an administrator's act st
 only when it is in DIR. Receipts never wait. --unfollow ends that; stop the follower first, or it begins again.
 
 With --replay it needs no cluster. It applies the log in DIR to the last full backup there, and writes OUT, an ordinary backup
-for "logitx restore". The restored cluster has every confirmed act, and sites send the later uploads again.
+for "logitx restore". It fails if DIR lacks a confirmed act. The restored cluster declares lost the uploads since that
+full backup, and their sites send again those that they still can.
 OUT is encrypted to the key of --identity, unless --encrypt-to names another.`
 
 // defaultChains is how many full backups a follower keeps.
@@ -89,7 +90,7 @@ func followLog(ctx context.Context, cmd *cobra.Command, c *client.Client, timeou
 		return console.Misuse(cmd, errors.New("--keep needs a number from 1, and --full-every and --timeout need 1s or more"))
 	}
 	err := logbackup.Follow(ctx, c, logbackup.Options{
-		Dir: *flags.follow, Keys: *flags.keys, Keep: keep, FullEvery: *flags.fullEvery, FullAfterBytes: logbackup.MostLogBytes,
+		Dir: *flags.follow, Home: filepath.Dir(credentialsFile(cmd)), Keys: *flags.keys, Keep: keep, FullEvery: *flags.fullEvery, FullAfterBytes: logbackup.MostLogBytes,
 		Timeout: timeout, Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 	})
 	if refusal := wire.AsRefusal(err); wire.IsRefusal(err, wire.BadToken) {
@@ -168,11 +169,4 @@ func recipientsOf(identities []age.Identity) []age.Recipient {
 		}
 	}
 	return nil
-}
-
-// unsavedActs is for the client of a command, which must await it last.
-func unsavedActs(cmd *cobra.Command) *client.Unsaved {
-	return &client.Unsaved{Noticed: func() {
-		cmd.PrintErrln("logitx: this is in force, but not yet in the log backup; the command succeeds only once it is")
-	}}
 }
