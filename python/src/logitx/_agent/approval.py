@@ -14,7 +14,7 @@ from typing import Any
 
 from .. import _disk as disk
 from .._reader import Reader
-from . import export, history
+from . import export, history, thresholds
 from .context import Context
 from .earlier import EarlierModels, Entry
 from .head import Head, mean_auroc
@@ -65,6 +65,15 @@ def obey(top: Settings, arguments: argparse.Namespace, say: Callable[[str], None
                 f"logitx-site approve --model {candidate.digest[:SHORT_DIGEST]}"
             )
 
+        present = models.present()
+        ends_flags = bool(present and thresholds.has_flags(x, present.weights))
+        ends_flags = ends_flags and not thresholds.has_flags(x, candidate.weights)
+        if ends_flags and not arguments.model:
+            raise ProblemError(
+                "The candidate has no thresholds yet, so it would flag no patient, and nothing was approved. To put it "
+                f"in use all the same, run: logitx-site approve --model {candidate.digest[:SHORT_DIGEST]}"
+            )
+
         def trial(copy: Path) -> None:
             is_whole = export.digest_of(copy) == candidate.digest
             if fault := export.fault_of(copy, reader.exchange) if is_whole else "is damaged":
@@ -78,6 +87,8 @@ def obey(top: Settings, arguments: argparse.Namespace, say: Callable[[str], None
     say(f"{models.file} is now the model {candidate.digest[:SHORT_DIGEST]}. Have your triage software load it again.")
     if names:
         say(suspicion(names, "that model"))
+    if ends_flags:
+        say("That model flags no patient until the agent has had it scored on the validation set.")
 
 
 def _copy_labels(source: Path, folder: Path, model: Path) -> None:
@@ -94,10 +105,12 @@ def prepare(context: Context, learner: LearnerSettings) -> None:
         export.refuse_foreign(models.file)
         if not models.file.exists():
             return
-        digest = export.digest_of(models.file)
+        digest, approved = export.digest_of(models.file), models.recorded()
+        # Any other that is kept may be from before approval was turned on, or have been rolled back.
+        is_another = approved is not None and approved.digest != digest
         present = models.keep_present(is_tried=History(settings).last().get("digest") == digest)
-        if not (present and present.is_tried):
-            if not (kept := models.history()[:1]):
+        if is_another or not (present and present.is_tried):
+            if not (kept := [approved] if approved else models.history()[:1]):
                 context.complain(
                     f"{models.file} is not a model that has been approved. Run: logitx-site approve", "approval"
                 )
@@ -119,39 +132,6 @@ def discard_candidate(context: Context, learner: LearnerSettings) -> None:
             candidates.file.unlink()
         History(context.settings).candidates_receipts.delete_all_but(())
         shutil.rmtree(candidates.folder)
-
-
-def warn_of_withdrawals(context: Context) -> None:
-    """Is for a model in use that the agent may not learn afresh.
-
-    That is wrong if it needs approval, or the table is refused. One that a person has put back gets only a warning.
-    """
-    settings, record, learner = context.settings, context.record, context.settings.learner
-    if not learner:
-        return
-    models, is_wrong = EarlierModels(settings, learner), learner.approved or (learner.cases and record.refused_cases)
-    if not is_wrong and not models.is_held():
-        return
-    with models.locked():
-        names, candidate = suspects_in_use(learner, record), waiting(settings)
-        is_remedy = bool(names and candidate) and not suspects(learner, record)
-    if not names:
-        return
-    if not is_wrong:
-        context.warn(f"{suspicion(names, 'the model in use')} To replace it, run: logitx-site rollback --resume")
-        return
-    if is_remedy:
-        remedy = (
-            "That model stays until somebody approves the new one. See `logitx-site card`, and run: logitx-site approve"
-        )
-    elif learner.cases and record.refused_cases:
-        remedy = f"The agent cannot learn a model without that until it takes {learner.cases} again."
-    else:
-        remedy = (
-            "The agent has no model without that yet, and offers one as soon as it has. If this goes on and nothing "
-            f"else is wrong, delete {learner.export} to have one learnt afresh."
-        )
-    context.complain(f"{suspicion(names, 'the model in use')} {remedy}", "approval")
 
 
 def suspects(learner: LearnerSettings, record: Record) -> list[str]:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import asdict
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from .._errors import ProxyError, RefusedError, SetupError, TrustError, UnavailableShardsError, UnreachableError
@@ -66,6 +67,8 @@ class Context:
         """The shards whose labels, or the counts of whose teachers, could not be had when they were last wanted."""
         self.referee: Callable[[], Referee | None] = lambda: None
         """Prepares a contest of heads, if this turn can have one. That may take long."""
+        self.fetch_thresholds: Callable[[Path], None] = lambda _: None
+        """Gets those of a triage model that is about to be exported, if this turn can."""
         self.contested = ""
         """A digest of the validation predictions that the last contest has left the operator to see."""
         self.contest_answer: Mapping[str, Any] = {}
@@ -146,6 +149,7 @@ class Context:
         if error is None or not self.record.struck_out:
             self.record.struck_out = {key: self.described[key] for key in ("classes", *COUNTS) if key in self.described}
         self.record.lacks_validation_set = self.described.get("validation_items") == 0
+        self.record.sensitivity_percent = int(self.described.get("sensitivity_percent", 0))
         self._choose_step()
 
     def contact_again(self, after_s: float = _RECENT_S) -> bool:
@@ -304,7 +308,7 @@ class Context:
         key = network.key
         if self.settings.model.function:
             key = models.fingerprint(key, self._probe and self._probe.logits)
-        if self._outputs and self._outputs.key != key:
+        if self._outputs and not self._outputs.are_of(key):
             self._outputs.close()
             self._outputs = None
         self._outputs = self._outputs or Outputs(

@@ -261,6 +261,10 @@ class EarlierModels(KeptModels):
     def _digest(self) -> str | None:
         return export.digest_of(self.file) if self._exists() else None
 
+    def recorded(self) -> Entry | None:
+        """The model that last came into use by the permanent record, whatever the file has now."""
+        return self.entry_of(History(self._settings).latest(self._digest()).get("digest"))
+
     def install(
         self,
         content: bytes,

@@ -10,7 +10,7 @@ from __future__ import annotations
 import dataclasses
 import json
 import struct
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -19,16 +19,27 @@ import numpy as np
 
 from .._reference import FOLDER as MANIFEST_FOLDER
 from .._reference import File
+from .._values import Doubles, Floats
 from . import stand_ins, stated
 from .models import Network
 from .outputs import Table
-from .problems import ProblemError
+from .problems import ProblemError, need
 
 NAME = "features"
 """That of their folder, both among the archives and in the manifest's."""
-FORMAT = 1
+FORMAT = 2
+PLAIN_FORMAT = 1
+"""That of an index none of whose parts has exact values."""
 _HEADER = struct.Struct("<II")
 _HIGHEST = 255
+_EXACT = np.dtype([("row", "<u4"), ("column", "<u4"), ("value", "<f4")])
+_TAIL = 20
+"""One in so many of a feature's values, at each end, has no say in its usual range."""
+_RANGES_BEYOND = 3
+_PROBED = 64
+_MOST_DEVIATION = 0.05
+"""Between two computers, as a share of a feature's spread among the items."""
+_INTEGER_OPERATORS = ("Quantize", "QLinear", "Integer", "QGemm", "NBits")
 
 
 def folder_in(reference: Path) -> Path:
@@ -48,25 +59,71 @@ def recipe_of(backbone: Network) -> dict[str, Any]:
 def encode(table: Table) -> bytes:
     """After the counts come a byte for each item that is 1 if it is readable, and each feature's lowest value and step.
 
-    The rest has each feature's steps above that value, for one item after another.
+    Then come each feature's steps above that value, for one item after another. The rest has the exact values that lie
+    far outside a feature's usual range, since they would leave the other items only a few steps.
     """
     is_readable = np.isin(np.arange(len(table.rows)), table.readable)
     rows = table.rows.astype(np.float64)
-    low = rows[is_readable].min(axis=0)
-    step = ((rows[is_readable].max(axis=0) - low) / _HIGHEST).astype("<f4")
+    low, high = np.array([_range_of(column) for column in rows[is_readable].T]).T
+    step = ((high - low) / _HIGHEST).astype("<f4")
+    places = np.nonzero(((rows < low) | (rows > high)) & is_readable[:, None])
+    exact = np.array(list(zip(*places, rows[places], strict=True)), _EXACT)
     codes = np.rint((rows - low) / np.where(step, step, 1)).clip(0, _HIGHEST) * is_readable[:, None]
-    arrays = is_readable, low.astype("<f4"), step, codes.T.astype(np.uint8)
+    arrays = is_readable, low.astype("<f4"), step, codes.T.astype(np.uint8), exact
     return _HEADER.pack(*rows.shape) + b"".join(array.tobytes() for array in arrays)
+
+
+def _range_of(feature: Doubles) -> tuple[float, float]:
+    """Each value counts once, since a feature may be 0 for most items."""
+    values = np.unique(feature)
+    low, high = values[len(values) // _TAIL], values[-1 - len(values) // _TAIL]
+    margin = _RANGES_BEYOND * (high - low)
+    usual = values[(values >= low - margin) & (values <= high + margin)]
+    return usual[0], usual[-1]
+
+
+def has_exact_values(content: bytes) -> bool:
+    count, width = _HEADER.unpack_from(content)
+    return bool(len(content) > _HEADER.size + count + (8 + count) * width)
+
+
+def probe_of(backbone: Network, paths: Sequence[Path], table: Table) -> dict[str, Any]:
+    """What the backbone gives for these stand-ins in some features, and how much those vary in the table."""
+    low, high = np.quantile(table.rows[table.readable], [0.16, 0.84], axis=0)
+    varying = np.flatnonzero(high > low)
+    columns = varying[:: len(varying) // _PROBED + 1]
+    values = np.array(backbone.run(paths))[:, columns]
+    written = [[float(f"{value:.7g}") for value in row] for row in ((high - low)[columns] / 2, *values)]
+    return {"columns": columns.tolist(), "spreads": written[0], "values": written[1:]}
+
+
+def deviates(given: Floats, wanted: Floats, spreads: Floats) -> bool:
+    """Whether two computers' features differ by more than a head could bear."""
+    allowed = _MOST_DEVIATION * spreads + 1e-5 * np.abs(wanted) + np.finfo(np.float32).tiny
+    return bool(wanted.size and np.mean(np.minimum(np.abs(given - wanted) / allowed, 1e3) ** 2) > 1)
+
+
+def _computes_in_integers(backbone: Network) -> bool:
+    onnx = need("onnx", "onnx", f"Reading {backbone.settings.file}")
+    try:
+        nodes = onnx.load(backbone.settings.file, format="protobuf", load_external_data=False).graph.node
+    finally:
+        backbone.confirm()
+    return any(word in node.op_type for node in nodes for word in _INTEGER_OPERATORS)
 
 
 def decode(content: bytes, subject: str) -> Table:
     count, width = _HEADER.unpack_from(content)
     is_readable = np.frombuffer(content, np.bool_, count, _HEADER.size)
     low, step = np.frombuffer(content, "<f4", 2 * width, _HEADER.size + count).reshape(2, width)
-    codes = np.frombuffer(content, np.uint8, offset=_HEADER.size + count + 8 * width).reshape(width, count)
+    start = _HEADER.size + count + 8 * width
+    codes = np.frombuffer(content, np.uint8, width * count, start).reshape(width, count)
     rows = np.ascontiguousarray(np.where(is_readable[:, None], low + step * codes.T, 0), np.float32)
+    exact = np.frombuffer(content[start + codes.size :], _EXACT)
+    rows[exact["row"], exact["column"]] = exact["value"]
     left_out = np.flatnonzero(~is_readable).tolist()
-    return Table(rows, {row: f"the operator has no features for row {row} of {subject}" for row in left_out})
+    unreadable = {row: f"the operator has no features for row {row} of {subject}" for row in left_out}
+    return Table(rows, unreadable, steps=step)
 
 
 class Features:
@@ -77,7 +134,7 @@ class Features:
         self.folder, self.digest = folder, digest
         try:
             self._index: Mapping[str, Any] = json.loads(file_of(digest).read(folder))
-            is_known = self._index["format"] == FORMAT
+            is_known = self._index["format"] in (PLAIN_FORMAT, FORMAT)
         except (ValueError, KeyError, TypeError):
             is_known = False
         if not is_known:
@@ -98,9 +155,21 @@ class Features:
             value = theirs["preprocess"].get(step)
             setting = f"no {step}" if value is None else f"{step} = {json.dumps(value):.400}"
             why = f"made with {setting}, which is not what [preprocess] has"
+        elif "probe" not in self._index:  # release 0.4 published none
+            if not _computes_in_integers(backbone):
+                return ""
+            why = "of a backbone that computes in integers, and must be packed again to show that they hold here"
+        elif self._differ_here(backbone):
+            why = f"not what {backbone.settings.file} gives on this computer"
         else:
             return ""
         return f"The operator's features are refused, because they are {why}."
+
+    def _differ_here(self, backbone: Network) -> bool:
+        probe, rows = self._index["probe"], backbone.run(self.stand_ins)
+        if not all(isinstance(row, np.ndarray) and len(row) == self.width for row in rows):
+            return True
+        return deviates(np.array(rows)[:, probe["columns"]], np.array(probe["values"]), np.array(probe["spreads"]))
 
     def file_for(self, part: File) -> File | None:
         digest = self._index["parts"].get(part.digest)

@@ -99,6 +99,10 @@ class History:
         files = self._files()
         return (_read(files[-1]) if files else None) or {}
 
+    def latest(self, present: str | None) -> dict[str, Any]:
+        """Unlike `last`, it needs no lock. `present` is the digest of the model in use."""
+        return self._come_about(present) or self.last()
+
     def _come_about(self, present: str | None) -> dict[str, Any] | None:
         coming = _read(self._coming)
         return coming if coming and coming["replaces"] != present else None
@@ -135,7 +139,7 @@ class History:
 
     def _with_thresholds(self, entry: dict[str, Any]) -> dict[str, Any]:
         learner, noted = self._settings.learner, entry["thresholds"]
-        given = learner and thresholds.load(learner.in_use.models_folder, entry["weights"])
+        given = learner and thresholds.in_force(self._settings, entry["weights"])
         if not given or not (given.sensitivity_percent or noted):
             return entry
         described = given.described()

@@ -34,7 +34,7 @@ from numpy.typing import NDArray
 
 from .._release import __version__
 from .._values import Doubles, Floats
-from . import export
+from . import export, gate
 from .contest import CASES, EXPORTED, LEARNER, Classes, Contest, Terms
 from .context import Context
 from .depth import SliverError
@@ -47,7 +47,7 @@ from .learner import HeldOut, Lesson, load_heads, pack_heads
 from .models import Network, fingerprint
 from .problems import ProblemError
 from .settings import LearnerSettings
-from .strength import Teaching
+from .strength import Teaching, suspect_classes
 
 log = logging.getLogger("logitx")
 
@@ -111,11 +111,17 @@ def replace_export(
                 head, threads = heads["triage"], context.top.threads
                 made = _made(x.classes, backbone, old, head, cases_digest)
                 notes = notes | {"heads": packed(heads, heads_key(context, backbone)), MADE: made}
-                models.install(
-                    export.joined(backbone, head, x, notes, paths),
-                    lambda new: export.try_new(new, settings.export, backbone, head, x, threads, paths, features),
-                    labels,
-                )
+
+                def trial(new: Path) -> None:
+                    export.try_new(new, settings.export, backbone, head, x, threads, paths, features)
+                    gate.admit(context, models, new)
+
+                models.install(export.joined(backbone, head, x, notes, paths), trial, labels)
+        except gate.NoFlagsError:
+            return {}, left_alone | {
+                "awaits_flags": record.why_unscored or "it was not scored",
+                "taught": old.notes.get("taught", {}),
+            }
         except export.UndoneClassesError as error:
             context.complain(str(error))
             return {}, left_alone
@@ -131,7 +137,7 @@ def replace_export(
     warn_of_withdrawal(context, settings.export, facts)
     for name, why in facts["held_back"].items():
         log.info("%s: the triage model keeps what stronger labels taught of %s: %s", x.name, name, why)
-    return heads | contest.to_save, facts | {"why_no_contest": contest.why_unanswered}
+    return heads | contest.to_save, facts | {"why_no_contest": contest.why_unanswered, "counts": record.labels_counts}
 
 
 def _made(
@@ -405,8 +411,11 @@ def are_borrowed(facts: Mapping[str, Any], classes: Sequence[str]) -> NDArray[np
 
 
 def has_orphaned_class(context: Context) -> bool:
-    """Whether a site has been withdrawn, since the last round, that may have taught the model a class."""
-    facts, classes = context.record.lesson, context.exchange.classes
+    """Whether a site has been withdrawn or muted, since the last round, that may have taught the model a class."""
+    record, classes = context.record, context.exchange.classes
+    facts = record.lesson
+    if context.settings.learner and record.has_news_of_teachers() and suspect_classes(facts, record.struck_out):
+        return True
     taught = are_borrowed(facts, classes) | np.isin(classes, [*without_cases(facts, classes), *facts.get("taught", ())])
     return bool((taught & lost_teachers(classes, facts.get("withdrawals", {}), context.withdrawals)).any())
 

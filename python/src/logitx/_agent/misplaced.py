@@ -8,6 +8,7 @@ from pathlib import Path
 from .. import _disk as disk
 from .._values import Doubles, Floats
 from . import export, keeper
+from .cases import Case, labels_of
 from .context import Context
 from .head import Consensus
 from .models import Network
@@ -15,7 +16,7 @@ from .problems import ProblemError
 from .record import Record
 from .settings import ExchangeSettings, LearnerSettings, Settings
 from .strength import Teaching
-from .vetting import Vetted, vet
+from .vetting import Vetted, digests, vet
 
 
 class MisplacedLabelsError(ProblemError):
@@ -26,19 +27,21 @@ def refuse(
     context: Context,
     settings: LearnerSettings,
     backbone: Network,
+    cases: list[Case],
     features: Floats,
-    labels: Doubles,
     teaching: Teaching,
     consensus: Consensus,
 ) -> None:
     """Raises if the labels seem misplaced, unless a person has confirmed this very table."""
     x, file = context.exchange, context.settings.state / "vetted.npz"
+    in_use = keeper.heads_in(context, backbone, export.notes_of(settings.export)).get("triage")
     fault, table = vet(
         features,
-        labels,
+        labels_of(cases),
         consensus,
         x,
-        in_use=keeper.heads_in(context, backbone, export.notes_of(settings.export)).get("triage"),
+        in_use=in_use or _logits_of_file(context, settings.export, backbone, cases),
+        stamps=digests(repr(case.stamp).encode() for case in cases),
         last=Vetted.load(file, x.classes),
         reliable=teaching.reliable_classes(),
     )
@@ -50,6 +53,15 @@ def refuse(
             "logitx-site confirm-cases"
         )
     table.save(file, x.classes)
+
+
+def _logits_of_file(context: Context, file: Path, backbone: Network, cases: list[Case]) -> Doubles | None:
+    """A model with an earlier backbone has to be run. One that cannot read the cases has nothing to say of them."""
+    try:
+        triage = export.present(file, backbone, context.exchange, context.top.threads)
+        return triage.logits([case.path for case in cases], context.on_progress) if triage else None
+    except ProblemError:
+        return None
 
 
 def confirmation_of(settings: ExchangeSettings) -> Path:

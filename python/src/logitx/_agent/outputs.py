@@ -23,6 +23,7 @@ from .cases import Case
 from .items import note_group
 from .models import Network, fingerprint
 from .problems import ProblemError, UnreadableError
+from .response import agree, response_of
 from .room import NoRoomError, Room
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS outputs (item TEXT NOT NULL UNIQUE, output BLOB NOT NULL);"
@@ -43,6 +44,8 @@ class Table:
     """The reason, by row."""
     is_saved: bool = True
     """It is False if there was no room for some rows, which will then be computed again."""
+    steps: Floats | None = None
+    """If the outputs have been rounded, the step of each."""
 
     @property
     def readable(self) -> list[int]:
@@ -58,7 +61,10 @@ class Outputs:
         """A `key` takes the place of the network's own. `confirm` raises to keep a batch from being saved."""
         self._confirm = confirm
         self.network = network
-        self.key = key or network.key
+        self._name = key or network.key
+        self._response = [] if network.settings.classes else response_of(network)
+        self.key = self._name
+        """It also changes when a backbone computes in another way."""
         self._room = room
         self._path = folder / "outputs.sqlite"
         try:
@@ -76,14 +82,20 @@ class Outputs:
         self._opened = Disposable(self._path, notes.SCHEMA + _SCHEMA)
         self._opened.keep_log_small()
         with self._opened.write() as db:
-            if notes.get(db, "network") != self.key:
+            response = notes.get(db, "response") or []
+            if notes.get(db, "network") != self._name or not agree(response, self._response):
                 (wipes,) = db.execute("PRAGMA secure_delete").fetchone()
                 db.execute("PRAGMA secure_delete = OFF")  # to wipe the pages takes a log as large as the file
                 db.execute("DELETE FROM outputs")
                 db.execute(f"PRAGMA secure_delete = {wipes}")
-                notes.put(db, "network", self.key)
+                notes.put(db, "network", self._name)
+                notes.put(db, "response", response := self._response)
                 notes.put(db, "seconds_per_item", None)
+            self.key = fingerprint(self._name, response) if response else self._name
             self.seconds_per_item: float | None = notes.get(db, "seconds_per_item")
+
+    def are_of(self, key: str) -> bool:
+        return self._name == key
 
     def close(self) -> None:
         self._opened.close()

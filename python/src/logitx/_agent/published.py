@@ -10,8 +10,9 @@ from .._reference import File
 from . import features
 from .context import Context
 from .features import Features
-from .models import Network
+from .models import ModelChangedError, Network
 from .problems import ProblemError
+from .settings import ExchangeSettings
 
 
 class Offer:
@@ -21,23 +22,27 @@ class Offer:
     backbone's before the site has that, would have it fetch all the images.
     """
 
-    def __init__(self, context: Context, fetch: Callable[[File], None]) -> None:
+    def __init__(self, context: Context, settings: ExchangeSettings, fetch: Callable[[File], None]) -> None:
         """`fetch` gets a file into the features' folder."""
-        self._context = context
+        self._context, self._settings = context, settings
+        self._backbone_key = ""
         self.features: Features | None = None
         self.refusal = ""
         """Why the pinned features cannot be used."""
         self._outage: UnreachableError | None = None
-        settings, record = context.settings, context.record
+        record = context.record
         if not settings.learner or settings.is_small or settings.features is False:
             return
         pinned = context.described.get("features")
         if not (pinned or record.features):
             return
         backbone = context.network()
+        self._backbone_key = backbone.key
         try:
             if pinned:
                 self._take(pinned, backbone, fetch)
+        except ModelChangedError:
+            raise
         except UnreachableError as error:
             self._outage = error
         except (ProblemError, ManifestError, OSError) as error:  # a copy of the items may be read-only
@@ -49,7 +54,7 @@ class Offer:
                     context.warn(f"{self.refusal} So the site goes on with the earlier ones.")
 
     def _take(self, digest: str, backbone: Network, fetch: Callable[[File], None]) -> None:
-        folder = features.folder_in(self._context.settings.reference)
+        folder = features.folder_in(self._settings.reference)
         try:
             offered = Features(folder, digest)
         except ManifestError:
@@ -59,6 +64,13 @@ class Offer:
             raise ProblemError(misfit)
         self.features = offered
         self._context.record.features = digest
+
+    def confirm(self, backbone: Network) -> None:
+        """Raises unless the features were found to fit this very backbone."""
+        if backbone.key != self._backbone_key:
+            raise ModelChangedError(
+                f"{backbone.settings.file} changed during the turn, so the agent starts again with the new one."
+            )
 
     def file_for(self, part: File) -> File | None:
         return self.features.file_for(part) if self.features else None

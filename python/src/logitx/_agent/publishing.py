@@ -47,22 +47,26 @@ def obey(arguments: argparse.Namespace, say: Callable[[str], None]) -> None:
     with closing(models.load(ModelSettings(file.parent, file, None, output), preprocess, None)) as backbone:
         export.refuse_echo(backbone)
         made, outlines = {}, list[dict[str, Any]]()
+        form = features.PLAIN_FORMAT
         first = parse_part(root, parts[0].name, parts[0].read(root))
         for number, part in enumerate(parts, 1):
-            note = folder / f"made-{fingerprint(backbone.key, part.digest)}"
-            if (content := _made_before(note)) is None:
+            note = folder / f"made-{fingerprint(backbone.key, part.digest, features.FORMAT)}"
+            listed = parse_part(root, part.name, part.read(root))
+            if (content := _made_before(note)) is None or _has_changed(backbone, listed, content):
                 say(f"computing the features of part {number:,} of {len(parts):,}")
-                listed = parse_part(root, part.name, part.read(root))
                 content = features.encode(_computed(backbone, part, listed, first, say))
                 _put(note, _put_by_digest(folder, content).encode())
             made[part.digest] = hashlib.sha256(content).hexdigest()
             table = features.decode(content, part.name)
+            form = features.FORMAT if features.has_exact_values(content) else form
             if not outlines:
                 width = table.rows.shape[1]
                 outlines = _outlines(backbone, [first[row].path for row in table.readable], folder)
+                made_up = [stand_ins.write(outline, folder / f"stand-in-{n}") for n, outline in enumerate(outlines)]
+                probe = features.probe_of(backbone, made_up, table)
             if table.rows.shape[1] != width:
                 raise ProblemError(f"{file} gives more numbers for some items than for others, so it needs a size.")
-        index = {"format": features.FORMAT, "recipe": features.recipe_of(backbone), "width": width}
+        index = {"format": form, "recipe": features.recipe_of(backbone), "width": width, "probe": probe}
     content = json.dumps({**index, "outlines": outlines, "parts": made}, separators=(",", ":")).encode()
     _put(folder / "latest", _put_by_digest(folder, content).encode())
 
@@ -71,6 +75,17 @@ def _made_before(note: Path) -> bytes | None:
     with suppress(OSError, ValueError, ManifestError):
         return features.file_of(note.read_text()).read(note.parent)
     return None
+
+
+def _has_changed(backbone: Network, listed: Sequence[Item], content: bytes) -> bool:
+    """The earlier run may have been on a computer that gives other features."""
+    table = features.decode(content, "")
+    place = table.readable[0]
+    items.note_group([item.path for item in listed])
+    [row] = backbone.run([listed[place].path])
+    if isinstance(row, UnreadableError):
+        return True
+    return features.deviates(row, table.rows[place], table.rows[table.readable].std(axis=0))
 
 
 def _computed(

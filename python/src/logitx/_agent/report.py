@@ -27,6 +27,7 @@ class Reporter:
         """Is called between turns."""
         context, record = self._context, self._context.record
         problem = record.problem_code or ("stale_model" if record.age_problem else "other" if record.problems else "")
+        problem = problem or next(iter(record.model_problems.values()), "")
         if not context.online or (problem == self._last and time.monotonic() < self._due_at):
             return
         self._last, self._due_at = problem, time.monotonic() + _AGAIN_S

@@ -6,6 +6,8 @@ import logging
 import random
 import time
 from collections.abc import Sequence
+from dataclasses import replace
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -21,6 +23,7 @@ from .earlier import EarlierModels
 from .head import Head
 from .models import fingerprint
 from .outputs import Outputs, Table
+from .response import response_of
 from .settings import LearnerSettings
 from .supply import Validation
 from .thresholds import Thresholds
@@ -30,6 +33,9 @@ log = logging.getLogger("logitx")
 _OFFERED = "offered_for"
 """A fact of the lesson, so a model that is turned down is offered again after the next round, and not at every turn."""
 _FORBIDDEN = "the settings no longer allow the site to send predictions"
+_SPENT = "the site has had its three scores of this generation"
+_MOST_ROUNDING = 0.25
+"""In logits, the standard error that rounded features may give a head whose thresholds they are to set."""
 _WITH_OFFSET, _WITH_LEAD = 1, 2
 """What a head's positives code in a contest may have on top of 1."""
 _CONTEST_S = 20.0
@@ -55,9 +61,9 @@ def score(context: Context, outputs: Outputs, validation: Validation, table: Tab
             given[:, [x.classes.index(name) for name in model.classes]] = table.rows
             is_scored = _answer_to(context, validation, *encoded(context, given, table))["scored"]
     except RefusedError as error:
-        log.info("%s: the triage model was not scored: %s", x.name, error)
+        _note_failure(context, error)
     except (UnreachableError, UnansweredError) as error:
-        log.info("%s: the triage model is still to be scored: %s", x.name, error)
+        _note_failure(context, error)
         return
     else:
         if is_scored:
@@ -66,28 +72,54 @@ def score(context: Context, outputs: Outputs, validation: Validation, table: Tab
     context.record.lesson[_OFFERED] = _offer(context, validation)
 
 
+def fetch_thresholds(context: Context, outputs: Outputs, validation: Validation, table: Table, file: Path) -> None:
+    """Is for a model that is about to be exported. Whoever needs them looks whether they have come."""
+    try:
+        _score_file(context, file, outputs, validation, table)
+    except (RefusedError, UnreachableError, UnansweredError) as error:
+        _note_failure(context, error)
+
+
+def _note_failure(context: Context, error: Exception) -> None:
+    log.info("%s: the triage model is still to be scored: %s", context.exchange.name, error)
+    why = str(error) if isinstance(error, UnansweredError) else "the coordinator could not be reached"
+    context.record.why_unscored = (
+        f"the coordinator refused it as {error.reason}" if isinstance(error, RefusedError) else why
+    )
+
+
+def _score_file(context: Context, file: Path, outputs: Outputs, validation: Validation, table: Table) -> bool:
+    """Keeps the thresholds that come with the score."""
+    x, learner = context.exchange, context.settings.learner
+    assert learner
+    triage = export.present(file, outputs.network, x, context.top.threads)
+    if triage is None:
+        raise UnansweredError(f"{file} has just been deleted")
+    codes, values = encoded(context, _triage_logits(context, triage, outputs, validation, table), table)
+    answer = _answer_to(context, validation, codes, values)
+    if not answer["scored"]:
+        context.record.why_unscored = f"{_SPENT}, which ends once enough other sites have uploaded"
+        return False
+    given = replace(Thresholds.of(answer, validation.name, x.classes, values), response=response_of(triage._network))
+    thresholds.save(learner.in_use.models_folder, triage.notes.get("weights", triage.digest), given)
+    context.record.why_unscored = ""
+    return True
+
+
 def _score_triage(
     context: Context, settings: LearnerSettings, outputs: Outputs, validation: Validation, table: Table
 ) -> bool:
-    """Keeps the thresholds that come with a score. The operator sees the last, which is that of the model in use."""
-    x, folder = context.exchange, settings.in_use.models_folder
+    """The operator sees the last score, which is that of the model in use."""
     kept = [EarlierModels(context.settings, of) for of in dict.fromkeys([settings, settings.in_use])]
     scored = [models for models in kept if models.file.exists()]
     if not scored:
         raise UnansweredError(f"there is no {settings.export}")
     if len(scored) > 1 and not (_lacks_thresholds(context, validation) and approval.waiting(context.settings)):
         del scored[0]
-    for models in scored:
-        triage = export.present(models.file, outputs.network, x, context.top.threads)
-        if triage is None:
-            raise UnansweredError(f"{models.file} has just been deleted")
-        codes, values = encoded(context, _triage_logits(context, triage, outputs, validation, table), table)
-        answer = _answer_to(context, validation, codes, values)
-        if not answer["scored"]:
-            return False
-        if entry := models.entry_of(triage.digest):
-            thresholds.save(folder, entry.weights, Thresholds.of(answer, validation.name, x.classes, values))
-    thresholds.delete_all_but(folder, {entry.weights for models in kept for entry in models.entries()})
+    if not all(_score_file(context, models.file, outputs, validation, table) for models in scored):
+        return False
+    weights = {entry.weights for models in kept for entry in models.entries()}
+    thresholds.delete_all_but(settings.in_use.models_folder, weights)
     return True
 
 
@@ -96,16 +128,22 @@ def _answer_to(context: Context, validation: Validation, codes: bytes, values: V
         return context.contest_answer
     if not may_send(context):
         raise UnansweredError(_FORBIDDEN)
-    context.contested = ""
-    return send(context, validation, codes, values)
+    # The operator may come to see a model that is not in use.
+    context.contested = context.record.scored = ""
+    answer = send(context, validation, codes, values)
+    if answer["scored"]:
+        context.contested, context.contest_answer = _key_of_values(context, validation, values), answer
+    return answer
 
 
 def _lacks_thresholds(context: Context, validation: Validation) -> bool:
     learner = context.settings.learner
     if not learner or not _sensitivity(context) or not (weights := _weights(context, learner)):
         return False
-    given = thresholds.load(learner.in_use.models_folder, weights)
-    return not given or (given.sensitivity_percent, given.validation_set) != (_sensitivity(context), validation.name)
+    given = thresholds.in_force(context.settings, weights)
+    if not given or given.response is None:
+        return True
+    return (given.sensitivity_percent, given.validation_set) != (_sensitivity(context), validation.name)
 
 
 def _weights(context: Context, learner: LearnerSettings) -> str | None:
@@ -125,7 +163,9 @@ def _offer(context: Context, validation: Validation) -> str:
     """Patients go without flags until the model is scored, so with a sensitivity it is offered in each generation."""
     sensitivity = _sensitivity(context)
     parts = [*[sensitivity, context.generation] * bool(sensitivity), *_in_use(context)]
-    return " ".join([validation.name, *map(str, parts)])
+    return " ".join(
+        [validation.name, validation.part.digest, validation.features, context.outputs().key, *map(str, parts)]
+    )
 
 
 def _in_use(context: Context) -> list[int]:
@@ -163,7 +203,7 @@ def compare(
         raise UnansweredError(f"the coordinator {why}") from error
     if not answer["scored"]:
         record.scored = scored
-        raise UnansweredError("the site has had its three scores of this generation")
+        raise UnansweredError(_SPENT)
     winners: list[int] = answer["winners"]
     context.contest_answer = answer
     context.contested = _key_of_values(context, validation, values[np.maximum(winners, 0), np.arange(classes)])
@@ -219,6 +259,10 @@ def _triage_logits(
     context: Context, triage: export.Triage, outputs: Outputs, validation: Validation, table: Table
 ) -> Doubles:
     if heads := keeper.noted_heads(context, outputs.network, triage):
+        if _sensitivity(context) and _is_too_coarse(table, heads["triage"]):
+            raise UnansweredError(
+                "the operator's features of the validation set are too coarse, and must be packed again"
+            )
         return heads["triage"].logits(table.rows)
     if not validation.items:
         raise UnansweredError("it has an earlier backbone, and only the present one's features are here")
@@ -227,12 +271,20 @@ def _triage_logits(
     return logits
 
 
+def _is_too_coarse(table: Table, head: Head) -> bool:
+    if table.steps is None:
+        return False
+    variances = np.nansum((head.weights[:-1] * table.steps[:, None]) ** 2, axis=0) / 12
+    return bool((variances > _MOST_ROUNDING**2).any())
+
+
 def _key_of_values(context: Context, validation: Validation, values: Values) -> str:
     return fingerprint(values.tobytes(), validation.name, context.described.get("history"))
 
 
 def _key(context: Context, validation: Validation) -> str:
     lesson = context.record.lesson
-    model = lesson.get("weights") or lesson["export"] if context.settings.learner else context.outputs().key
+    model = lesson.get("weights") or lesson["export"] if context.settings.learner else None
+    path = context.outputs().key, validation.part, validation.features
     origin = context.described.get("history"), context.described.get("identity")
-    return fingerprint(model, validation.part, *origin, *filter(None, [_sensitivity(context)]), *_in_use(context))
+    return fingerprint(model, *path, *origin, *filter(None, [_sensitivity(context)]), *_in_use(context))

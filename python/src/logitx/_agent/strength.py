@@ -98,7 +98,7 @@ def suspect_classes(notes: Mapping[str, Any], described: Mapping[str, Any]) -> l
     for c, (name, now) in enumerate(zip(classes, withdrawn_from(described, marks, classes), strict=True)):
         if before := _strength_of(taught, name):
             evidence = Evidence(None, withdrawn=now, muted=_at(described.get("audit_mutes", ()), c))
-            is_suspect = before.after_withdrawals(now) is not before or before.may_be_a_liars(evidence)
+            is_suspect = before.has_lost_teachers(evidence) or before.may_be_a_liars(evidence)
         else:
             is_from_labels = name in taught or name in notes.get("borrowed_classes", ())
             is_suspect = is_from_labels and now.mark != notes.get("withdrawals", {}).get(name, 0)

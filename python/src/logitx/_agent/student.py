@@ -32,13 +32,13 @@ from .head import Consensus, Head
 from .holds import Holds
 from .labels import RoundLabels, file_of_labels
 from .likeness import Sample
-from .models import fingerprint
+from .models import digest_files, fingerprint
 from .outputs import Outputs, Table, is_intact
 from .problems import UnreadableError
 from .settings import LearnerSettings
 from .strength import NO_LABELS, Teaching, withdrawn_from
 from .supply import Supply
-from .trained import read_notes
+from .trained import TRAINED, read_notes
 
 ShardTable = Callable[[Outputs, int], Table | None]
 """Gives a network's outputs for a shard, or None after it has reported why it cannot."""
@@ -113,7 +113,7 @@ def learn_if_due(
     def inputs() -> str:
         stamp = settings.export.exists() and keeper.export_stamp(settings.export)
         is_held = EarlierModels(context.settings, settings).is_held()
-        return fingerprint(outputs.network.key, context.exchange.classes, stamp, is_held)
+        return fingerprint(outputs.key, context.exchange.classes, stamp, is_held)
 
     is_due = context.online and (renew or context.is_due() or keeper.has_orphaned_class(context))
     if not is_due and record.lesson.get("inputs") == inputs() and not gap.is_closing(context, supply.held):
@@ -263,6 +263,8 @@ class CommandNotes:
             never_held += [name for name in context.exchange.classes if name not in settings.model.classes]
         self._renewal = _Renewal(context, teaching, before, by_class=by_class, never_held=never_held)
         self._edition = edition
+        # A command that changes nothing has not made the model, unless it has accepted an earlier training's work.
+        self._made = None if context.record.training_from is not None else before.get(TRAINED)
         still = before.get("discredited_classes", []) if before.get("discredited_edition") == edition else []
         self._discredited = list(dict.fromkeys([*still, *self._renewal.discredited]))
         self._notes = self._renewal.notes
@@ -298,6 +300,8 @@ class CommandNotes:
         context, settings = self._context, self._context.settings
         if is_unmended := bool(self._discredited) and edition == self._edition:
             self._notes |= {"discredited_classes": self._discredited, "discredited_edition": edition}
+        is_same = edition == self._edition and self._made is not None
+        self._notes[TRAINED] = self._made if is_same else digest_files(settings.model)
         folder, digests = settings.labels_folder, {self._labels.digest, *self._notes["versions"]}
         digests.update(digest for entry in earlier for digest in entry.labels)  # a rollback needs these again
         self._labels.save(file_of_labels(folder, self._labels.digest))

@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -26,6 +26,7 @@ from .published import Offer
 from .record import Record
 from .room import NoRoomError, bytes_in
 from .scales import without_odd_items
+from .settings import SMALL_FOLDER, ExchangeSettings
 from .stock import Stock
 
 CLINIC_SHARDS = 100
@@ -46,15 +47,26 @@ class Validation:
     part: File
     items: list[Item]
     """It is empty if only their features are here."""
+    supply: Supply
+    """The one that has them."""
+    features: str = ""
+    """The digest of those features."""
 
 
 class Supply:
     def __init__(
-        self, context: Context, between_pieces: Callable[[], None], has_data: Callable[[], bool] = lambda: True
+        self,
+        context: Context,
+        between_pieces: Callable[[], None],
+        has_data: Callable[[], bool] = lambda: True,
+        settings: ExchangeSettings | None = None,
     ) -> None:
         """`has_data` says whether this month's limit leaves room to download further shards."""
         self._has_data = has_data
         self._context = context
+        self._settings = settings or context.settings
+        self._originals: Supply | None = None
+        """At a site that takes the small copy, that of the items at their full size."""
         self._between_pieces = between_pieces
         self._stocks: dict[bool, Stock] = {}
         """That of the items, and that of the features."""
@@ -75,6 +87,8 @@ class Supply:
         """Whether some could not be fetched for now."""
 
     def close(self) -> None:
+        if self._originals:
+            self._originals.close()
         while self._stocks:
             self._stocks.popitem()[1].close()
 
@@ -89,7 +103,7 @@ class Supply:
             self._url = url
         if of_features not in self._stocks:
             hooks = self._between_pieces, context.note_speed
-            stock = Stock(context.settings, url, context.room, *hooks, context.record.in_doubt, of_features=of_features)
+            stock = Stock(self._settings, url, context.room, *hooks, context.record.in_doubt, of_features=of_features)
             if not self.may_fetch:
                 stock.stop_fetching()
             self._stocks[of_features] = stock
@@ -108,7 +122,7 @@ class Supply:
                 f"The exchange {context.exchange.name} has no reference items yet. Ask the operator to run "
                 "`logitx manifest pin`."
             )
-        if context.settings.is_small:
+        if self._settings.is_small:
             pinned = context.described.get("small_copy", {}).get("manifest")
             if pinned is None and not context.online:
                 raise UnreachableError(context.record.offline)
@@ -119,7 +133,7 @@ class Supply:
                 )
         limits = Limits(context.exchange.shards * _INDEX_LINE_BYTES, time.monotonic() + self._left_s)
         self.reference = self.stock.open(context.exchange, pinned, limits)
-        self.offer = Offer(context, partial(self._fetch_features, usual_bytes=limits.usual_bytes))
+        self.offer = Offer(context, self._settings, partial(self._fetch_features, usual_bytes=limits.usual_bytes))
 
     def holds(self, shard: int) -> bool:
         return self.stock.holds(self.reference, shard) or self.offer.holds(self.reference.part(shard))
@@ -165,7 +179,7 @@ class Supply:
             self._context.warn(f"The operator has not listed the validation items in the manifest, {unscored}.")
             return None
         name, digest = described["validation_set"], described["validation_manifest"]
-        if self._context.settings.is_small:
+        if self._settings.is_small:
             if described["small_copy"].get("of_validation_manifest") != digest:
                 self._context.warn(f"The operator has not pinned a small copy of the validation items, {unscored}.")
                 return None
@@ -177,10 +191,28 @@ class Supply:
                 self._context.do("fetching the validation items")
                 self.get(part, described["validation_items"])
             has_only_features = self.offer.holds(part) and not has_items
-            return Validation(name, part, [] if has_only_features else self.reference.validation_items(name, digest))
+            if has_only_features and (file := self.offer.file_for(part)):
+                return Validation(name, part, [], self, file.digest)
+            return Validation(name, part, self.reference.validation_items(name, digest), self)
         except (ProblemError, UnreachableError) as error:
             self._context.warn(f"The validation items are not here, {unscored}: {error}")
             return None
+
+    def as_patients_come(self, validation: Validation | None) -> Validation | None:
+        """Patients are not shrunk, so thresholds from the small copy would not hold for them."""
+        context, settings = self._context, self._settings
+        if not (validation and settings.is_small and settings.learner and context.described.get("sensitivity_percent")):
+            return validation
+        if self._originals is None:
+            full = replace(settings, is_small=False, reference=settings.reference.parents[SMALL_FOLDER.count("/")])
+            self._originals = Supply(context, self._between_pieces, self._has_data, full)
+        self._originals.allow(self._left_s)
+        try:
+            self._originals.open()
+        except (ProblemError, UnreachableError) as error:
+            context.warn(f"Flags need the validation items at their full size, which are not here: {error}")
+            return None
+        return self._originals.validation()
 
     def gather(self, kind: str, before_fetching: Callable[[], None] = lambda: None) -> bool:
         """Fetches the assigned shards that are not here. Returns True if it stopped only because the time was up."""
@@ -202,7 +234,9 @@ class Supply:
                 context.warn("Further items wait for next month, so that labels and uploads have the rest of the data.")
                 continue
             context.record.held = len(here.intersection(context.record.assigned))
-            context.do(f"fetching the items of shard {shard}")
+            context.do(
+                f"fetching the {'features' if self.offer.file_for(reference.part(shard)) else 'items'} of shard {shard}"
+            )
             begun_bytes = self._begun_bytes()
             try:
                 self._make_room(here)
@@ -238,6 +272,7 @@ class Supply:
     def table(self, outputs: Outputs, subject: str, part: File, items: list[Item]) -> Table:
         """Gives the outputs for the items of a part. Those that the disk has damaged or lost are fetched again."""
         if not items:
+            self.offer.confirm(outputs.network)
             return self._context.accept(subject, self.published(subject, part))
         table = outputs.table(items, self._context.on_progress)
         if self.stock.can_fetch(part) and any(not is_intact(items[row]) for row in table.unreadable):

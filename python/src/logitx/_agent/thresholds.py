@@ -16,6 +16,8 @@ from .. import _disk as disk
 from .._values import FINE, Values
 from .models import fingerprint
 from .problems import count
+from .response import agree
+from .settings import ExchangeSettings
 
 _RISK = 0.05
 """That of the coordinator's thresholds."""
@@ -47,6 +49,11 @@ class Thresholds:
     """It is 0 if the operator has set none."""
     validation_set: str
     classes: dict[str, Threshold]
+    response: list[float] | None = None
+    """That of the exported file when it was scored. Release 0.4 noted none."""
+
+    def hold_for(self, response: Sequence[float]) -> bool:
+        return self.response is None or agree(self.response, response, FINE / 2)
 
     @classmethod
     def of(cls, answer: Mapping[str, Any], validation_set: str, classes: Sequence[str], values: Values) -> Thresholds:
@@ -80,7 +87,11 @@ class Thresholds:
             }
             for name, own in self.classes.items()
         }
-        return {**asdict(self), "classes": classes}
+        return {
+            "sensitivity_percent": self.sensitivity_percent,
+            "validation_set": self.validation_set,
+            "classes": classes,
+        }
 
 
 def _sensitivity_with(chance: float, misses: int, cases: int) -> float:
@@ -105,11 +116,26 @@ def load(folder: Path, weights: str) -> Thresholds | None:
         return None
 
 
+def in_force(settings: ExchangeSettings, weights: str) -> Thresholds | None:
+    """Release 0.4 took those of a site with the small copy from the shrunken items."""
+    given = load(settings.learner.in_use.models_folder, weights) if settings.learner else None
+    return None if given and given.response is None and settings.is_small else given
+
+
+def has_flags(settings: ExchangeSettings, weights: str) -> bool:
+    given = in_force(settings, weights)
+    return given is not None and any(own.value is not None for own in given.classes.values())
+
+
 def save(folder: Path, weights: str, thresholds: Thresholds) -> None:
     if load(folder, weights) != thresholds:
         saved = asdict(thresholds)
         saved["checksum"] = fingerprint(weights, json.dumps(saved))
         disk.replace(_file(folder, weights), json.dumps(saved).encode(), lambda unfinished: unfinished.chmod(0o644))
+
+
+def delete(folder: Path, weights: str) -> None:
+    _file(folder, weights).unlink(missing_ok=True)
 
 
 def delete_all_but(folder: Path, weights: Collection[str]) -> None:

@@ -11,9 +11,11 @@ from .earlier import EarlierModels
 from .history import History, Occasion
 from .models import digest_files
 from .settings import ExchangeSettings
-from .trained import TrainedModels, read_notes
+from .trained import TRAINED, TrainedModels, read_notes
 
 log = logging.getLogger("logitx")
+
+_BY_TRAINING = Occasion("trained")
 
 
 def digest_in_use(settings: ExchangeSettings) -> str | None:
@@ -40,7 +42,12 @@ def note_own_model(settings: ExchangeSettings, occasion: Occasion) -> None:
     """Is for a model that the site brings or trains. The caller holds the lock."""
     if digest := digest_in_use(settings):
         notes = read_notes(settings.notes_file) if settings.command else None
-        History(settings).add(digest, {"known_classes": list(settings.model.classes), **(notes or {})}, occasion)
+        record = History(settings)
+        # Release 0.4 did not note the digest, but has recorded whatever it trained.
+        is_new = occasion == _BY_TRAINING and bool(record.last())
+        if (notes or {}).get(TRAINED, None if is_new else digest) != digest:
+            notes, occasion = None, history.FOUND if occasion == _BY_TRAINING else occasion
+        record.add(digest, {"known_classes": list(settings.model.classes), **(notes or {})}, occasion)
 
 
 def note_accepted(context: Context) -> None:
@@ -48,7 +55,7 @@ def note_accepted(context: Context) -> None:
     settings = context.settings
     with TrainedModels(settings).locked():
         if context.record.training_from is None:
-            note_own_model(settings, Occasion("trained") if settings.command else history.FOUND)
+            note_own_model(settings, _BY_TRAINING if settings.command else history.FOUND)
 
 
 def catch_up(context: Context) -> None:

@@ -31,6 +31,8 @@ from .problems import ProblemError
 from .room import TRAININGS_COPIES, NoRoomError
 from .settings import ExchangeSettings, Settings
 
+TRAINED = "trained"
+"""The note that has the digest of the model which the training left."""
 _CONTENTS = "contents.json"
 _COMING, _GOING = ".rollback-new", ".rollback-old"
 _ORPHAN_S = 5.0

@@ -12,9 +12,9 @@ from __future__ import annotations
 
 import hashlib
 import io
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import asdict, dataclass
-from itertools import combinations
+from itertools import combinations, zip_longest
 from pathlib import Path
 from zipfile import BadZipFile
 
@@ -49,16 +49,19 @@ class Vetted:
     labels: Doubles
     skill: Doubles
     """For each class, the evidence that its labels go with the files, from a witness that has not seen them."""
+    stamps: NDArray[np.uint64]
+    """A digest of the size and times of each case's files, which outlasts a change of the backbone. It may be empty."""
 
     def strengths(self) -> Doubles:
         """They are correlations, which do not grow with the table."""
         return np.asarray(self.skill / np.sqrt(np.maximum(np.isfinite(self.labels).sum(axis=0), 1)))
 
-    def labels_of(self, files: NDArray[np.uint64]) -> Doubles:
+    def labels_of(self, files: NDArray[np.uint64], stamps: NDArray[np.uint64]) -> Doubles:
         """They are NaN for a file that it lacks."""
-        row_of = {file: row for row, file in enumerate(self.files.tolist())}
+        row_of = {key: row for keys in (self.files, self.stamps) for row, key in enumerate(keys.tolist())}
+        pairs = zip_longest(files.tolist(), stamps.tolist())
         padded = np.pad(self.labels, ((0, 1), (0, 0)), constant_values=np.nan)
-        return np.asarray(padded[[row_of.get(file, -1) for file in files.tolist()]])
+        return np.asarray(padded[[row_of.get(stamp, row_of.get(file, -1)) for file, stamp in pairs]])
 
     def save(self, file: Path, classes: Sequence[str]) -> None:
         content = io.BytesIO()
@@ -73,9 +76,14 @@ class Vetted:
                 own = saved["classes"].tolist()
                 columns = [own.index(name) if name in own else len(own) for name in classes]
                 labels = np.pad(saved["labels"], ((0, 0), (0, 1)), constant_values=np.nan)
-                return cls(saved["files"], labels[:, columns], np.append(saved["skill"], 0)[columns])
+                stamps = saved["stamps"] if "stamps" in saved else digests([])  # release 0.4 kept none
+                return cls(saved["files"], labels[:, columns], np.append(saved["skill"], 0)[columns], stamps)
         except (OSError, ValueError, KeyError, EOFError, BadZipFile):
             return None
+
+
+def digests(contents: Iterable[bytes]) -> NDArray[np.uint64]:
+    return np.frombuffer(b"".join(hashlib.sha256(content).digest()[:8] for content in contents), np.uint64)
 
 
 def vet(
@@ -84,23 +92,25 @@ def vet(
     consensus: Consensus,
     exchange: Exchange,
     *,
-    in_use: Head | None,
+    in_use: Head | Doubles | None,
     last: Vetted | None,
     reliable: NDArray[np.bool_],
+    stamps: NDArray[np.uint64] | None = None,
 ) -> tuple[str, Vetted]:
     """Gives a clause that says what is wrong with the table, which is empty if nothing is. The rows are in its order.
 
     Outside the `reliable` classes the consensus may be the one that is wrong, so there it can only show a slip.
+    `in_use` is that model's head, or its logits for the cases.
     """
     names, unknown = exchange.classes, np.full_like(labels, np.nan)
     crossed, taught = _unbiased_logits(features, labels, consensus, single_label=exchange.single_label)
-    files = np.frombuffer(b"".join(hashlib.sha256(row.tobytes()).digest()[:8] for row in features), np.uint64)
-    used = in_use.logits(features) if in_use else unknown
-    remembered = _SURE_LOGIT * (2 * last.labels_of(files) - 1) if last else unknown
+    files, stamps = digests(row.tobytes() for row in features), digests([]) if stamps is None else stamps
+    used = in_use.logits(features) if isinstance(in_use, Head) else unknown if in_use is None else in_use
+    remembered = _SURE_LOGIT * (2 * last.labels_of(files, stamps) - 1) if last else unknown
     itself, teachers, model, earlier = (
         _Witness(logits, labels, single_label=exchange.single_label) for logits in (crossed, taught, used, remembered)
     )
-    table = Vetted(files, labels, np.maximum(itself.skill, teachers.skill))
+    table = Vetted(files, labels, np.maximum(itself.skill, teachers.skill), stamps)
     was_borne_out = last.skill > _BORNE_OUT if last else np.ones(len(names), bool)
     # Or the correction of a slip would pass for one.
     is_weaker = last is None or table.strengths().sum() < last.strengths().sum()
