@@ -65,15 +65,6 @@ def obey(top: Settings, arguments: argparse.Namespace, say: Callable[[str], None
                 f"logitx-site approve --model {candidate.digest[:SHORT_DIGEST]}"
             )
 
-        present = models.present()
-        ends_flags = bool(present and thresholds.has_flags(x, present.weights))
-        ends_flags = ends_flags and not thresholds.has_flags(x, candidate.weights)
-        if ends_flags and not arguments.model:
-            raise ProblemError(
-                "The candidate has no thresholds yet, so it would flag no patient, and nothing was approved. To put it "
-                f"in use all the same, run: logitx-site approve --model {candidate.digest[:SHORT_DIGEST]}"
-            )
-
         def trial(copy: Path) -> None:
             is_whole = export.digest_of(copy) == candidate.digest
             if fault := export.fault_of(copy, reader.exchange) if is_whole else "is damaged":
@@ -87,7 +78,7 @@ def obey(top: Settings, arguments: argparse.Namespace, say: Callable[[str], None
     say(f"{models.file} is now the model {candidate.digest[:SHORT_DIGEST]}. Have your triage software load it again.")
     if names:
         say(suspicion(names, "that model"))
-    if ends_flags:
+    if Record.load(x.state).sensitivity_percent and not thresholds.has_flags(x, candidate.weights):
         say("That model flags no patient until the agent has had it scored on the validation set.")
 
 

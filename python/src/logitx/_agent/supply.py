@@ -235,7 +235,8 @@ class Supply:
                 continue
             context.record.held = len(here.intersection(context.record.assigned))
             context.do(
-                f"fetching the {'features' if self.offer.file_for(reference.part(shard)) else 'items'} of shard {shard}"
+                f"fetching the items of shard {shard}"
+                + ", as features" * bool(self.offer.file_for(reference.part(shard)))
             )
             begun_bytes = self._begun_bytes()
             try:
