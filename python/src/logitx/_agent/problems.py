@@ -3,6 +3,7 @@
 import errno
 import functools
 import importlib
+import re
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -13,6 +14,9 @@ from .._errors import CredentialsError, LogitxError, SpoolError, without_secrets
 COORDINATOR_WARNS = "The coordinator warns:"
 CLOSED = "The coordinator has been restored, and is closed until the operator opens it."
 WITHDRAWN = "The operator has withdrawn this site, so its uploads are refused. Ask the operator why."
+_UNPRINTABLE = re.compile("[\0-\x1f\x7f-\x9f\u061c\u200e\u200f\u2028-\u202e\u2066-\u2069\ud800-\udfff]")
+"""Controls, separators of lines, marks of direction, and the stand-ins for bytes that are no text."""
+_UNDECODED = re.compile("[\udc80-\udcff]+")
 
 
 class ProblemError(LogitxError):
@@ -79,7 +83,13 @@ def explain(error: Exception, credentials: Path) -> str:
 
 def printable(text: str) -> str:
     """A name must not steer a terminal, begin a line, or be impossible to encode."""
-    return "".join(letter if letter.isprintable() else ascii(letter)[1:-1] for letter in text)
+    text = _UNDECODED.sub(lambda run: run[0].encode(errors="surrogateescape").decode(errors="surrogateescape"), text)
+    return _UNPRINTABLE.sub(lambda letter: ascii(letter[0])[1:-1], text)
+
+
+def printable_lines(text: str) -> str:
+    """For a message that has line breaks of its own."""
+    return "\n".join(map(printable, text.split("\n")))
 
 
 def is_closed(why_offline: str) -> bool:
