@@ -51,6 +51,8 @@ def for_trial(preprocess: Preprocess) -> Preprocess:
 
 def way_for(backbone: Network, paths: Sequence[Path]) -> str | None:
     """It is None if there is nothing to omit, or if items such as these would not show it."""
+    if backbone.is_quantised:  # the model's own steps would round in another way, and 8 bits magnify that
+        return None
     steps = backbone.preprocess
     factor, shift = _line(steps)
     if steps.standardise:
