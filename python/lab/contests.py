@@ -268,7 +268,7 @@ def play(job: Job) -> list[float]:
                     )
                     if world.count and site.takes(cases, teaching, consensus):
                         if lesson is None:
-                            lesson, judge = learner.learn(*cases, consensus, EXCHANGE)
+                            lesson, judge = learner.learn(*cases, consensus, EXCHANGE, teaching.reliable_classes())
                             offered += [lesson.triage, lesson.from_cases["triage"]]
                         site.choose(partial(keeper.choose, site.context, lesson, judge, teaching), judge.features)
                     if is_first and any(counts):

@@ -4,7 +4,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-_COMMITS = {"0.1": "14aac4f5", "0.2": "16fe8aef", "0.3": "80eb5a67"}
+_COMMITS = {"0.1": "14aac4f5", "0.2": "16fe8aef", "0.3": "80eb5a67", "0.4": "e1fc4b99"}
 
 
 def unpack(release: str, folder: Path) -> str:

@@ -23,7 +23,7 @@ from .._values import Doubles, Floats
 from . import stand_ins, stated
 from .models import Network
 from .outputs import Table
-from .problems import ProblemError, need
+from .problems import ProblemError
 
 NAME = "features"
 """That of their folder, both among the archives and in the manifest's."""
@@ -39,7 +39,6 @@ _RANGES_BEYOND = 3
 _PROBED = 64
 _MOST_DEVIATION = 0.05
 """Between two computers, as a share of a feature's spread among the items."""
-_INTEGER_OPERATORS = ("Quantize", "QLinear", "Integer", "QGemm", "NBits")
 
 
 def folder_in(reference: Path) -> Path:
@@ -103,15 +102,6 @@ def deviates(given: Floats, wanted: Floats, spreads: Floats) -> bool:
     return bool(wanted.size and np.mean(np.minimum(np.abs(given - wanted) / allowed, 1e3) ** 2) > 1)
 
 
-def _computes_in_integers(backbone: Network) -> bool:
-    onnx = need("onnx", "onnx", f"Reading {backbone.settings.file}")
-    try:
-        nodes = onnx.load(backbone.settings.file, format="protobuf", load_external_data=False).graph.node
-    finally:
-        backbone.confirm()
-    return any(word in node.op_type for node in nodes for word in _INTEGER_OPERATORS)
-
-
 def decode(content: bytes, subject: str) -> Table:
     count, width = _HEADER.unpack_from(content)
     is_readable = np.frombuffer(content, np.bool_, count, _HEADER.size)
@@ -156,7 +146,7 @@ class Features:
             setting = f"no {step}" if value is None else f"{step} = {json.dumps(value):.400}"
             why = f"made with {setting}, which is not what [preprocess] has"
         elif "probe" not in self._index:  # release 0.4 published none
-            if not _computes_in_integers(backbone):
+            if not backbone.is_quantised:
                 return ""
             why = "of a backbone that computes in integers, and must be packed again to show that they hold here"
         elif self._differ_here(backbone):

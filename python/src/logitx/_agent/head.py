@@ -6,6 +6,7 @@ The second term needs only the sums in `Consensus`, so a fit costs the same for 
 
 from __future__ import annotations
 
+import copy
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -77,6 +78,14 @@ class Consensus:
         for classes, total in zip(self.groups, self.grams, strict=True):
             if labelled[classes[0]]:
                 total += gram
+
+    def shifted(self, shifts: Doubles) -> Consensus:
+        """The same, with this added to each class's logits."""
+        other = copy.copy(self)
+        other.moments = self.moments.copy()
+        for classes, gram in zip(self.groups, self.grams, strict=True):
+            other.moments[:, classes] += np.outer(gram[-1], shifts[classes])
+        return other
 
     def correlation(self, head: Head, other: Head, c: int) -> float:
         """That of their logits for class `c`, over its labelled items."""

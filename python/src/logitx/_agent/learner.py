@@ -121,12 +121,21 @@ def _is_clear(gains: Doubles) -> NDArray[np.bool_]:
 
 
 def learn(
-    features: Floats, labels: Doubles, held_out: NDArray[np.bool_], consensus: Consensus, exchange: Exchange
+    features: Floats,
+    labels: Doubles,
+    held_out: NDArray[np.bool_],
+    consensus: Consensus,
+    exchange: Exchange,
+    reliable: NDArray[np.bool_] | None = None,
 ) -> tuple[Lesson, HeldOut]:
+    """In a `reliable` class, enough skilled sites teach that the consensus cannot be the echo of this one's uploads."""
     single_label = exchange.single_label
     positives = np.nansum(labels[~held_out], axis=0)
     has_cases = np.nansum(labels, axis=0) > 0
     judged = np.minimum((labels[held_out] == 1).sum(axis=0), (labels[held_out] == 0).sum(axis=0)) >= FEWEST_CASES
+    is_small = int(held_out.sum()) < MANY_HELD_OUT and not single_label
+    if is_small and reliable is not None:
+        consensus = trust.without_shift(features[~held_out], labels[~held_out], judged & reliable, consensus)
     trial = rare.Trial(features, labels, has_cases & ~judged, consensus, single_label=single_label)
     # Where the held-out cases cannot judge, the consensus decides, unless the site's few cases speak against it.
     wanted = consensus.known & ~judged & trial.passed_by_consensus
@@ -153,7 +162,6 @@ def learn(
     # Of many rounds some win by luck, and a lucky head would then be kept for triage.
     if held_out.sum() >= MANY_HELD_OUT and not judge.is_surely_better(recipes[best], recipes[decay, 0.0]):
         best = decay, 0.0
-    is_small = int(held_out.sum()) < MANY_HELD_OUT and not single_label
     least_worth = trust.least_worth(features, labels, held_out, judged, consensus, alone[decay]) if is_small else 0
     if is_trusted := least_worth > 0:
         best = min(decay, 1.0), max(best[1], least_worth)

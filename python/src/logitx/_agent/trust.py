@@ -21,6 +21,7 @@ _LEAST_AUROC = 0.8
 _TOLERATED_AUROC = 0.05
 _CLEAR_LEAD = 0.1
 _SHIFT_ERRORS = 3.0
+_SHIFTS = np.linspace(-10, 10, 201)
 _TOLERATED_LOSS = 1.25
 _ECHO = 0.9
 """A consensus that correlates so well with the site's own head may be that head."""
@@ -62,6 +63,23 @@ def least_worth(
     if lead < -_TOLERATED_AUROC or their_loss > _TOLERATED_LOSS * our_loss:
         return 0
     return _WORTH if lead > _CLEAR_LEAD else _WORTH_IF_AS_GOOD
+
+
+def without_shift(features: Floats, labels: Doubles, classes: NDArray[np.bool_], consensus: Consensus) -> Consensus:
+    """Moves each of these classes that expects another number of positive cases than there are, until it does not.
+
+    A few cases would turn a shifted consensus down for its loss, however well it ranks them.
+    """
+    if not classes.any():
+        return consensus
+    fitter, shifts = Fitter(features, labels, consensus, single_label=False), np.zeros(len(classes))
+    theirs = fitter.fit(_LIGHT_DECAY, shifts + _WORTH, np.zeros(len(labels), bool)).logits(features)
+    for c in np.flatnonzero(classes & consensus.known).tolist():
+        if _is_shifted(theirs[:, c], labels[:, c]):
+            known = ~np.isnan(labels[:, c])
+            expected = (1 + np.tanh((theirs[known, c] + _SHIFTS[:, None]) / 2)).sum(axis=1) / 2
+            shifts[c] = _SHIFTS[np.abs(expected - labels[known, c].sum()).argmin()]
+    return consensus.shifted(shifts) if shifts.any() else consensus
 
 
 def _is_shifted(logits: Doubles, labels: Doubles) -> bool:

@@ -14,6 +14,7 @@ import hashlib
 import io
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import asdict, dataclass
+from functools import cached_property
 from itertools import combinations, zip_longest
 from pathlib import Path
 from zipfile import BadZipFile
@@ -139,6 +140,9 @@ def vet(
         for c in np.flatnonzero(was_borne_out & ~is_borne_out & is_weaker).tolist():
             if earlier.has_lost_skill([c], share=1.0):
                 yield f"its labels of {names[c]} went with the files before, and now seem to be in a random order"
+        for c in np.flatnonzero(~is_borne_out).tolist():
+            if experts.has_lost_skill([c], experts.share_shown(np.arange(len(names)) != c)):
+                yield f"the consensus predicts its other labels, and not those of {names[c]}, which may be out of order"
         if not is_borne_out.any() and experts.has_lost_skill(range(len(names)), _CONSENSUS_SHARE):
             yield "neither the consensus nor its own other rows can predict its labels, which may be in a random order"
 
@@ -187,7 +191,7 @@ class _Witness:
             return 0.0
         return float(np.corrcoef(scores, labels)[0, 1] * np.sqrt(len(labels) - 1))
 
-    @property
+    @cached_property
     def skill(self) -> Doubles:
         return np.array([self._agreement(ranks, c) for c, ranks in enumerate(self._ranks.T)])
 
@@ -212,15 +216,25 @@ class _Witness:
 
     def has_lost_skill(self, classes: Sequence[int], share: float) -> bool:
         """Whether no skill at all explains these columns far better than this share of the skill that it claims."""
-        log_odds = 0.0
-        for c in classes:
-            rows = self._counted[:, c]
+        expected, shown = share * self._claims[list(classes)], self.skill[list(classes)]
+        return bool(expected @ (expected / 2 - shown) > _BEYOND_CHANCE**2 / 2)
+
+    def share_shown(self, classes: NDArray[np.bool_]) -> float:
+        """How much of the skill that it claims these columns bear out, less a standard error."""
+        claims = self._claims[classes]
+        size = float(np.linalg.norm(claims))
+        return float(np.clip((claims @ self.skill[classes] / size - 1) / size, 0, 1)) if size else 0.0
+
+    @cached_property
+    def _claims(self) -> Doubles:
+        """The skill that it would show in each class, if its probabilities were right."""
+        claims = np.zeros(self._labels.shape[1])
+        for c, rows in enumerate(self._counted.T):
             p, ranks = np.exp(self._log_p[rows, c]), self._ranks[rows, c]
             if 0 < p.sum() < len(p) and np.ptp(ranks):
                 lead = ranks @ p / p.sum() - ranks @ (1 - p) / (1 - p).sum()
-                expected = share * lead * np.sqrt(len(p)) * self._labels[rows, c].std() / ranks.std()
-                log_odds += expected * (expected / 2 - self._agreement(self._ranks[:, c], c))
-        return bool(log_odds > _BEYOND_CHANCE**2 / 2)
+                claims[c] = lead * np.sqrt(len(p)) * self._labels[rows, c].std() / ranks.std()
+        return claims
 
 
 def _centred_ranks(scores: Doubles) -> Doubles:
