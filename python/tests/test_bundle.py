@@ -1,10 +1,12 @@
 """The agent's bundle, as far as it can be tested with no download. `make check-release` installs a real one."""
 
+import hashlib
 import platform
 import re
 import shutil
 import subprocess
 import sys
+import zipfile
 from importlib import metadata
 from pathlib import Path
 
@@ -44,3 +46,36 @@ def test_the_installer_says_why_it_changes_nothing(tmp_path: Path, fault: str, t
     done = subprocess.run(line, cwd=tmp_path, capture_output=True, text=True)
     assert (done.returncode, [*tmp_path.iterdir()]) == (1, [bundle])
     assert told in done.stderr
+
+
+def write_wheel(folder: Path, name: str, version: str, contents: dict[str, bytes], entry_points: str = "") -> str:
+    """Gives its line in a lock."""
+    about, wheel = f"{name}-{version}.dist-info", folder / f"{name}-{version}-py3-none-any.whl"
+    with zipfile.ZipFile(wheel, "w") as archive:
+        for file, content in contents.items():
+            archive.writestr(file, content)
+        archive.writestr(f"{about}/METADATA", f"Metadata-Version: 2.1\nName: {name}\nVersion: {version}\n")
+        archive.writestr(f"{about}/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n")
+        archive.writestr(f"{about}/entry_points.txt", entry_points)
+        archive.writestr(f"{about}/RECORD", "")
+    return f"{name}=={version} --hash=sha256:{hashlib.sha256(wheel.read_bytes()).hexdigest()}\n"
+
+
+@pytest.mark.parametrize(("broken", "told"), [("numpy", "needs a processor"), ("logitx", "does not start"), ("", "")])
+def test_the_installer_succeeds_only_if_the_agent_starts(tmp_path: Path, broken: str, told: str) -> None:
+    """A module that ends its process stands in for one with instructions that the processor lacks."""
+    (wheels := tmp_path / "bundle/wheels").mkdir(parents=True)
+    shutil.copy(BUNDLE / "install.sh", wheels.parent)
+    (wheels.parent / "architecture").write_text({"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()])
+    pip = metadata.distribution("pip")
+    sources = {str(f): f.read_binary() for f in pip.files or () if f.parts[0] == "pip" and f.suffix != ".pyc"}
+    lock = write_wheel(wheels, "pip", pip.version, sources)
+    for name, scripts in (("numpy", ""), ("logitx", "[console_scripts]\nlogitx-site = logitx:main\n")):
+        source = b"import os; os._exit(132)" if name == broken else b"def main(): print('logitx-site 1')"
+        lock += write_wheel(wheels, name, "1", {f"{name}.py": source}, scripts)
+    (wheels.parent / f"python{'.'.join(platform.python_version_tuple()[:2])}.txt").write_text(lock)
+    line = ["env", f"PYTHON={sys.executable}", "sh", "bundle/install.sh"]
+    done = subprocess.run(line, cwd=tmp_path, capture_output=True, text=True)
+    assert (done.returncode, "is installed in" in done.stdout) == ((1, False) if broken else (0, True)), done.stderr
+    assert told in done.stderr
+    assert (tmp_path / "program").exists() == (broken != "numpy")
