@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal
@@ -39,6 +41,7 @@ _PAPER_OR_NEGATIVE = (
     "it is the negative of an image of 14 bits, that is wrong: write bits = 14 under [preprocess]. Otherwise bits = 16"
 )
 _first_in_doubt: dict[str, Path] = {}
+_collected = ContextVar[list[tuple[Path, str]] | None]("doubts", default=None)
 _ROWS_AT_ONCE = 128
 _STRIPS = 8
 
@@ -60,8 +63,21 @@ class WhiteOf15Error(HalfError):
 
 def tell(path: Path, doubt: str) -> None:
     """Sound sites have many such files, and to refuse them has stopped those. So the first of each kind is named."""
-    if doubt not in _first_in_doubt and _first_in_doubt.setdefault(doubt, path) is path:
+    if (collected := _collected.get()) is not None:
+        collected.append((path, doubt))
+    elif doubt not in _first_in_doubt and _first_in_doubt.setdefault(doubt, path) is path:
         log.warning("%s %s. Further such files are not named.", path, doubt)
+
+
+@contextmanager
+def doubts() -> Iterator[list[tuple[Path, str]]]:
+    """Gathers all that this thread is to `tell` meanwhile, since each patient's row must have its own."""
+    collected: list[tuple[Path, str]] = []
+    token = _collected.set(collected)
+    try:
+        yield collected
+    finally:
+        _collected.reset(token)
 
 
 def miniature(stored: Any) -> Any:

@@ -15,11 +15,15 @@ from typing import Any
 import numpy as np
 
 from .._values import Doubles, Floats
-from . import depth, jpeg
+from . import depth, jpeg, unfinished
 from .problems import need
 from .settings import Preprocess
 
 SAVE_AS_WFDB = "a signal such as an ECG must be a WFDB record (.hea and .dat) or an array (.npy): convert it"
+_UNUSED_SIGN = (
+    "has a sign, no window and no value below 0. It is read with 0 as black. If 0 is its middle grey, that is wrong: "
+    "export it with a window. Otherwise write bits = {} under [preprocess]"
+)
 _WORD = 2**16
 _SLIGHT = 0.005
 _MOST_CLIPPED = 0.95
@@ -58,6 +62,8 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
     stored = dataset.pixel_array
     if stored.ndim > 2 + (dataset.SamplesPerPixel > 1):
         raise ValueError("it has several frames, or more pixels than its Rows and Columns say")
+    if unfinished.ends_in_zeros(path):
+        unfinished.check_pixels(path, stored)
     if dataset.file_meta.TransferSyntaxUID in jpeg.CLASSIC:
         frame = need("pydicom.encaps", "dicom", f"Reading {path}").get_frame(dataset.PixelData, 0, number_of_frames=1)
         if jpeg.may_be_cut(stored, dataset.BitsStored) or jpeg.has_other_depth(frame, dataset.BitsStored):
@@ -80,7 +86,7 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
     is_inverse = dataset.PhotometricInterpretation == "MONOCHROME1" or dataset.get("PresentationLUTShape") == "INVERSE"
 
     def presented(some: Doubles) -> Doubles:
-        grey: Doubles = shown(some)
+        grey: Doubles = np.clip(shown(some), 0, 1)  # compressed values can exceed BitsStored
         if dataset.get("PresentationLUTSequence"):
             entries, white = _of_presentation(dataset, grey)
             grey = entries / white
@@ -106,7 +112,10 @@ def _of_greys(path: Path, dataset: Any, stored: Doubles, preprocess: Preprocess)
         return depth.of_16_bits(path, stored, preprocess)
     if dataset.PixelRepresentation and _shows_whole_range(dataset):
         if stored.min() >= 0 and dataset.BitsStored < 16:  # the bit of the sign is not used
-            return partial(_without_window, dataset, bits=depth.used_by(stored, dataset.BitsStored - 1, preprocess))
+            unsigned = dataset.BitsStored - 1
+            if not preprocess.standardise and min(preprocess.depths, default=16) > unsigned:
+                depth.tell(path, _UNUSED_SIGN.format(unsigned))
+            return partial(_without_window, dataset, bits=depth.used_by(stored, unsigned, preprocess))
         if _is_barely_signed(stored) and not preprocess.standardise:
             raise ValueError(
                 "it has a sign and no window, and only its padding or its noise is below 0, so black would be read as "

@@ -30,6 +30,10 @@ _WEIGHTS = re.compile(r"""["']([\w./-]+\.(?:npy|npz|pt|pth|ckpt|safetensors|onnx
 _POLL_S = 0.5
 
 
+class EndedError(ProblemError):
+    """The process has gone. The item that it was given may be the cause, or not."""
+
+
 class Process:
     """`on_wait` is called now and then while the function loads or works."""
 
@@ -76,9 +80,10 @@ class Process:
     def ask(self, paths: Sequence[Path]) -> dict[str, Any]:
         """The reply has `shape` and `values`, or says why the function `failed`, or why its output is `unusable`."""
         assert self._process.stdin
+        names = [str(path.absolute()) for path in paths]  # it runs in another folder
         try:
             with suppress(OSError):  # it has ended, which is reported below
-                self._process.stdin.write(json.dumps(list(map(str, paths))).encode() + b"\n")
+                self._process.stdin.write(json.dumps(names).encode() + b"\n")
                 self._process.stdin.flush()
             return self._reply()
         except BaseException:
@@ -97,7 +102,7 @@ class Process:
             with suppress(queue.Empty):
                 return dict(json.loads(self._replies.get(timeout=_POLL_S)))
             if not was_alive:
-                raise ProblemError(
+                raise EndedError(
                     f"The process that runs {self._file} ended with code {self._process.returncode}. "
                     "It may have run out of memory. Show the agent's log to the model's author."
                 )

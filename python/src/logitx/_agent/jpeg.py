@@ -56,9 +56,17 @@ def has_other_depth(stream: bytes, bits: int) -> bool:
     return any(stream[at + 2] != bits for marker, at in _segments(stream).items() if marker in _FRAME_MARKERS)
 
 
+def has_end(stream: bytes) -> bool:
+    return _end_of(stream) >= 0
+
+
+def _end_of(stream: bytes) -> int:
+    return stream.find(_END_MARKER, _segments(stream).get(_SCAN_MARKER, len(stream)))
+
+
 def check_is_whole(stream: bytes, decode: Callable[[bytes], Any]) -> None:
     """A decoder passes over data that follows a whole image, and takes it for the rest of one that is cut."""
-    if (end := stream.find(_END_MARKER, _segments(stream).get(_SCAN_MARKER, len(stream)))) < 0:
+    if (end := _end_of(stream)) < 0:
         return
     if not np.array_equal(decode(stream), decode(stream[:end].rstrip(b"\xff") + _MORE_DATA + _END_MARKER)):
         raise ValueError("its JPEG data is cut short")

@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+import os
+import time
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -11,12 +14,17 @@ import numpy as np
 from .._disk import path_in
 from .._exchange import Credentials
 from .._values import Doubles, Floats, from_logits
-from . import export, items, models, normalising, records, thresholds
+from . import depth, export, items, leads, models, normalising, records, thresholds
 from .earlier import EarlierModels
+from .function import EndedError
 from .models import ModelChangedError
-from .problems import ProblemError, UnreadableError
+from .problems import ProblemError, UnreadableError, duration
 from .record import Record
+from .response import response_of
 from .settings import ExchangeSettings, LearnerSettings, Preprocess, Settings
+
+_LONGEST_S = 300.0
+"""For a function's work on one file, while the later patients wait."""
 
 
 @dataclass(frozen=True)
@@ -37,9 +45,15 @@ class Scorer:
 
     def __init__(self, top: Settings, settings: ExchangeSettings) -> None:
         self._settings, self._record = settings, Record.load(settings.state)
+        self._edition = self._record.probe.get("edition")
         self._is_softmax = Credentials.load(settings.credentials).exchange.single_label
         self._weights = ""
+        self._response: list[float] = []
         self._takes_plain_images = False
+        self._form: records.Form | None = None
+        """That of the records which taught the model."""
+        self._unknown: set[str] = set()
+        self._asked_at: float | None = None
         if settings.learner:
             self._network = self._triage_model(settings.learner.in_use, top.threads)
         else:
@@ -51,93 +65,136 @@ class Scorer:
         if not learner.export.exists():
             raise ProblemError(f"There is no triage model {learner.export} yet. `logitx-site status` says why.")
         network, stated = export.opened(learner.export, threads, is_known=True)
-        entry = EarlierModels(self._settings, learner).entry_of(network.files_digest)
+        kept = EarlierModels(self._settings, learner)
+        entry = kept.entry_of(network.files_digest)
         if entry is None or not entry.is_tried:
             raise ProblemError(
                 f"{learner.export} is not as the agent wrote it, and may be damaged, so it scores nobody. Run "
                 "`logitx-site run --once`, which tries it and mends it."
             )
-        self._weights = entry.weights
+        needs_approval = self._settings.learner and self._settings.learner.approved
+        if needs_approval and (approved := kept.recorded()) and approved.digest != network.files_digest:
+            network.confirm()  # an approval may just have happened
+            raise ProblemError(
+                f"{learner.export} is not the approved model, so it scores nobody. Run `logitx-site run --once`, "
+                "which puts that back."
+            )
+        self._weights, self._response = entry.weights, response_of(network)
         self._takes_plain_images = stated.get(normalising.STATED) == normalising.RANGE
+        if self._is_softmax:  # it gives a number for every class
+            classes = network.settings.classes
+            self._unknown = {*classes} - {*stated.get(export.NOTES, {}).get("known_classes", classes)}
+        cases = stated.get(export.CASES, {})
+        items.note_cases(cases.get("depths", {}))
+        if form := cases.get("form"):
+            self._form = tuple(form[0]), form[1]
+        forms = (
+            records.form_of(example, network.preprocess.leads)
+            for example in self._examples()
+            if records.is_record(example)
+        )
+        form = self._form or next(filter(None, forms), None)
+        network.preprocess = _for_the_sites_files(network.preprocess, self._settings.preprocess, form)
         return network
 
     def _own_model(self, threads: int | None) -> models.Network:
         settings, record = self._settings, self._record
-        if settings.command and record.training_from is not None:
+        has_unlisted_weights = settings.model.function and not settings.model.further_files
+        if settings.command and record.training_from is not None and has_unlisted_weights:
             raise ProblemError(f"{settings.model.file} may be unfinished, since its training has not succeeded yet.")
-        network = models.load(settings.model, settings.preprocess, threads)
+        network = models.load(settings.model, settings.preprocess, threads, self._on_wait)
         if network.reading not in record.accepted:
             network.close()
             raise ProblemError(
                 f"The agent has not accepted {settings.model.file} as it is now, so it scores nobody. Run: "
                 "logitx-site run --once"
             )
+        self._unknown = {name for name, cases in (settings.model.positives or {}).items() if not cases}
         return network
+
+    def _on_wait(self) -> None:
+        if self._asked_at is not None and time.monotonic() - self._asked_at > _LONGEST_S:
+            raise ProblemError(f"{self._settings.model.file} has given no answer in {duration(_LONGEST_S)}")
 
     def close(self) -> None:
         self._network.close()
 
     def is_current(self) -> bool:
-        try:
-            self._network.confirm()
-        except ModelChangedError:
-            return False
-        return True
+        """Also takes in the agent's record. Only that shows when a function has new weights that no setting lists."""
+        self._record = Record.load(self._settings.state)
+        return self._network.seems_current() and self._record.probe.get("edition") == self._edition
 
     def score(self, path: Path) -> Score:
+        """Raises if the fault may be the model's or the site's, so that the file can be tried again."""
         try:
-            self._check(path)
-            output = self._output(path).astype(np.float64)
-        except ModelChangedError:
+            with depth.doubts() as told:
+                doubts = self._check(path)
+                whole = self._output(path).astype(np.float64)
+        except (ModelChangedError, EndedError, items.NoExamplesError):
             raise
         except ProblemError as error:
             return Score(error=str(error))
-        known = [name for name, value in zip(self.classes, output, strict=True) if not np.isnan(value)]
-        output = output[~np.isnan(output)]
+        except Exception as error:  # no file may keep the later patients waiting
+            return Score(error=f"{path} cannot be read ({error})")
+        own_files = {path, *records.further_files(path)} if told else set()
+        doubts = [*dict.fromkeys([*doubts, *(doubt for file, doubt in told if file in own_files)])]
+        is_number = ~np.isnan(whole)
+        names = [*compress(self._network.settings.outputs, is_number)]
+        known = [name for name in names if name and name not in self._unknown]
         if not known:
             return Score(error=f"{self._network.settings.file} gives values that are not numbers for {path}")
-        probabilities = dict(zip(known, self._probabilities(output).tolist(), strict=True))
+        shares = dict(zip(names, self._probabilities(whole[is_number]).tolist(), strict=True))
+        probabilities = {name: shares[name] for name in known}
+        if doubts:
+            return Score(probabilities, note=" ".join(f"In doubt, so no flag: the file {doubt}." for doubt in doubts))
         given = self._thresholds()
-        values = from_logits(output[None], single_label=self._is_softmax, stride=1)[:, 0]
+        values = from_logits(whole[is_number][None], single_label=self._is_softmax, stride=1)[:, 0]
         flags = {
             name: bool(value >= least)
-            for name, value in zip(known, values.tolist(), strict=True)
-            if given and name in given.classes and (least := given.classes[name].value) is not None
+            for name, value in zip(names, values.tolist(), strict=True)
+            if name in known and given and name in given.classes and (least := given.classes[name].value) is not None
         }
         sensitivity = given.sensitivity_percent if given and flags else 0
         return Score(probabilities, flags, sensitivity, self._note(given, known, [*flags]))
 
-    def _check(self, path: Path) -> None:
-        """Raises if the model would take the file for something that it is not."""
+    def _examples(self) -> list[Path]:
+        return [path_in(self._settings.reference, name) for name in self._record.examples]
+
+    def _check(self, path: Path) -> list[str]:
+        """Raises if the model would take the file for something that it is not. Gives what remains in doubt."""
+        if path.is_dir():
+            os.scandir(path).close()  # it raises with the reason why the folder has no rows
         if not path.is_file():
-            raise UnreadableError(f"{path} cannot be read: there is no such file")
+            raise UnreadableError(f"{path} cannot be read: {'it is no' if path.exists() else 'there is no such'} file")
+        if odd := [file for file in records.further_files(path) if file.exists() and not file.is_file()]:
+            raise UnreadableError(f"{path} cannot be read: {odd[0]} is no file")
         if self._network.settings.function:  # it reads files in its own way
-            return
-        steps, settings = self._network.preprocess_for, self._settings
-        examples = [path_in(settings.reference, name) for name in self._record.examples]
-        examples = [example for example in examples if example.exists()]
-        if records.is_record(path) and not examples and not (steps(path).leads and steps(path).rate_hz):
-            raise UnreadableError(
-                f"no reference item is here to show which leads and rate {path} must have; run the agent first"
-            )
+            return []
+        steps, examples = self._network.preprocess_for, self._examples()
         kinds = {_kind(example) for example in examples}
         if kinds and _kind(path) not in {*kinds, "an array"} and "an array" not in kinds:
             items.load(path, Preprocess())  # it may be none of the three
             raise UnreadableError(f"{path} is {_kind(path)}, and the model is for {kinds.pop()}")
         if items.spreads([path], steps).get(path) == 0:
             raise UnreadableError(f"{path} is read as blank")
-        records.check_alike([path, *examples], steps(path))
-        if not (items.is_image(path) and steps(path).size):
-            items.check_one(examples, path, steps)
+        if items.is_image(path) and (size := steps(path).size) and (kinds or len(size) == 2):
+            return []
+        items.load(path, steps(path))  # a fault of its own needs no example
+        if not (examples := [*filter(os.path.exists, examples)]):
+            raise items.NoExamplesError(f"none is in {self._settings.reference}")
+        doubts = records.check_patient(path, examples, self._form, steps(path)) if records.is_record(path) else []
+        items.check_one(examples, path, steps)
+        return doubts
 
     def _output(self, path: Path) -> Floats:
+        """It has all of the model's outputs, also those that are no class."""
         network = self._network
         if not self._settings.learner:
-            [row] = network.run([path])
-            if isinstance(row, UnreadableError):
-                raise row
-            abstains = [not (network.settings.positives or {}).get(name, 1) for name in self.classes]
-            return np.where(abstains, np.float32("nan"), row)
+            try:
+                self._asked_at = time.monotonic()
+                return network.run_whole(path)
+            finally:
+                self._asked_at = None
         assert isinstance(network, models.Onnx)
         stated = network.preprocess
         try:
@@ -155,8 +212,8 @@ class Scorer:
 
     def _thresholds(self) -> thresholds.Thresholds | None:
         """They may come, or change, while the model stays."""
-        learner = self._settings.learner
-        return thresholds.load(learner.in_use.models_folder, self._weights) if learner else None
+        given = thresholds.in_force(self._settings, self._weights)
+        return given if given and given.hold_for(self._response) else None
 
     def _note(self, given: thresholds.Thresholds | None, known: Sequence[str], flagged: Sequence[str]) -> str:
         if not self._settings.learner:
@@ -167,11 +224,27 @@ class Scorer:
             why = "the exchange has no validation set"
         else:
             why = "the model has not been scored on the validation set yet"
+            why += f", because {self._record.why_unscored}" if self._record.why_unscored else ""
         by_reason: dict[str, list[str]] = {}
         for name in (name for name in self.classes if name not in flagged):
             reason = "the model does not know it" if name not in known else given.why_none(name) if given else why
             by_reason.setdefault(reason, []).append(name)
         return " ".join(f"No flag for {', '.join(names)}: {reason}." for reason, names in by_reason.items())
+
+
+def _for_the_sites_files(learnt: Preprocess, present: Preprocess, form: records.Form | None) -> Preprocess:
+    """A model's steps, with what the settings now say of the site's own machines. Its input stays what it was.
+
+    `form` is that of the records which it has learnt from, if it is for records.
+    """
+    steps = replace(learnt, bits=present.bits)
+    names, rate_hz = form or ((), None)
+    wanted, stated = learnt.leads or names, present.leads or ()
+    if stated and leads.plain(stated) == leads.plain(wanted) and not leads.differ(stated, wanted):
+        steps = replace(steps, leads=stated)
+    if not learnt.rate_hz and present.rate_hz == rate_hz:
+        steps = replace(steps, rate_hz=rate_hz)
+    return replace(steps, fit=present.fit) if form else steps
 
 
 def _kind(path: Path) -> str:

@@ -57,6 +57,19 @@ _CUT = (
     "has more samples than the model takes, so only its beginning is used. Check that rate_hz under [preprocess] is "
     'the rate that the model was made for, and then write fit = "crop" there'
 )
+_OF_ANOTHER_NAME = (
+    "has been renamed, and has no checksum to show that the signal file which it names is still its own. Write the "
+    "new name in its header too"
+)
+_MAY_BE_UNFINISHED = (
+    "ends in a long run of zeros and has no checksum, so it may be a copy that has not finished. If records are meant "
+    'to be filled with 0, write fit = "pad" under [preprocess]'
+)
+_NOTHING_TO_COMPARE = (
+    "is a record, and no reference item shows which leads and rate it must have. Set leads and rate_hz under "
+    "[preprocess]"
+)
+_LONG_RUN = 1 / 10
 _TAKEN_IN_ORDER = (
     "has leads whose names do not show their order. They are taken to be in that of the other records. To state it, "
     f'give both names of each under [preprocess], as in leads = ["I{leads.OR}ch1", "II{leads.OR}ch2"]'
@@ -78,7 +91,7 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
     _check_segments(*headers)
     for file, header in by_file.items():
         _check_rate(file, header)
-        _check_is_whole(file, header)
+        _check_signal(file, header, preprocess)
     per_frame = _samples_per_frame(headers, None)
     # By default wfdb gives the mean of each frame's samples.
     record = need("wfdb", "wfdb", f"Reading {path}").rdrecord(str(path.with_suffix("")), smooth_frames=per_frame == 1)
@@ -136,7 +149,8 @@ def _check_length(path: Path, length: int, rate_hz: float, samples: int, preproc
         )
     if length <= (1 - _MOST_ZEROS) * samples:
         raise ValueError(f"{lengths}, so half or more would be 0. Check rate_hz under [preprocess]. {_SAY_PAD}")
-    depth.tell(path, _FILLED if length < samples else _CUT)
+    if not preprocess.rate_hz or preprocess.fit == "stretch":  # a site may have both longer and shorter records
+        depth.tell(path, _FILLED if length < samples else _CUT)
 
 
 def _resampled(signal: Any, ratio: float) -> Any:
@@ -205,15 +219,38 @@ def _check_rate(file: Path, header: Any) -> None:
             raise ValueError(f"its rate {field!r:.40} is not written as in 500 or 128.5")
 
 
-def _check_is_whole(file: Path, header: Any) -> None:
-    """A copy that was cut short can leave zeros. Many sound records have wrong checksums, so it takes both signs."""
-    names = set(getattr(header, "file_name", None) or ()) - {_NO_FILE}
-    if not any(getattr(header, "checksum", None) or ()) or not any(_has_gap(file.parent / name) for name in names):
+def _check_signal(file: Path, header: Any, preprocess: Preprocess) -> None:
+    """Raises if a signal file is unfinished or another record's. Many sound ones have wrong checksums, so it takes a
+    second sign.
+    """
+    signals = [file.parent / name for name in sorted(set(getattr(header, "file_name", None) or ()) - {_NO_FILE})]
+    others = [signal for signal in signals if signal.stem.casefold() != file.stem.casefold()]
+    namesakes = [own for signal in others if (own := file.with_suffix(signal.suffix)) not in signals and own.exists()]
+    is_renamed = bool(others and (namesakes or header.record_name.casefold() != file.stem.casefold()))
+    if not any(getattr(header, "checksum", None) or ()):
+        if namesakes:
+            raise ValueError(f"its header names {others[0].name}, and not {namesakes[0].name}: correct the header")
+        if is_renamed:
+            depth.tell(file, _OF_ANOTHER_NAME)
+        if preprocess.fit != "pad" and any(map(_ends_in_a_long_run, signals)):
+            depth.tell(file, _MAY_BE_UNFINISHED)
         return
     wfdb = need("wfdb", "wfdb", f"Reading {file}")
     stored = wfdb.rdrecord(str(file.with_suffix("")), physical=False, smooth_frames=False, ignore_skew=True).e_d_signal
-    if any(stated and (int(lead.sum()) - stated) % 2**16 for lead, stated in zip(stored, header.checksum, strict=True)):
+    sums = [(int(lead.sum()) - own) % 2**16 != 0 for lead, own in zip(stored, header.checksum, strict=True) if own]
+    firsts = [lead[0] != own for lead, own in zip(stored, header.init_value, strict=True) if own]
+    if any(sums) and any(map(_has_gap, signals)):
         raise ValueError("part of its signal is all zeros, against its checksum: copy it again")
+    if all(sums) and (is_renamed or 2 * sum(firsts) >= len(firsts) > 0):
+        raise ValueError(
+            f"{(others or signals)[0].name} is not the signal that its header describes, by its checksums, and may be "
+            "another patient's: export the record again, under a name of its own"
+        )
+
+
+def _ends_in_a_long_run(signal_file: Path) -> bool:
+    content = signal_file.read_bytes()
+    return len(content) - len(content.rstrip(b"\0")) >= _LONG_RUN * len(content)
 
 
 def _has_gap(signal_file: Path) -> bool:
@@ -295,7 +332,7 @@ def further_files(path: Path) -> list[Path]:
     if not is_record(path):
         return []
     try:
-        headers = _headers(path)
+        headers = _headers(path) if path.is_file() else {}  # to read a pipe would wait for ever
     except ProblemError:
         raise
     except Exception:
@@ -320,6 +357,25 @@ def check_alike(paths: Iterable[Path], preprocess: Preprocess) -> None:
     """A network cannot tell that a record has other leads than the rest, or another order of them, or another rate."""
     if not (preprocess.leads and preprocess.rate_hz):
         _compare(((form_of(path, preprocess.leads), path) for path in paths if is_record(path)), preprocess)
+
+
+def check_patient(path: Path, examples: Sequence[Path], learnt: Form | None, preprocess: Preprocess) -> list[str]:
+    """Is `check_alike` for one record, against reference items and the form that taught the model. Gives the doubts."""
+    if preprocess.leads and preprocess.rate_hz:
+        return []
+    with depth.doubts() as told:
+        check_alike([path, *examples], preprocess)
+    own = form_of(path, preprocess.leads)
+    forms = [form_of(example, preprocess.leads) for example in examples if is_record(example)]
+    if own and learnt:
+        (names, rate_hz), (its_names, its_rate_hz) = own, learnt
+        if not preprocess.leads and leads.differ(names, its_names):
+            raise ProblemError(f"{path} has the leads {', '.join(names)}, and the model learnt {', '.join(its_names)}.")
+        if not preprocess.rate_hz and rate_hz != its_rate_hz:
+            raise ProblemError(f"{path} has {rate_hz:g} Hz, and the model learnt {its_rate_hz:g} Hz.")
+    if not learnt and not any(forms):
+        return [_NOTHING_TO_COMPARE]
+    return [doubt for file, doubt in told if file == path or own not in forms]
 
 
 def check_reference(

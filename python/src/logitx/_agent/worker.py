@@ -76,18 +76,32 @@ def _answer(predict: Callable[[list[Path]], Any], paths: list[str], classes: lis
         if isinstance(output, list) and any(hasattr(row, "keys") for row in output):
             if any(not _are(row.keys(), classes) and not _is_unnamed(row.keys()) for row in output):
                 return {"unusable": f"its rows name other things than {classes}, which is classes under [model]"}
-            output = [
-                row if _is_unnamed(row.keys()) else [row[name] if name else 0 for name in classes] for row in output
-            ]
+            output = [row if _is_unnamed(row.keys()) else _in_order(row, classes) for row in output]
         columns = list(getattr(output, "columns", ()))
         if _are(columns, classes):
-            output = output[[name or columns[0] for name in classes]]
+            unused = iter(column for column in columns if column not in classes or not column)
+            taken = [output[name] if name else map(_number, output[next(unused)]) for name in classes]
+            output = [*zip(*taken, strict=True)]
         elif not _is_unnamed(columns):
             return {"unusable": f"its columns are {columns}, and classes under [model] is {classes}"}
         table = np.ma.array(output, np.float32).filled(np.nan)  # a mask hides what is no prediction
     except Exception as error:
         return {"unusable": str(error)}
     return {"shape": table.shape, "values": table.tobytes().hex()}
+
+
+def _in_order(row: Any, classes: list[str]) -> list[Any]:
+    """The outputs that are no class still count in a softmax."""
+    keys = row.keys()
+    unused = iter(key for key in keys if key not in classes or not key)
+    return [row[name] if name else _number(row[next(unused)]) for name in classes]
+
+
+def _number(value: Any) -> float:
+    try:
+        return np.nan if isinstance(value, str) else float(value)
+    except (TypeError, ValueError):
+        return np.nan
 
 
 def _are(labels: Iterable[Any], classes: list[str]) -> bool:

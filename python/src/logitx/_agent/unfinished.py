@@ -1,0 +1,64 @@
+"""Images whose copy has stopped, in a file that was given its whole length first. The rest of it is zeros.
+
+A sound image may end in zeros too, if it has a black border. But the edge of a border runs on from row to row, whereas
+a copy stops in the middle of one.
+"""
+
+from __future__ import annotations
+
+import os
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from . import depth
+
+COPY_AGAIN = "the end of its file is all zeros, as in a copy that has not finished: copy it again"
+_LEAST_ZEROS = 32
+_NARROWEST = 16
+_LEAST_WIDTH = 1 / 4
+"""The share of the width that a row must fill to be more than the foot of a marker."""
+_SHARPER = 4
+_LONG_BAND = 1 / 4
+_BAND = (
+    "ends in a wide band of zeros that its beginning lacks, so it may be a copy that has not finished. If it is whole, "
+    "crop that band, or save it as PNG"
+)
+
+
+def ends_in_zeros(path: Path) -> bool:
+    with path.open("rb") as file:
+        file.seek(max(0, file.seek(0, os.SEEK_END) - _LEAST_ZEROS))
+        return file.read() == bytes(_LEAST_ZEROS)
+
+
+def check_pixels(path: Path, stored: Any) -> None:
+    """Is for a file that `ends_in_zeros`. `stored` has its rows in the file's order, and any colours last."""
+    planes = np.moveaxis(np.atleast_3d(stored), -1, 0)
+    for plane in planes:
+        check_rows(plane)
+    rows = np.flatnonzero((planes != planes[:, -1:, -1:]).any(axis=(0, 2)))
+    if rows.size and len(stored) - 1 - rows[-1] - rows[0] >= _LONG_BAND * len(stored):
+        depth.tell(path, _BAND)
+
+
+def check_rows(plane: Any) -> None:
+    """A frame that is turned by a hair breaks off too, but then at both ends."""
+    zero = plane[-1, -1]  # a decoder may have inverted it
+    if _breaks_off(plane, zero) and not _breaks_off(plane[::-1, ::-1], zero):
+        raise ValueError(COPY_AGAIN)
+
+
+def _breaks_off(plane: Any, zero: Any) -> bool:
+    """Whether the last row that has anything stops short, where the two rows before it go on."""
+    has = plane != zero
+    rows, width = np.flatnonzero(has.any(axis=1)), plane.shape[1]
+    if width < _NARROWEST or not rows.size or not 2 <= (last := rows[-1]) < len(plane) - 1:
+        return False
+    earlier, above, own = has[last - 2 : last + 1]
+    end = np.flatnonzero(own)[-1] + 1
+    drift = (earlier != above).sum() + (above != own)[:end].sum()
+    sizes = np.abs(plane[last - 1 : last + 1, :end].astype(np.float64) - float(zero)).sum(axis=1)
+    is_fading = 2 * sizes[1] < sizes[0]
+    return bool(above[end:].sum() > _SHARPER * drift and above.sum() >= _LEAST_WIDTH * width and not is_fading)

@@ -1,0 +1,218 @@
+"""A file that is in doubt gets no score that looks sure, and a sound one is not refused."""
+
+from __future__ import annotations
+
+import shutil
+from pathlib import Path
+from typing import Any
+
+import imagecodecs
+import numpy as np
+import pydicom
+import pytest
+import wfdb
+from PIL import Image
+from test_agent import make_clinic
+from test_agent_misread import write_record
+from test_agent_predict import CLASSES, Pilot, columns, predicted
+
+from lab import files
+from lab.cluster import Cluster
+from logitx._agent import depth, items, models
+from logitx._agent.problems import UnreadableError
+from logitx._agent.settings import ModelSettings, Preprocess
+
+FILM = np.random.default_rng(0).integers(60, 200, (96, 80)).astype(np.uint8)
+FORMS = ["png", "jpg", "bmp", "tif", "lzw.tif", "rgb.tif", "pgm", "webp", "jp2", "dcm", "rle.dcm", "ls.dcm", "npy"]
+
+
+def saved(path: Path, film: Any) -> Path:
+    if path.suffix == ".npy":
+        np.save(path, film / 255)
+    elif path.suffix != ".dcm":
+        picture = Image.fromarray(film).convert("RGB" if ".rgb" in path.name else "L")
+        picture.save(path, **({"compression": "tiff_lzw"} if ".lzw" in path.name else {}))
+    elif ".rle" in files.write_dicom(path, film / 255, inverted=False).name:
+        dataset = pydicom.dcmread(path)
+        dataset.compress(pydicom.uid.RLELossless)
+        dataset.save_as(path)
+    elif ".ls" in path.name:
+        in_jpeg_ls(path, pydicom.dcmread(path).pixel_array)
+    return path
+
+
+def in_jpeg_ls(path: Path, stored: Any) -> None:
+    dataset = pydicom.dcmread(path)
+    dataset.PixelData = pydicom.encaps.encapsulate([bytes(imagecodecs.jpegls_encode(stored))])
+    dataset["PixelData"].is_undefined_length, dataset["PixelData"].VR = True, "OB"
+    dataset.file_meta.TransferSyntaxUID = pydicom.uid.JPEGLSLossless
+    dataset.save_as(path, enforce_file_format=True, implicit_vr=False, little_endian=True)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("form", FORMS)
+def test_a_copy_that_has_its_length_but_not_its_end_is_refused(tmp_path: Path, form: str) -> None:
+    content = (path := saved(tmp_path / f"a.{form}", FILM)).read_bytes()
+    items.load(path, Preprocess())
+    for share in (0.31, 0.5, 0.77, 0.94):
+        path.write_bytes(content[: int(share * len(content))].ljust(len(content), b"\0"))
+        with pytest.raises(UnreadableError):
+            items.load(path, Preprocess())
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_black_borders_and_markers_are_no_unfinished_copy(tmp_path: Path, form: str) -> None:
+    y, x = np.mgrid[-48:48, -40:40]
+    marker = (x >= -30) & (y >= 36) & (y < 42) & (x < np.where(y < 41, -20, -27))
+    slanted = [(abs(y - slope * x) < 36) & (abs(x + slope * y) < 36) for slope in (0, 0.02, -0.05, 0.3, -1)]
+    for shown in (*slanted, abs(y) < 20, np.hypot(x, y) < 38, y < 40, (abs(y) < 30) | marker):
+        for film in (FILM, FILM * (FILM % 7 > 0)):
+            with depth.doubts() as told:
+                items.load(saved(tmp_path / f"a.{form}", film * shown), Preprocess())
+            assert not told
+
+
+def test_a_copy_that_stops_between_two_rows_is_in_doubt(tmp_path: Path) -> None:
+    with depth.doubts() as told:
+        items.load(saved(tmp_path / "a.dcm", FILM * (np.arange(96)[:, None] < 50)), Preprocess())
+    assert "may be a copy that has not finished" in told[0][1]
+
+
+def test_a_pixel_above_the_stated_depth_is_white(tmp_path: Path) -> None:
+    stored = pydicom.dcmread(path := saved(tmp_path / "a.dcm", FILM)).pixel_array
+    stored[0, 0] = 4200
+    in_jpeg_ls(path, stored)
+    assert items.load(path, Preprocess()).max() == 1
+
+
+@pytest.mark.parametrize("has_checksums", [True, False])
+def test_a_record_is_not_read_from_another_patients_signal(tmp_path: Path, has_checksums: bool) -> None:
+    rng, smith = np.random.default_rng(0), tmp_path / "smith.hea"
+
+    def export() -> Path:
+        path = tmp_path / "ecg.hea"
+        return files.write_ecg(path, np.ones(3), rng) if has_checksums else write_record(path, rng.random((400, 2)))
+
+    own = items.load(export(), Preprocess())
+    (tmp_path / "ecg.hea").rename(smith)
+    with depth.doubts() as told:
+        assert (items.load(smith, Preprocess()) == own).all()
+    assert bool(told) != has_checksums
+    shutil.copy(tmp_path / "ecg.dat", tmp_path / "smith.dat")
+    following = export()
+    with pytest.raises(UnreadableError, match=r"ecg\.dat"):
+        items.load(smith, Preprocess())
+    if has_checksums:
+        shutil.copy(tmp_path / "smith.dat", tmp_path / "ecg.dat")
+        with pytest.raises(UnreadableError, match="another patient's"):
+            items.load(following, Preprocess())
+
+
+def test_flat_items_are_blank_whatever_their_levels_and_their_fitting(tmp_path: Path) -> None:
+    lines = np.tile([0.2, -0.1], (360, 1))
+    np.save(tmp_path / "a.npy", lines.T)
+    Image.new("RGB", (30, 20), (200, 90, 60)).save(tmp_path / "a.png")
+    for path, steps in (
+        (tmp_path / "a.npy", Preprocess()),
+        (tmp_path / "a.png", Preprocess(size=(24, 24), fit="pad", channels_last=True)),
+        (write_record(tmp_path / "a.hea", lines), Preprocess(size=(500,), rate_hz=125, standardise=True)),
+    ):
+        assert items.spreads([path], dict.fromkeys([path], steps).__getitem__) == {path: 0}
+
+
+def test_a_function_is_given_the_file_that_was_named_and_all_of_its_outputs_count(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for folder, content in (("site", "1"), ("drive", "7")):
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "a").write_text(content)
+    (file := tmp_path / "site/f.py").write_text(
+        "import pandas\n"
+        "def rows(paths): return [{'other': 5, 'c0': float(path.read_text())} for path in paths]\n"
+        "def frame(paths): return pandas.DataFrame(rows(paths))\n"
+    )
+    monkeypatch.chdir(tmp_path / "drive")
+    for name in ("rows", "frame"):
+        network = models.load(ModelSettings(file.parent, file, name, classes=("c0",), unused=(1,)), Preprocess(), 1)
+        try:
+            assert np.array(network.run([Path("a")])).tolist() == [[7]]
+            assert network.run_whole(Path("a")).tolist() == [7, 5]
+        finally:
+            network.close()
+
+
+def test_an_unused_output_stays_in_a_patients_softmax(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = make_clinic(cluster, tmp_path, "--single-label")
+    (tmp_path / "three.py").write_text("def predict(paths): return [[0.0, -3.0, 6.0] for _ in paths]\n")
+    (tmp_path / "site.toml").write_text(
+        f'credentials = "{clinic.credentials.name}"\nreference = "reference"\n'
+        '[model]\npython = "three.py:predict"\nclasses = ["c0", "c1", ""]\n'
+    )
+    clinic.once()
+    odds = np.exp([0, -3, 6])
+    given = columns(predicted(tmp_path, "reference/040.png"), "c0", "c1")
+    assert given[0] == pytest.approx(odds[:2] / odds.sum(), rel=1e-4)
+
+
+def test_a_softmax_says_nothing_of_a_class_that_it_does_not_know(cluster: Cluster, tmp_path: Path) -> None:
+    clinic, rng = make_clinic(cluster, tmp_path, "--single-label", side=8), np.random.default_rng(0)
+    labels = np.eye(3, dtype=int)[np.arange(40) % 2]
+    paths = [files.write_png(tmp_path / f"{n}.png", (rng.random((8, 8)) + n % 2) / 2) for n in range(40)]
+    files.write_cases(tmp_path / "cases.csv", paths, CLASSES, labels)
+    files.write_backbone(tmp_path / "backbone.onnx", "dense")
+    clinic.init()
+    clinic.once()
+    [row] = predicted(tmp_path, paths[0])
+    assert float(row["c0"]) > 0.5
+    assert (row["c2"], row["flag:c2"]) == ("", "")
+    assert "c2: the model does not know it" in row["note"]
+
+
+def state(pilot: Pilot, *lines: str) -> None:
+    file = pilot.folder / "site.toml"
+    file.write_text("".join(f"preprocess.{line}\n" for line in lines) + file.read_text())
+
+
+def test_an_image_that_can_be_read_in_two_ways_has_no_flag_until_bits_is_set(cluster: Cluster, tmp_path: Path) -> None:
+    """The model stays the same, and each patient is alone in a folder."""
+    pilot = Pilot(cluster, tmp_path)
+    pilot.set("--sensitivity", 0.7)
+    for path in pilot.cases[0]:
+        Image.fromarray(np.asarray(Image.open(path)).astype(np.uint16) * 257).save(path)
+    pilot.once()
+    image, paths = pilot.image(np.ones(3)), [tmp_path / f"{n}/film.{of}" for n, of in enumerate(["png", "png", "dcm"])]
+    for path in paths[:2]:
+        path.parent.mkdir()
+        Image.fromarray((image / image.max() * 32000).astype(np.uint16)).save(path)
+    files.write_dicom(paths[2], image, inverted=False, BitsStored=13, HighBit=12, PixelRepresentation=1)
+    for row in predicted(tmp_path, *paths):
+        assert row["c0"]
+        assert not row["flag:c0"] + row["sensitivity"]
+        assert "bits = 1" in row["note"]
+    Image.fromarray((image * 4095).astype(np.uint16)).save(twelve := tmp_path / "12.png")
+    state(pilot, "bits = [12, 16]")
+    rows = predicted(tmp_path, *paths, twelve, files.write_png(tmp_path / "8.png", image))
+    assert all(row["flag:c0"] and "doubt" not in row["note"] for row in rows)
+    assert columns(rows[2:4], *CLASSES) == pytest.approx(columns(rows[4:] * 2, *CLASSES), abs=0.02)
+
+
+def test_a_record_in_doubt_has_no_flag_and_none_is_scored_unchecked(cluster: Cluster, tmp_path: Path) -> None:
+    pilot = Pilot(cluster, tmp_path, ecg=True)
+    pilot.set("--sensitivity", 0.7)
+    pilot.once()
+    [sound], _ = pilot.patients("new", 1)
+    signal = wfdb.rdsamp(str(sound.with_suffix("")))[0]
+    numbered = write_record(tmp_path / "numbered.hea", signal, "ch1 ch2")
+    longer = write_record(tmp_path / "longer.hea", np.tile(signal, (3, 1))[:1130])
+    flat = write_record(tmp_path / "flat.hea", signal / 200 + [0.3, -0.3])
+    *rows, last = predicted(tmp_path, sound, numbered, longer, flat, ok=False)
+    assert [(bool(row["c0"]), bool(row["flag:c0"])) for row in rows] == [(True, True), (True, False), (True, False)]
+    assert "both names" in rows[1]["note"]
+    assert 'fit = "crop"' in rows[2]["note"]
+    assert "times as much" in last["error"]
+    state(pilot, 'leads = ["I|ch1", "II|ch2"]', "rate_hz = 100", 'fit = "crop"')
+    assert [row["flag:c0"] for row in predicted(tmp_path, numbered, longer)] == [rows[0]["flag:c0"]] * 2
+    pilot.once()
+    (tmp_path / "reference").rename(tmp_path / "away")
+    [row] = predicted(tmp_path, write_record(tmp_path / "volts.hea", signal, units="V V"), ok=False)
+    assert "Mount the reference folder" in row["error"]
