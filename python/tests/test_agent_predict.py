@@ -23,7 +23,7 @@ from test_agent import make_clinic
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster, wait_for
-from logitx._agent import export, items, models, normalising, predict
+from logitx._agent import export, items, models, normalising, table
 from logitx._agent.head import Head
 from logitx._agent.patients import Score
 from logitx._agent.settings import ModelSettings, Preprocess
@@ -257,13 +257,13 @@ def test_new_thresholds_come_while_the_table_is_refused(cluster: Cluster, tmp_pa
 
 
 def test_a_watched_folder_has_each_file_once_through_kills_and_a_new_model(cluster: Cluster, tmp_path: Path) -> None:
-    pilot, table = Pilot(cluster, tmp_path), tmp_path / "predictions.csv"
+    pilot, out = Pilot(cluster, tmp_path), tmp_path / "predictions.csv"
     pilot.once()
     paths, _ = pilot.patients("inbox", 200)
     (tmp_path / "inbox/Thumbs.db").touch()
 
     def rows() -> list[dict[str, str]]:
-        lines = table.read_text("utf-8-sig").split("\n")[:-1] if table.exists() else []
+        lines = out.read_text("utf-8-sig").split("\n")[:-1] if out.exists() else []
         return list(csv.DictReader(lines))
 
     def watching() -> subprocess.Popen[bytes]:
@@ -276,7 +276,7 @@ def test_a_watched_folder_has_each_file_once_through_kills_and_a_new_model(clust
             wait_for("a row", rows)
         finally:
             watcher.kill()
-    table.write_bytes(table.read_bytes()[:-30])  # as a power cut may leave it
+    out.write_bytes(out.read_bytes()[:-30])  # as a power cut may leave it
     with watching() as watcher:
         try:
             wait_for("every row", lambda: len(rows()) == len(paths))
@@ -294,10 +294,10 @@ def test_a_watched_folder_has_each_file_once_through_kills_and_a_new_model(clust
 
 def test_a_table_with_other_classes_is_set_aside_and_still_counts(tmp_path: Path) -> None:
     for name, classes in (("a.png", ["c0"]), ("b.png", ["c0", "c1"])):
-        cells = predict._cells(Path(name), classes, Score(), "digest", "stamp")
-        predict._Table(tmp_path / "p.csv").add(predict._headings(classes), cells)
+        cells = table.cells(Path(name), classes, Score(), "digest", "stamp")
+        table.Table(tmp_path / "p.csv").add(table.headings(classes), cells)
     assert sorted(path.name for path in tmp_path.iterdir()) == ["p-1.csv", "p.csv"]
-    assert all(predict._Table(tmp_path / "p.csv").has(name, "stamp") for name in ("a.png", "b.png"))
+    assert all(table.Table(tmp_path / "p.csv").has(Path(name), "stamp") for name in ("a.png", "b.png"))
 
 
 @pytest.mark.parametrize("opset", [11, 18])

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from itertools import takewhile
 from pathlib import Path
 
+_CONFLICTED = re.compile(r"\.sync-conflict-|conflicted copy", re.IGNORECASE)
 _LITTER = re.compile(
     # Deleted files
     r"[$#@.]recycle(\.bin)?|recycle[rd]|(network )?recycle[ ._]?bin|network trash folder|trashbox"
@@ -17,7 +18,7 @@ _LITTER = re.compile(
     # Snapshots, and the earlier versions that programs keep
     r"|[#~.@_]snapshots?|@recently-snapshot|@gmt-[\d.-]+|\.zfs|\.snap|system volume information|dfsrprivate"
     r"|backups\.backupdb|\.stversions|\.sync|\.dropbox\.cache|_gsdata_|\.ipynb_checkpoints|\.picasaoriginals"
-    r"|.*\.sync-conflict-.*|.*conflicted copy.*|files_versions|filehistory|@sharesnap"
+    r"|files_versions|filehistory|@sharesnap"
     # Thumbnails, and notes on other files
     r"|@eadir|\.?@__thumb|@transcode|(\.sh_|[.@_]+)thumb(nail)?s|\.wdmc|.*\.lrdata|(eh)?thumbs(_vista)?\.db"
     r"|zbthumbnail\.info|albumart.*\.jpg|__macosx|\._.*|\.appledouble|\.ds_store|icon\r|desktop\.ini|autorun\.inf"
@@ -29,8 +30,13 @@ _LITTER = re.compile(
 )
 
 
-def is_litter(name: str) -> bool:
+def is_no_patients(name: str) -> bool:
+    """Among new files, a conflicted copy may be that of a second patient who was given the same name."""
     return bool(_LITTER.fullmatch(name))
+
+
+def is_litter(name: str) -> bool:
+    return is_no_patients(name) or bool(_CONFLICTED.search(name))
 
 
 def among(paths: Sequence[Path]) -> set[Path]:
