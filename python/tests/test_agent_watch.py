@@ -160,6 +160,8 @@ def test_each_exchange_has_a_table_of_its_own(cluster: Cluster, tmp_path: Path) 
         assert its.row_of("a.png")["c0"] != watch.row_of("a.png")["c0"]
     words = "predict", "--watch", "inbox", "--exchange", second.exchange, "--out", "predictions.csv"
     assert "another exchange" in agents.command(tmp_path, *words, ok=False)
+    (tmp_path / "ecg.csv").write_text("file,af,flag:af,sensitivity,model,time,stamp,note,error\na,,,,m,,s,,\n")
+    assert "another exchange" in agents.command(tmp_path, *words[:-1], "ecg.csv", ok=False)
     with watching(tmp_path, "--exchange", first.exchange) as watch:
         watch.score("b.png")
     assert watch.names() == ["a.png", "b.png"]

@@ -127,11 +127,12 @@ class _Model:
                 has_ended, failure = True, error
         raise failure
 
-    def foreign_models(self) -> Callable[[str], bool]:
-        """Gives a test of whether the model with a digest is one of the site's other exchanges'."""
+    def foreign_models(self) -> Callable[[table.Model], bool]:
+        """Gives a test of whether a model is another exchange's. One file may have the functions of several."""
         others = [x for x in self._top.exchanges if x != self._settings]
         foreign = _digests_of(others) - _digests_of([self._settings]) if others else set()
-        return foreign.__contains__
+        classes = {*self.scorer.classes, *Credentials.load(self._settings.credentials).exchange.classes}
+        return lambda model: model.digest in foreign or classes.isdisjoint(model.classes)
 
     def default_table(self) -> Path:
         """`predictions.csv` stays with the exchange that has begun it, and is otherwise the first one's."""

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
+from typing import NamedTuple
 
 from .. import _disk as disk
 from . import records
@@ -61,14 +62,19 @@ def stamp_of(path: Path) -> str:
 
 
 def _files_of(path: Path) -> list[Path]:
-    return [path, *_further_files(path, stamps([path])[path])] if records.is_record(path) else [path]
+    further: list[Path] = []
+    if records.is_record(path):
+        with suppress(ProblemError):  # it is reported when the record is scored
+            further = _further_files(path, stamps([path])[path])
+            if not further or any(map(records.is_record, further)):  # its segments may come after it
+                further = records.further_files(path)
+    return [path, *further]
 
 
 @lru_cache(maxsize=1 << 16)
 def _further_files(path: Path, _stamp: object) -> list[Path]:
-    with suppress(ProblemError):  # it is reported when the record is scored
-        return records.further_files(path)
-    return []
+    """To read a header takes a hundred times as long as to see that it is unchanged."""
+    return records.further_files(path)
 
 
 def headings(classes: Sequence[str]) -> list[str]:
@@ -108,26 +114,34 @@ def line(row: Iterable[str]) -> str:
     return ",".join('"' + cell.replace('"', '""') + '"' if re.search('[,;"]', cell) else cell for cell in row)
 
 
-def _rows_in(file: Path) -> Iterator[tuple[str, str, str]]:
+class Model(NamedTuple):
+    """As a table names it."""
+
+    digest: str
+    classes: frozenset[str]
+
+
+def _rows_in(file: Path) -> Iterator[tuple[str, Model, str]]:
     """The name, the model and the stamp of each row that is whole."""
-    width = 0
+    width, classes = 0, frozenset[str]()
     for text in file.read_text("utf-8-sig", "replace").split("\n")[:-1]:
         with suppress(csv.Error):  # a damaged row must not take the later ones with it
             row = next(csv.reader([text]))
             if len(row) == width > 5:
-                yield row[0], row[-5], row[-3]
-            width = width or len(row)
+                yield row[0], Model(row[-5], classes), row[-3]
+            elif not width:
+                width, classes = len(row), frozenset(name[5:] for name in row if name.startswith("flag:"))
 
 
-def last_model_in(file: Path) -> str | None:
+def last_model_in(file: Path) -> Model | None:
     return [None, *(model for _, model, _ in _rows_in(file))][-1] if file.is_file() else None
 
 
 class Table:
     """Rows are only ever appended. If the model gains a class, the table so far gets a number, and a new one begins."""
 
-    def __init__(self, file: Path, is_foreign: Callable[[str], bool] = lambda _: False) -> None:
-        """`is_foreign` says whether the model with a digest is another exchange's. Its rows do not count."""
+    def __init__(self, file: Path, is_foreign: Callable[[Model], bool] = lambda _: False) -> None:
+        """`is_foreign` says whether a model is another exchange's. Its rows do not count."""
         self._file, self._is_foreign = file, is_foreign
         self._read()
 

@@ -38,8 +38,10 @@ def check_pixels(path: Path, stored: Any) -> None:
     planes = np.moveaxis(np.atleast_3d(stored), -1, 0)
     for plane in planes:
         check_rows(plane)
-    rows = np.flatnonzero((planes != planes[:, -1:, -1:]).any(axis=(0, 2)))
-    if rows.size and len(stored) - 1 - rows[-1] - rows[0] >= _LONG_BAND * len(stored):
+    filled = (planes != planes[:, -1:, -1:]).any(axis=0).sum(axis=1)
+    rows = np.flatnonzero(filled)
+    is_abrupt = rows.size and 2 * filled[rows[-2:]].max() >= filled.max()
+    if is_abrupt and len(stored) - 1 - rows[-1] - rows[0] >= _LONG_BAND * len(stored):
         depth.tell(path, _BAND)
 
 
