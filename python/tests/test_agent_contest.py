@@ -18,6 +18,7 @@ import logitx
 from lab import agents, contests, files
 from lab.cluster import Cluster, rewrite
 from lab.contest_scenes import scenes
+from lab.known_bug import known_bug
 from logitx import _frames as frames
 from logitx._agent import scoring
 from logitx._link import Link
@@ -328,19 +329,22 @@ def test_status_says_what_a_site_lacks_with_no_validation_set(
 
 
 @pytest.mark.parametrize("lack", ["validation set", "upload"])
-def test_with_no_contest_poor_hospitals_replace_as_many_good_ones(cluster: Cluster, tmp_path: Path, lack: str) -> None:
-    """A limit. The counts are the same, and flatter labels may be those of a mended fault. The model is then as good as
-    its poor teachers, whose AUROC is 0.78, and `rollback` brings the good one back.
-    """
+@known_bug("L-15: with no contest, poor labels look like those of a mended fault", symptom="the poor model is in use")
+def test_with_no_contest_poor_hospitals_do_not_replace_as_many_good_ones(
+    cluster: Cluster, tmp_path: Path, lack: str
+) -> None:
+    """The model is as good as its poor teachers, whose AUROC is 0.78, and `rollback` brings the good one back."""
     network = Network(cluster, tmp_path, validated=lack == "upload")
     network.teach(GOOD)
     turn_with_a_cut(tmp_path)
     replace_teachers(network, GOOD, POOR, confusion=2)
     printed = status_after_a_turn(tmp_path)
-    assert 0.7 < network.aurocs()[2] < 0.85
+    auroc = network.aurocs()[2]
+    assert auroc > 0.7
     assert ("no validation set" if lack == "validation set" else "tell the items apart less") in printed
     network.command("rollback")
     assert network.aurocs()[2] > 0.95
+    assert auroc > 0.95, "the poor model is in use"
 
 
 def test_simulated_sites_lose_no_more_than_the_known_limits(tmp_path: Path) -> None:

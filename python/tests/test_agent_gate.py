@@ -230,3 +230,8 @@ def test_a_new_backbone_lets_no_misplaced_table_in(
     assert uses(tmp_path) == before
     files.write_cases(tmp_path / "cases.csv", paths, CLASSES, truth)
     assert "all is well" in status_after_a_turn(tmp_path)
+
+
+def test_a_model_with_the_same_figures_is_neither_better_nor_worse() -> None:
+    lesson = {"alone": {"loss": 0.2731, "auroc": 1.0}, "kept": {"loss": 0.2729, "auroc": 1.0}, "held_out": 20}
+    assert "is the same as" in status._comparison(lesson)

@@ -15,6 +15,7 @@ from test_agent_weaker_labels import CLINICS, HOSPITALS, Network, with_command, 
 import logitx
 from lab import agents, files
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx._agent import agent, head, learner, settings, status
 from logitx._agent import items as agent_items
 from logitx._agent.labels import RoundLabels, file_of_labels
@@ -355,7 +356,7 @@ def test_a_commands_model_can_be_rolled_back(cluster: Cluster, tmp_path: Path) -
     network.command("rollback")
 
 
-def losses_by_forty_cases(offset: float) -> list[float]:
+def losses_by_forty_cases(offset: float, *, is_reliable: bool = False) -> list[float]:
     exchange, losses = logitx.Exchange("x", ("a",), 1, 1), []
     for seed in range(20):
         rng = np.random.default_rng(seed)
@@ -363,7 +364,8 @@ def losses_by_forty_cases(offset: float) -> list[float]:
         own, items = ((rng.normal(size=(len(y), 64)) + 2.2 * y @ np.eye(1, 64)).astype("f") for y in (labels, truth))
         consensus = head.Consensus(np.ones((1, 1), bool), 64, single_label=False)
         consensus.add(0, items, 1 / (1 + np.exp(offset - 2.2 * items[:, :1])))
-        lesson, _ = learner.learn(own, labels.astype(float), np.arange(40) % 4 == 3, consensus, exchange)
+        held_out, reliable = np.arange(40) % 4 == 3, np.array([is_reliable])
+        lesson, _ = learner.learn(own, labels.astype(float), held_out, consensus, exchange, reliable)
         heads = learner.from_consensus_alone(items, consensus, exchange), lesson.triage
         with_none, with_cases = (roc_auc_score(truth, model.logits(items)) for model in heads)
         losses.append(with_none - with_cases)
@@ -483,12 +485,16 @@ def test_fewer_teachers_bear_out_nothing_for_later_rounds(tmp_path: Path) -> Non
     assert holds_of(tmp_path, (4, kept), (1, poor), (4, poor - 1)) == [False, True, False]
 
 
-def test_with_no_contest_the_guard_cannot_tell_these_rounds_from_a_mended_fault(tmp_path: Path) -> None:
-    """Limits. The last rounds have the labels and the counts of those in the next test, for the opposite class."""
+@known_bug(
+    "L-15, L-48, AGENT-64: with no contest, a bad round looks like a mended one", symptom="a bad round was taken"
+)
+def test_with_no_contest_the_guard_holds_a_bad_round_back(tmp_path: Path) -> None:
+    """The last rounds have the labels and the counts of those in the next test, for the opposite class."""
     good, poor = good_and_poor_logits()
-    assert holds_of(tmp_path, (2, good), (2, poor)) == [False, False]
-    assert holds_of(tmp_path, (4, good), (4, poor - 1)) == [False, False]
-    assert holds_of(tmp_path, (2, good), (5, -good), (2, good)) == [False, False, True]
+    scenes = [(2, good), (2, poor)], [(4, good), (4, poor - 1)], [(2, good), (5, -good), (2, good)]
+    holds = [holds_of(tmp_path, *rounds) for rounds in scenes]
+    assert not any(of[0] for of in holds)
+    assert holds == [[False, True], [False, True], [False, True, False]], "a bad round was taken"
 
 
 def test_what_further_hospitals_mended_stays_when_they_leave(tmp_path: Path) -> None:
@@ -511,11 +517,16 @@ def test_a_poor_model_from_misread_items_is_not_held(cluster: Cluster, tmp_path:
     assert network.aurocs()[2] > 0.9, f"the held model has an AUROC of {network.aurocs()[2]:.2f}"
 
 
-def test_forty_cases_do_not_bear_out_a_shifted_consensus() -> None:
-    """A limit. To overrule a clinic's own cases would harm those whose patients really differ."""
+def test_forty_cases_learn_from_a_shifted_consensus_of_three_voices() -> None:
+    assert np.mean(losses_by_forty_cases(offset=-0.4, is_reliable=True)) < 0.03
+
+
+@known_bug("L-49: with under three skilled voices, the consensus may be the clinic's echo", symptom="with no cases")
+def test_forty_cases_learn_from_a_shifted_consensus_of_fewer_voices() -> None:
     losses = losses_by_forty_cases(offset=-0.4)
-    assert 0.03 < np.mean(losses) < 0.15
+    assert np.mean(losses) < 0.15
     assert max(losses) < 0.3
+    assert np.mean(losses) < 0.03, "worse than with no cases"
 
 
 def test_a_students_model_that_is_put_back_is_still_held_against_poor_labels(cluster: Cluster, tmp_path: Path) -> None:

@@ -4,12 +4,14 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pytest
 from numpy.typing import NDArray
 from test_agent_holds import status_after_a_turn
 from test_agent_weaker_labels import HOSPITALS, ITEMS, Network
 
 from lab import files, tables
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 
 CLASSES = ["c0", "c1", "c2"]
 
@@ -70,13 +72,20 @@ def test_sound_tables_are_taken_however_they_change() -> None:
         assert all(refused[f"{fault}|both"] for fault in tables.FAULTS)
 
 
-def test_a_first_table_can_hide_misplaced_labels() -> None:
-    """The limits of AGENT-100. With no consensus a first table passes, and a skilled one shows most faults."""
-    refused = tables.refusals(tables.Clinic("120 cases"), 0, ("neither", "consensus"))
-    assert not any(refused[f"{fault}|neither"] for fault in tables.FAULTS)
-    assert not refused["one column shuffled|consensus"]
-    assert all(refused[f"{fault}|consensus"] for fault in ("slipped", "two columns swapped", "one column inverted"))
-    assert not tables.refusals(tables.CLINICS[0], 0, ("consensus",))["slipped from the middle|consensus"]
+def test_a_skilled_consensus_shows_a_first_tables_misplaced_column() -> None:
+    refused = tables.refusals(tables.Clinic("120 cases"), 0, ("consensus",))
+    assert not [name for name in tables.SOUND if refused[f"{name}|consensus"]]
+    assert not [
+        name for name in tables.FAULTS if name != "slipped from the middle" and not refused[f"{name}|consensus"]
+    ]
+
+
+@known_bug("AGENT-100: a first table has too few witnesses", symptom="the table was taken")
+@pytest.mark.parametrize(("clinic", "setting"), [(tables.CLINICS[1], "neither"), (tables.CLINICS[0], "consensus")])
+def test_a_first_table_hides_no_misplaced_labels(clinic: tables.Clinic, setting: str) -> None:
+    """There is no consensus, or there are only forty cases."""
+    refused = tables.refusals(clinic, 0, (setting,))
+    assert all(refused[f"{fault}|{setting}"] for fault in tables.FAULTS), "the table was taken"
 
 
 def test_the_last_table_is_remembered_by_the_names_of_its_classes(cluster: Cluster, tmp_path: Path) -> None:

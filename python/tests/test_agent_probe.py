@@ -15,6 +15,7 @@ from test_agent import SHARDS, Clinic, make_clinic
 
 from lab import agents, files
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx._agent import agent, settings
 from logitx._agent.probe import Probe, refuse_shuffled
 from logitx._agent.problems import ProblemError
@@ -78,11 +79,13 @@ def test_unnamed_weights_that_move_only_an_untried_item_are_noticed(cluster: Clu
     assert (logit := logit_after_a_turn()) == -3, f"the old weights' {logit} still counts"
 
 
-@pytest.mark.parametrize("is_listed", [False, True])
-def test_a_slow_functions_new_weights_are_noticed_at_once_only_if_they_are_listed(
+UNLISTED = known_bug("AGENT-1: unlisted weights show only on the items that are run", symptom="passed for fresh")
+
+
+@pytest.mark.parametrize("is_listed", [pytest.param(False, marks=UNLISTED), True])
+def test_a_slow_functions_new_weights_are_noticed_at_once(
     cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_listed: bool
 ) -> None:
-    """The limit AGENT-1: weights that nothing names show only on the items that a turn has time for."""
     clinic = with_function(cluster, tmp_path, AT_IMPORT.replace("BIAS] for _", "BIAS * (p.stem == '071')] for p"))
     if is_listed:
         list_weights(clinic)
@@ -96,8 +99,9 @@ def test_a_slow_functions_new_weights_are_noticed_at_once_only_if_they_are_liste
     with monkeypatch.context() as slow:
         slow.setattr("logitx._agent.recheck._TURNS_SHARE_S", -1)  # the first batch takes all the time
         slow.setattr("logitx._agent.recheck.random", SimpleNamespace(sample=lambda some, _: sorted(some, key=str)))
-        assert has_new_weights() == is_listed
+        is_noticed = has_new_weights()
     assert has_new_weights()
+    assert is_noticed, "the old predictions passed for fresh"
 
 
 def test_unnamed_weights_that_change_during_a_pass_are_not_mixed(cluster: Cluster, tmp_path: Path) -> None:
@@ -323,6 +327,15 @@ def test_a_function_is_no_older_than_weights_that_come_late(cluster: Cluster, tm
     clinic.pass_generations(12)
     weigh(clinic, 2)
     clinic.once()
+
+
+@known_bug("AGENT-77: a function that lists no weights is dated when it first runs", symptom="passed for fresh")
+def test_a_function_that_lists_no_weights_ages_while_it_cannot_be_loaded(cluster: Cluster, tmp_path: Path) -> None:
+    clinic = with_function(cluster, tmp_path, f"import a_missing_package\n{AT_IMPORT}", *AGEING)
+    assert "Cannot load the function" in clinic.once(ok=False)
+    clinic.pass_generations(12)
+    clinic.edit("triage.py", "import a_missing_package", "")
+    assert not agent.run_once(settings.load(tmp_path / "site.toml")), "the old weights passed for fresh"
 
 
 def test_a_function_that_shuffles_its_rows_uploads_nothing(cluster: Cluster, tmp_path: Path) -> None:

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 import logitx
 from lab.cluster import Cluster, wait_for
+from lab.known_bug import known_bug
 
 Array = NDArray[Any]
 
@@ -197,20 +198,24 @@ def test_a_class_that_one_voice_knows_is_safe_from_one_site_or_said_not_to_be(
     assert loss < MOST_LOSS or shortage, f"{words}, and the operator is told that every class has enough voices"
 
 
-def test_with_no_audit_a_clinic_can_ruin_a_class_that_one_hospital_knows(cluster: Cluster, tmp_path: Path) -> None:
-    """A limit (LIAR-1): nothing shows who is the liar. The classes that all hospitals know are safe."""
+@known_bug("LIAR-1: with no audit, nothing shows who is the liar", symptom="the class is ruined")
+def test_with_no_audit_a_clinic_cannot_ruin_a_class_that_one_hospital_knows(cluster: Cluster, tmp_path: Path) -> None:
+    """The classes that all hospitals know are safe."""
     network = Network(cluster, tmp_path, {**HOSPITALS, "clinic-x": "north"})
     for i, name in enumerate(HOSPITALS):
         network.upload(name, blind_model(i) if i else MODELS[0])
     before = network.aurocs()
 
     network.upload("clinic-x", with_fault("crude", MODELS[3]), scored_as=MODELS[3])
-    assert np.flatnonzero(before - network.aurocs() >= MOST_LOSS).tolist() == [COMMON]
+    ruined = set(np.flatnonzero(before - network.aurocs() >= MOST_LOSS).tolist())
+    assert ruined <= {COMMON}
     assert "No class is protected by an audit" in cluster.run("exchange", "quality", network.name)
+    assert not ruined, "the class is ruined"
 
 
-def test_with_no_audit_a_hospital_that_knows_the_labels_can_harm_a_class(cluster: Cluster, tmp_path: Path) -> None:
-    """A limit (LIAR-9): it looks like an expert. The other seven hospitals bound the harm."""
+@known_bug("LIAR-9: with no audit, such a liar looks like an expert", symptom="the class is harmed")
+def test_with_no_audit_a_hospital_that_knows_the_labels_cannot_harm_a_class(cluster: Cluster, tmp_path: Path) -> None:
+    """The other seven hospitals bound the harm."""
     network = Network(cluster, tmp_path, HOSPITALS)
     for i, name in enumerate(HOSPITALS):
         network.upload(name, MODELS[i])
@@ -218,7 +223,8 @@ def test_with_no_audit_a_hospital_that_knows_the_labels_can_harm_a_class(cluster
 
     network.upload("hospital-0", with_fault("against-the-truth", MODELS[0]), scored_as=MODELS[0])
     loss, words = worst_loss(before, network.aurocs())
-    assert MOST_LOSS <= loss < 0.15, words
+    assert loss < 0.15, words
+    assert loss < MOST_LOSS, "the class is harmed"
 
 
 @pytest.mark.parametrize("liar", ["clinic-x", "hospital-x"])
@@ -353,11 +359,11 @@ def test_a_fault_is_named_beside_hospitals_that_inherit_their_scores(
     assert network.comes_to_be("hospital-0", named=True), f"no warning in {TIMEOUT_S} s: {words}"
 
 
-@pytest.mark.parametrize("validation", [0, 60, 500])
-def test_one_clinic_can_ruin_a_class_of_shifted_hospitals_only_with_no_validation_set(
-    cluster: Cluster, tmp_path: Path, validation: int
-) -> None:
-    """A limit (LIAR-4): with half of the hospitals shifted and nothing to undo that, one clinic chooses the camp."""
+UNSCORED = known_bug("LIAR-4: nothing undoes the shifts, so one clinic chooses the camp", symptom="the class is ruined")
+
+
+@pytest.mark.parametrize("validation", [pytest.param(0, marks=UNSCORED), 60, 500])
+def test_one_clinic_cannot_ruin_a_class_of_shifted_hospitals(cluster: Cluster, tmp_path: Path, validation: int) -> None:
     assert LABELS[:500, RAREST].sum() < 5, "the set-up needs a class that is not fitted"
     assert LABELS[:60].sum(axis=0).min() == 0, "and one with no case"
     prevalence = LABELS.mean(axis=0)
@@ -369,8 +375,8 @@ def test_one_clinic_can_ruin_a_class_of_shifted_hospitals_only_with_no_validatio
 
     network.upload("clinic-x", with_fault("crude", MODELS[3]), scored_as=MODELS[3])
     loss, words = worst_loss(before, network.aurocs())
-    assert (loss < MOST_LOSS) == bool(validation), words
     assert ("has no validation set" in cluster.run("exchange", "quality", network.name)) != bool(validation)
+    assert loss < MOST_LOSS, f"the class is ruined: {words}"
 
 
 @pytest.mark.parametrize("fault", ["sign", "crude"])

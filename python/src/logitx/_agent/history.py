@@ -112,6 +112,7 @@ class History:
         self.settle(replaces)
         if digest == replaces:
             return
+        self.add_thresholds()  # patients may have met them since the last turn ended
         sources = self.sources(notes)
         self.receipts.want(sources.values(), self.candidates_receipts)
         number = 1 + max((int(file.stem) for file in self._files()[-1:]), default=0)
