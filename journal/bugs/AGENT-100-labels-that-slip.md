@@ -1,6 +1,6 @@
 # AGENT-100. Labels that slipped by a row ruined a clinic's model
 
-State: fixed. What the evidence cannot show is a limit.
+State: partly fixed. A first table can still hide a fault. [A later rule](../one-path-and-one-gate.md#limits-that-are-bugs) finds more misplaced columns than the rates below show.
 
 **Found by** an independent check.
 

@@ -1,6 +1,6 @@
 # L-49. A clinic with 40 cases can get a worse model than one with none
 
-State: partly fixed, and the rest is a limit.
+State: partly fixed. A shifted consensus of three skilled voices [is now moved](../one-path-and-one-gate.md#limits-that-are-bugs), and one of fewer is an open bug.
 
 **Found by** a reading of the journal and the known issues.
 
