@@ -72,10 +72,10 @@ The cause of the wrong verdicts was that the leader judged labels by predictions
 | L-14 | a limit | `TestBlindHospitalsThatUploadFirstCostASpecialistLittleInAClassWithFewCases` |
 | L-47 | a limit | `TestAWrongValidationColumnWithUnderTenCasesFlattensItsClassButKeepsTheRanking` |
 | L-12 | a limit | `TestOneHospitalOfEightCannotRuinTheLabelsButThreeCan` |
-| LIAR-1 | a limit | `test_with_no_audit_a_clinic_can_ruin_a_class_that_one_hospital_knows` |
-| LIAR-4 | a limit | `test_one_clinic_can_ruin_a_class_of_shifted_hospitals_only_with_no_validation_set` |
-| LIAR-5 | a limit | `TestALieBesideAnUnscoredClinicCostsNoMoreThanItsBound` |
-| LIAR-9 | a limit | `test_with_no_audit_a_hospital_that_knows_the_labels_can_harm_a_class` |
+| LIAR-1 | open | `test_with_no_audit_a_clinic_cannot_ruin_a_class_that_one_hospital_knows` |
+| LIAR-4 | open | `test_one_clinic_cannot_ruin_a_class_of_shifted_hospitals` |
+| LIAR-5 | open | `TestALieBesideAnUnscoredClinicCostsNoMoreThanItsBound` |
+| LIAR-9 | open | `test_with_no_audit_a_hospital_that_knows_the_labels_cannot_harm_a_class` |
 | LIAR-10 | a limit | `TestWhatOneClinicKnowsReachesTheLabels` |
 | LIAR-2 | a limit | `TestPlantingTheHighestHonestValueIsNamedUnlessASecondScoreHidesIt` |
 | LIAR-8 | a limit | `TestAMisplacedClassAmongWeakPeersGoesUnnamedAndCostsLittle` |
@@ -88,13 +88,13 @@ The cause was that the agent judged its teachers by their labels and counts, and
 
 | id | state | test |
 | --- | --- | --- |
-| L-15 | fixed where there is a contest; otherwise a limit | `test_two_poor_hospitals_do_not_replace_two_good_ones`; `test_with_no_contest_poor_hospitals_replace_as_many_good_ones`, `test_a_later_hospitals_withdrawal_ends_a_hold_with_a_warning` |
-| AGENT-64 | the same | `test_hospitals_that_outvote_the_others_for_one_round_leave_the_better_model`; `test_with_no_contest_the_guard_cannot_tell_these_rounds_from_a_mended_fault` |
+| L-15 | fixed where there is a contest; otherwise open | `test_two_poor_hospitals_do_not_replace_two_good_ones`; `test_with_no_contest_poor_hospitals_do_not_replace_as_many_good_ones`, `test_a_later_hospitals_withdrawal_ends_a_hold_with_a_warning` |
+| AGENT-64 | the same | `test_hospitals_that_outvote_the_others_for_one_round_leave_the_better_model`; `test_with_no_contest_the_guard_holds_a_bad_round_back` |
 | L-48 | the same | `test_a_class_of_clinics_is_held_when_most_of_them_lose_their_skill` |
 | AGENT-6 | the same | `test_a_blind_teacher_does_not_harm_a_clinic_with_two_cases_of_a_class`; `test_with_no_contest_a_blind_teacher_harms_some_clinics_with_four_cases_of_a_class` |
 | SITE-136 | fixed; easier cases are a limit | `test_a_kept_head_is_not_tested_on_its_own_cases_under_new_names`; `test_simulated_sites_lose_no_more_than_the_known_limits` |
 | SITE-138 | fixed | `test_a_model_that_has_seen_the_held_out_cases_does_not_keep_out_a_better_one` |
-| L-49 | a limit | `test_forty_cases_do_not_bear_out_a_shifted_consensus` |
+| L-49 | open | `test_forty_cases_learn_from_a_shifted_consensus_of_fewer_voices` |
 
 ## Direct fixes
 
@@ -133,7 +133,7 @@ The cause was that the agent judged its teachers by their labels and counts, and
 | KNOWN-C1 | Some check is the last, and the answer is copied after it. | `TestABitThatFlipsAfterTheLastTestIsServed` |
 | L-17, L-46 | The same bytes are a sound image of another depth. | `test_a_dark_image_of_14_bits_has_the_bytes_of_one_of_12_and_is_read_as_that`, `test_15_bits_beside_16_have_the_bytes_of_a_dark_image_and_are_read_as_one` |
 | FILE-80 | A large finding and wrong units are the same numbers. | `test_a_finding_that_is_a_very_large_signal_is_named_and_left_out` |
-| AGENT-1 | A function's change shows only on the items that are run. | `test_a_slow_functions_new_weights_are_noticed_at_once_only_if_they_are_listed` |
+| AGENT-1 | A function's change shows only on the items that are run. | `test_a_slow_functions_new_weights_are_noticed_at_once` |
 | L-24 | Exact labels of one upload are that upload. | `TestTwoVersionsGiveASitesUploadAway` |
 | L-25 | A useful weight depends on the labels. | `TestASiteCanReadAValidationLabelFromEachScore` |
 | API-5, ADM-12, REC-5 | Exact lists and labels show whose uploads changed, and by how much. | `TestSupportShowsWhichSitesAreHospitals`, `TestAMuteChangesTheLabelsOfJustItsClinicsShards`, `TestListsShowWhichSiteWasWithdrawn` |

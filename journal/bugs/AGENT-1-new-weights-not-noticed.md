@@ -21,4 +21,4 @@ It gives no new date, since a function that depends on its batch could cause it 
 
 ## Since release 0.3
 
-To refuse a function that lists no weights would stop the guide's own smallest example. `test_a_slow_functions_new_weights_are_noticed_at_once_only_if_they_are_listed` asserts the limit, and that `files` ends it.
+To refuse a function that lists no weights would stop the guide's own smallest example. `test_a_slow_functions_new_weights_are_noticed_at_once` asserts the limit, and that `files` ends it.

@@ -27,4 +27,4 @@ Only true labels tell the two apart, such as a clinic's own cases or an audit. O
 
 ## In release 0.4
 
-The [contest of heads](../contest-of-heads.md) has the true labels that tell a round from its mirror image. `test_hospitals_that_outvote_the_others_for_one_round_leave_the_better_model` plays both with real agents. `test_with_no_contest_the_guard_cannot_tell_these_rounds_from_a_mended_fault` asserts the limit.
+The [contest of heads](../contest-of-heads.md) has the true labels that tell a round from its mirror image. `test_hospitals_that_outvote_the_others_for_one_round_leave_the_better_model` plays both with real agents. `test_with_no_contest_the_guard_holds_a_bad_round_back` asserts the limit.

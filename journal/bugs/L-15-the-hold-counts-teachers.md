@@ -28,4 +28,4 @@ The last part had a trap. A lying hospital that is made a clinic, uploads again 
 ## In release 0.4
 
 The [contest of heads](../contest-of-heads.md) keeps the good model, whatever the number of teachers, their mean or the day. `test_two_poor_hospitals_do_not_replace_two_good_ones` and `test_poor_hospitals_do_not_undo_a_rise_of_the_day_before` show that with real agents.
-With no contest, a round of poor labels and a mended fault give the same labels and counts. `test_with_no_contest_poor_hospitals_replace_as_many_good_ones` asserts that limit, and `test_a_later_hospitals_withdrawal_ends_a_hold_with_a_warning` the one about withdrawals.
+With no contest, a round of poor labels and a mended fault give the same labels and counts. `test_with_no_contest_poor_hospitals_do_not_replace_as_many_good_ones` asserts that limit, and `test_a_later_hospitals_withdrawal_ends_a_hold_with_a_warning` the one about withdrawals.

@@ -50,4 +50,4 @@ It helps with a good consensus. But with the last, 12 of the 40 clinics lost ove
 
 ## In release 0.4
 
-A fourth head in the [contest of heads](../contest-of-heads.md), from the consensus alone, would mend the ranking. But it keeps the shift, and costs clinics whose patients really differ 0.03 to 0.04 of AUROC. `test_forty_cases_do_not_bear_out_a_shifted_consensus` asserts the limit.
+A fourth head in the [contest of heads](../contest-of-heads.md), from the consensus alone, would mend the ranking. But it keeps the shift, and costs clinics whose patients really differ 0.03 to 0.04 of AUROC. `test_forty_cases_learn_from_a_shifted_consensus_of_fewer_voices` asserts the limit.

@@ -234,6 +234,7 @@ def test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_awa
     # With a new backbone the class cannot be carried over, so the file stays, however well the new head does.
     files.write_backbone(tmp_path / "backbone.onnx", "dense", seed=6)
     files.write_cases(tmp_path / "cases.csv", paths, ["c0"], 1 - labels)
+    agents.confirm_cases(tmp_path)
     assert "lacks c1, so an earlier one stays" in clinic.once()
     assert np.isfinite(triage(tmp_path / "triage.onnx", paths)[:, 1]).all()
 
