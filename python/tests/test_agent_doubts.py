@@ -18,8 +18,10 @@ from test_agent_predict import CLASSES, Pilot, columns, predicted
 
 from lab import files
 from lab.cluster import Cluster
+from lab.known_bug import known_bug
 from logitx._agent import depth, items, models
 from logitx._agent.problems import UnreadableError
+from logitx._agent.record import Record
 from logitx._agent.settings import ModelSettings, Preprocess
 
 FILM = np.random.default_rng(0).integers(60, 200, (96, 80)).astype(np.uint8)
@@ -76,6 +78,21 @@ def test_a_copy_that_stops_between_two_rows_is_in_doubt(tmp_path: Path) -> None:
     with depth.doubts() as told:
         items.load(saved(tmp_path / "a.dcm", FILM * (np.arange(96)[:, None] < 50)), Preprocess())
     assert "may be a copy that has not finished" in told[0][1]
+
+
+@pytest.mark.parametrize("form", ["png", "dcm", "bmp", "tif"])
+def test_a_copy_with_a_hole_is_refused(tmp_path: Path, form: str) -> None:
+    content = (path := saved(tmp_path / f"a.{form}", FILM)).read_bytes()
+    path.write_bytes(content[:2048] + bytes(2048) + content[4096:])
+    with pytest.raises(UnreadableError, match="copy it again"):
+        items.load(path, Preprocess())
+
+
+@known_bug("AGENT-207: such a copy has the bytes of a film with a black border", symptom="read with no doubt")
+def test_a_copy_that_stops_between_two_of_its_last_rows_is_in_doubt(tmp_path: Path) -> None:
+    with depth.doubts() as told:
+        items.load(saved(tmp_path / "a.dcm", FILM * (np.arange(96)[:, None] < 80)), Preprocess())
+    assert told, "read with no doubt"
 
 
 def test_a_pixel_above_the_stated_depth_is_white(tmp_path: Path) -> None:
@@ -212,7 +229,45 @@ def test_a_record_in_doubt_has_no_flag_and_none_is_scored_unchecked(cluster: Clu
     assert "times as much" in last["error"]
     state(pilot, 'leads = ["I|ch1", "II|ch2"]', "rate_hz = 100", 'fit = "crop"')
     assert [row["flag:c0"] for row in predicted(tmp_path, numbered, longer)] == [rows[0]["flag:c0"]] * 2
-    pilot.once()
     (tmp_path / "reference").rename(tmp_path / "away")
-    [row] = predicted(tmp_path, write_record(tmp_path / "volts.hea", signal, units="V V"), ok=False)
-    assert "Mount the reference folder" in row["error"]
+    scored, refused = predicted(tmp_path, sound, write_record(tmp_path / "volts.hea", signal, units="V V"), ok=False)
+    assert scored["flag:c0"] == rows[0]["flag:c0"]
+    assert "other units" in refused["error"]
+
+
+@pytest.mark.parametrize("examples", ["of another rate", "arrays"])
+def test_a_record_is_held_to_what_its_model_has_learnt(cluster: Cluster, tmp_path: Path, examples: str) -> None:
+    """The stand-ins of the next backbone's features may have another rate."""
+    pilot = Pilot(cluster, tmp_path, ecg=True)
+    pilot.once()
+    signal = items.load(sound := pilot.cases[0][0], Preprocess()).T
+    fast = write_record(tmp_path / "reference/fast.hea", signal, hz=110)
+    np.save(tmp_path / "reference/a.npy", signal.T)
+    record = Record.load(state := tmp_path / "clinic.json.agent")
+    record.examples = ["a.npy" if examples == "arrays" else "fast.hea"]
+    record.save(state)
+    rows = predicted(tmp_path, sound, fast, write_record(tmp_path / "chest.hea", signal, "aVR V1"), ok=False)
+    assert rows[0]["c0"]
+    assert "110 Hz" in rows[1]["error"]
+    assert "the leads AVR, V1" in rows[2]["error"]
+
+
+def test_a_model_that_states_nothing_scores_only_what_the_reference_items_bear_out(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    clinic, rng = make_clinic(cluster, tmp_path), np.random.default_rng(0)
+    layers: Any = ("Flatten", [], {}), ("MatMul", [np.linspace(-1, 0.5, 32).reshape(16, 2)], {})
+    files.write_network(tmp_path / "vendor.onnx", (1, 4, 4), *layers)
+    (tmp_path / "site.toml").write_text(
+        'credentials = "clinic.json"\nreference = "reference"\nmodel = { onnx = "vendor.onnx", classes = ["c0", "c1"] }'
+    )
+    clinic.once()
+    image = files.write_png(tmp_path / "a.png", rng.random((4, 4)))
+    record = Record.load(state := tmp_path / "clinic.json.agent")
+    record.examples = ["a.npy"]
+    record.save(state)
+    assert "Mount the reference folder" in predicted(tmp_path, image, ok=False)[0]["error"]
+    np.save(tmp_path / "reference/a.npy", 255 * rng.random((1, 4, 4)))
+    assert "other units" in predicted(tmp_path, image, ok=False)[0]["error"]
+    np.save(tmp_path / "reference/a.npy", rng.normal(size=(1, 4, 4)))
+    assert "only arrays" in predicted(tmp_path, image)[0]["note"]

@@ -62,8 +62,7 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
     stored = dataset.pixel_array
     if stored.ndim > 2 + (dataset.SamplesPerPixel > 1):
         raise ValueError("it has several frames, or more pixels than its Rows and Columns say")
-    if unfinished.ends_in_zeros(path):
-        unfinished.check_pixels(path, stored)
+    unfinished.check_pixels(path, stored)
     if dataset.file_meta.TransferSyntaxUID in jpeg.CLASSIC:
         frame = need("pydicom.encaps", "dicom", f"Reading {path}").get_frame(dataset.PixelData, 0, number_of_frames=1)
         if jpeg.may_be_cut(stored, dataset.BitsStored) or jpeg.has_other_depth(frame, dataset.BitsStored):

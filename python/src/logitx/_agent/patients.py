@@ -25,6 +25,11 @@ from .settings import ExchangeSettings, LearnerSettings, Preprocess, Settings
 
 _LONGEST_S = 300.0
 """For a function's work on one file, while the later patients wait."""
+_BESIDE_ARRAYS = "is an image, and the model has learnt only arrays, whose range may be another. Save it as those are"
+
+
+class NoExamplesError(ProblemError):
+    """The reference items against which a patient's file is held are not at hand. That is no fault of the file."""
 
 
 @dataclass(frozen=True)
@@ -52,6 +57,9 @@ class Scorer:
         self._takes_plain_images = False
         self._form: records.Form | None = None
         """That of the records which taught the model."""
+        self._usual: items.Usual | None = None
+        self._stated: Preprocess | None = None
+        """A triage model's own steps."""
         self._unknown: set[str] = set()
         self._asked_at: float | None = None
         if settings.learner:
@@ -88,18 +96,14 @@ class Scorer:
         items.note_cases(cases.get("depths", {}))
         if form := cases.get("form"):
             self._form = tuple(form[0]), form[1]
-        forms = (
-            records.form_of(example, network.preprocess.leads)
-            for example in self._examples()
-            if records.is_record(example)
-        )
-        form = self._form or next(filter(None, forms), None)
+        self._usual = items.Usual(**cases["usual"]) if cases.get("usual") else None
+        self._stated, form = network.preprocess, self._learnt_form(network)
         network.preprocess = _for_the_sites_files(network.preprocess, self._settings.preprocess, form)
         return network
 
     def _own_model(self, threads: int | None) -> models.Network:
         settings, record = self._settings, self._record
-        has_unlisted_weights = settings.model.function and not settings.model.further_files
+        has_unlisted_weights = all(file.suffix == ".py" for file in models.files_of(settings.model))
         if settings.command and record.training_from is not None and has_unlisted_weights:
             raise ProblemError(f"{settings.model.file} may be unfinished, since its training has not succeeded yet.")
         network = models.load(settings.model, settings.preprocess, threads, self._on_wait)
@@ -130,7 +134,7 @@ class Scorer:
             with depth.doubts() as told:
                 doubts = self._check(path)
                 whole = self._output(path).astype(np.float64)
-        except (ModelChangedError, EndedError, items.NoExamplesError):
+        except (ModelChangedError, EndedError, NoExamplesError):
             raise
         except ProblemError as error:
             return Score(error=str(error))
@@ -170,21 +174,37 @@ class Scorer:
             raise UnreadableError(f"{path} cannot be read: {odd[0]} is no file")
         if self._network.settings.function:  # it reads files in its own way
             return []
-        steps, examples = self._network.preprocess_for, self._examples()
-        kinds = {_kind(example) for example in examples}
-        if kinds and _kind(path) not in {*kinds, "an array"} and "an array" not in kinds:
+        steps, examples, kind = self._network.preprocess_for, self._examples(), items.kind_of(path)
+        kinds = {*(self._usual.kinds if self._usual else ()), *map(items.kind_of, examples)}
+        if kinds and kind != items.ARRAY and not kinds & {kind, items.ARRAY}:
             items.load(path, Preprocess())  # it may be none of the three
-            raise UnreadableError(f"{path} is {_kind(path)}, and the model is for {kinds.pop()}")
-        if items.spreads([path], steps).get(path) == 0:
+            raise UnreadableError(f"{path} is {kind}, and the model is for {kinds.pop()}")
+        if (spread := items.spreads([path], steps).get(path)) == 0:
             raise UnreadableError(f"{path} is read as blank")
-        if items.is_image(path) and (size := steps(path).size) and (kinds or len(size) == 2):
-            return []
-        items.load(path, steps(path))  # a fault of its own needs no example
-        if not (examples := [*filter(os.path.exists, examples)]):
-            raise items.NoExamplesError(f"none is in {self._settings.reference}")
-        doubts = records.check_patient(path, examples, self._form, steps(path)) if records.is_record(path) else []
-        items.check_one(examples, path, steps)
+        size = steps(path).size or ()
+        if kind == items.IMAGE and ((kinds == {kind} and size) or (not kinds and len(size) == 2)):
+            return []  # it is read as 0..1 and resized, like the others
+        if spread is None:
+            items.load(path, steps(path))  # it is unreadable, unless it is too small to measure
+        if not (usual := self._usual or items.usual_of(examples, steps)) and spread:
+            raise NoExamplesError(
+                f"No reference item can be read in {self._settings.reference}, to show which form and units a file "
+                "must have. Mount the reference folder if it is away, or run: logitx-site run --once"
+            )
+        doubts = [_BESIDE_ARRAYS] if kind == items.IMAGE and kinds == {items.ARRAY} else []
+        if kind == items.RECORD:
+            doubts = records.check_patient(path, examples, self._learnt_form(self._network), steps(path))
+        if usual:
+            items.check_one(usual, path, steps)
         return doubts
+
+    def _learnt_form(self, network: models.Network) -> records.Form | None:
+        """If the model states none, it is that of the reference items. Stand-ins have the present settings' instead."""
+        own, present = self._stated or network.preprocess, self._settings.preprocess
+        has_changed = (present.leads and not own.leads) or (present.rate_hz and not own.rate_hz)
+        if self._form or (self._record.held_as_features and has_changed):
+            return self._form
+        return records.first_form(self._examples(), network.preprocess.leads)
 
     def _output(self, path: Path) -> Floats:
         """It has all of the model's outputs, also those that are no class."""
@@ -245,7 +265,3 @@ def _for_the_sites_files(learnt: Preprocess, present: Preprocess, form: records.
     if not learnt.rate_hz and present.rate_hz == rate_hz:
         steps = replace(steps, rate_hz=rate_hz)
     return replace(steps, fit=present.fit) if form else steps
-
-
-def _kind(path: Path) -> str:
-    return "an image" if items.is_image(path) else "a WFDB record" if records.is_record(path) else "an array"

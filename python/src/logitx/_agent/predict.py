@@ -21,9 +21,8 @@ from . import table
 from .folders import Tree
 from .function import EndedError
 from .history import History
-from .items import NoExamplesError
 from .models import ModelChangedError
-from .patients import Score, Scorer
+from .patients import NoExamplesError, Score, Scorer
 from .problems import ProblemError, printable
 from .settings import ExchangeSettings, Settings
 

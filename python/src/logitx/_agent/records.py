@@ -66,8 +66,7 @@ _MAY_BE_UNFINISHED = (
     'to be filled with 0, write fit = "pad" under [preprocess]'
 )
 _NOTHING_TO_COMPARE = (
-    "is a record, and no reference item shows which leads and rate it must have. Set leads and rate_hz under "
-    "[preprocess]"
+    "is a record, and nothing shows which leads and rate it must have. Set leads and rate_hz under [preprocess]"
 )
 _LONG_RUN = 1 / 10
 _TAKEN_IN_ORDER = (
@@ -359,23 +358,30 @@ def check_alike(paths: Iterable[Path], preprocess: Preprocess) -> None:
         _compare(((form_of(path, preprocess.leads), path) for path in paths if is_record(path)), preprocess)
 
 
+def first_form(paths: Iterable[Path], used: Sequence[str] | None) -> Form | None:
+    return next(filter(None, (form_of(path, used) for path in paths if is_record(path))), None)
+
+
 def check_patient(path: Path, examples: Sequence[Path], learnt: Form | None, preprocess: Preprocess) -> list[str]:
-    """Is `check_alike` for one record, against reference items and the form that taught the model. Gives the doubts."""
+    """Is `check_alike` for one record, against the form that the model has learnt. Gives the doubts.
+
+    Examples of that form can show that leads with other names are in its order. Any others are for another model.
+    """
     if preprocess.leads and preprocess.rate_hz:
         return []
-    with depth.doubts() as told:
-        check_alike([path, *examples], preprocess)
-    own = form_of(path, preprocess.leads)
-    forms = [form_of(example, preprocess.leads) for example in examples if is_record(example)]
-    if own and learnt:
-        (names, rate_hz), (its_names, its_rate_hz) = own, learnt
-        if not preprocess.leads and leads.differ(names, its_names):
-            raise ProblemError(f"{path} has the leads {', '.join(names)}, and the model learnt {', '.join(its_names)}.")
-        if not preprocess.rate_hz and rate_hz != its_rate_hz:
-            raise ProblemError(f"{path} has {rate_hz:g} Hz, and the model learnt {its_rate_hz:g} Hz.")
-    if not learnt and not any(forms):
+    if not learnt:
         return [_NOTHING_TO_COMPARE]
-    return [doubt for file, doubt in told if file == path or own not in forms]
+    alike = [
+        (form, example)
+        for example in filter(is_record, examples)
+        if (form := form_of(example, preprocess.leads))
+        and form[1] == learnt[1]
+        and not leads.differ(form[0], learnt[0])
+    ]
+    own = form_of(path, preprocess.leads)
+    with depth.doubts() as told:
+        _compare([(own, path), *alike, (learnt, Path("the model"))], preprocess)
+    return [doubt for file, doubt in told if file == path or all(own != form for form, _ in alike)]
 
 
 def check_reference(

@@ -14,7 +14,7 @@ import numpy as np
 
 from . import depth
 
-COPY_AGAIN = "the end of its file is all zeros, as in a copy that has not finished: copy it again"
+COPY_AGAIN = "a part of its file is all zeros, as in a copy that has not finished: copy it again"
 _LEAST_ZEROS = 32
 _NARROWEST = 16
 _LEAST_WIDTH = 1 / 4
@@ -34,8 +34,12 @@ def ends_in_zeros(path: Path) -> bool:
 
 
 def check_pixels(path: Path, stored: Any) -> None:
-    """Is for a file that `ends_in_zeros`. `stored` has its rows in the file's order, and any colours last."""
+    """`stored` has its rows in the file's order, and any colours last."""
     planes = np.moveaxis(np.atleast_3d(stored), -1, 0)
+    if _has_hole(planes[0]):
+        raise ValueError(COPY_AGAIN)
+    if not ends_in_zeros(path):
+        return
     for plane in planes:
         check_rows(plane)
     filled = (planes != planes[:, -1:, -1:]).any(axis=0).sum(axis=1)
@@ -50,6 +54,16 @@ def check_rows(plane: Any) -> None:
     zero = plane[-1, -1]  # a decoder may have inverted it
     if _breaks_off(plane, zero) and not _breaks_off(plane[::-1, ::-1], zero):
         raise ValueError(COPY_AGAIN)
+
+
+def _has_hole(plane: Any) -> bool:
+    """A copy in several streams can leave one. It begins in the middle of a row, and ends in the middle of another."""
+    rows = np.flatnonzero(plane.any(axis=1))
+    gaps = ((rows[n], rows[n + 1]) for n in np.flatnonzero(np.diff(rows) > 1))
+    return any(
+        _breaks_off(plane[max(0, last - 2) : last + 2], 0) and _breaks_off(plane[first - 1 : first + 3][::-1, ::-1], 0)
+        for last, first in gaps
+    )
 
 
 def _breaks_off(plane: Any, zero: Any) -> bool:
