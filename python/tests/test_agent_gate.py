@@ -5,6 +5,7 @@ from __future__ import annotations
 import csv
 import os
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
@@ -18,7 +19,7 @@ from test_agent_weaker_labels import HOSPITALS, WIDTH, Network, without_cases
 import logitx
 from lab import files, tables
 from lab.cluster import Cluster, wait_for
-from logitx._agent import agent, cli, export, settings, status
+from logitx._agent import agent, cli, export, keeper, settings, status, tracing
 from logitx._agent.context import Context
 
 
@@ -235,3 +236,71 @@ def test_a_new_backbone_lets_no_misplaced_table_in(
 def test_a_model_with_the_same_figures_is_neither_better_nor_worse() -> None:
     lesson = {"alone": {"loss": 0.2731, "auroc": 1.0}, "kept": {"loss": 0.2729, "auroc": 1.0}, "held_out": 20}
     assert "is the same as" in status._comparison(lesson)
+
+
+def test_a_commands_model_that_is_put_back_has_suspects_too(cluster: Cluster, tmp_path: Path) -> None:
+    network = Network(cluster, tmp_path, validated=True)
+    network.teach(HOSPITALS[:1])
+    model = 'model = { onnx = "model.onnx", classes = ["c0", "c1", "c2"] }\n'
+    without_cases(network, "own.json", model + 'learn.command = ["cp", "trained.onnx", "model.onnx"]')
+    for gain in (2, 3):
+        files.write_network(tmp_path / "trained.onnx", (WIDTH,), ("MatMul", [gain * np.eye(WIDTH, 3)], {}))
+        turn_with_a_cut(tmp_path)
+    network.command("rollback")
+    withdraw(network, HOSPITALS[0])
+    assert "to the model in use has been withdrawn" in status_after_a_turn(tmp_path)
+    assert card_of(tmp_path)["in_use_suspects"] == CLASSES
+
+
+def test_the_record_has_the_thresholds_of_a_turn_that_did_not_end(cluster: Cluster, tmp_path: Path) -> None:
+    network = with_flags(cluster, tmp_path)
+    for sensitivity, count in ((0.9, 40), (0.8, 0), (0.7, 200)):
+        cluster.run("exchange", "set", network.exchange, "--sensitivity", sensitivity)
+        if count:
+            write_cases(network, count)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(tracing, "catch_up", lambda _: None)
+            with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as running:
+                running._members[0].turn(once=False)
+    assert [given["sensitivity_percent"] for given in card_of(tmp_path)["history"][0]["thresholds"]] == [90, 80]
+
+
+@pytest.mark.parametrize("lost", ["triage-models/1.json", "triage.onnx"])
+def test_a_turn_with_no_round_due_mends_the_model(
+    cluster: Cluster, tmp_path: Path, lost: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Damage on the disk leaves a file's times as they were."""
+    monkeypatch.setattr(keeper, "export_stamp", lambda _: [])
+    with_flags(cluster, tmp_path)
+    turn_with_a_cut(tmp_path)
+    (tmp_path / lost).write_bytes((tmp_path / lost).read_bytes()[:-9])
+    assert "scores nobody" in wrong(tmp_path)
+    with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as running:
+        running._members[0].turn(once=False)
+    assert not wrong(tmp_path)
+    assert predicted(tmp_path, "own0.npy")[0]["flag:c0"]
+
+
+def test_an_undone_class_stays_wrong_and_leaves_no_teachers_behind(tmp_path: Path) -> None:
+    with closing(Cluster(tmp_path / "cluster", 1)) as cluster:
+        network = Network(cluster, tmp_path, validated=False)
+        network.teach(HOSPITALS[:1])
+        cluster.run("backup", tmp_path / "backup")
+        cluster.run("exchange", "append", network.exchange, "--classes", "undone")
+        with logitx.Site(tmp_path / f"others/{HOSPITALS[0]}.json") as site:
+            site.generation()
+        with logitx.Site(tmp_path / f"others/{HOSPITALS[0]}.json") as site:
+            site.submit(site.new_model(site.generation()), 0, logits=3 * network.reference[:, :4] - 5)
+            site.flush()
+        turn_with_a_cut(tmp_path)
+        assert "undone" in network.notes()["taught"]
+        cluster.restore(tmp_path / "backup")
+        turn_with_a_cut(tmp_path)
+        with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as running:
+            running._members[0].turn(once=False)
+        assert "knows undone" in wrong(tmp_path)
+        cluster.run("exchange", "append", network.exchange, "--classes", "later")
+        write_cases(network, 200)
+        turn_with_a_cut(tmp_path)
+        assert not wrong(tmp_path)
+        assert "undone" not in network.notes()["taught"]

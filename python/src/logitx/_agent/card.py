@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from .._exchange import Credentials
-from . import approval, export, history, thresholds, tracing
+from . import approval, export, history, in_use, thresholds, tracing
 from .approval import SHORT_DIGEST
 from .history import History
 from .problems import ProblemError, count, printable
@@ -43,7 +43,7 @@ def gather(settings: ExchangeSettings, wanted: str | None) -> dict[str, Any]:
         "site": credentials.name,
         "exchange": credentials.exchange.name,
         "in_use": digest,
-        "in_use_suspects": approval.suspects_in_use(settings.learner, state) if settings.learner else [],
+        "in_use_suspects": in_use.suspects(settings, state),
         "model": _traced(found[-1], record.receipts, origin, in_full=True) if found else None,
         "candidate": _candidate(settings, record, origin, uses[-1] if uses and uses[-1]["digest"] == digest else {}),
         "history": [_traced(entry, record.receipts, origin) if "digest" in entry else entry for entry in entries],
@@ -76,7 +76,7 @@ def _traced(facts: Mapping[str, Any], receipts: Receipts, origin: str, *, in_ful
 
 
 def _candidate(
-    settings: ExchangeSettings, record: History, origin: str, in_use: Mapping[str, Any]
+    settings: ExchangeSettings, record: History, origin: str, used: Mapping[str, Any]
 ) -> dict[str, Any] | None:
     if not settings.learner or (entry := approval.waiting(settings)) is None:
         return None
@@ -85,13 +85,13 @@ def _candidate(
     given = thresholds.load(settings.learner.in_use.models_folder, entry.weights)
     state = Record.load(settings.state)
     compared = state.lesson.get("comparison", {})
-    is_current = compared.get("weights") == [entry.weights, in_use.get("weights")]
+    is_current = compared.get("weights") == [entry.weights, used.get("weights")]
     return {
         **_traced(facts, record.candidates_receipts, origin, in_full=True),
         "thresholds": [given.described()] if given and given.sensitivity_percent else [],
         "comparison": compared if is_current else None,
         "suspects": approval.suspects(settings.learner, state),
-        "in_use_thresholds": in_use.get("thresholds", [])[-1:],
+        "in_use_thresholds": used.get("thresholds", [])[-1:],
     }
 
 

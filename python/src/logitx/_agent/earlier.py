@@ -261,6 +261,10 @@ class EarlierModels(KeptModels):
     def _digest(self) -> str | None:
         return export.digest_of(self.file) if self._exists() else None
 
+    def is_sound(self) -> bool:
+        """Whether the exported file is one that the agent has tried."""
+        return (present := self.present()) is not None and present.is_tried
+
     def recorded(self) -> Entry | None:
         """The model that last came into use by the permanent record, whatever the file has now."""
         return self.entry_of(History(self._settings).latest(self._digest()).get("digest"))

@@ -51,6 +51,8 @@ from .strength import Teaching, suspect_classes
 
 log = logging.getLogger("logitx")
 
+UNDONE = "undone_classes"
+"""A fact of a round that left the file alone for that reason, with its sentence."""
 _ABOUT_AS_MANY = 2 / 3
 _ROUNDING = 1e-6
 _NOTED = "kept", "losses", "most_cases", "taught_items", "withdrawals", "taught", "versions", "origins"
@@ -124,7 +126,7 @@ def replace_export(
             }
         except export.UndoneClassesError as error:
             context.complain(str(error))
-            return {}, left_alone
+            return {}, left_alone | {UNDONE: str(error)}
         finally:
             models.tidy()
             if models.lacked_room:

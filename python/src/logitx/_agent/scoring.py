@@ -21,6 +21,7 @@ from .contest import Terms, UnansweredError
 from .context import Context
 from .earlier import EarlierModels
 from .head import Head
+from .history import History
 from .models import fingerprint
 from .outputs import Outputs, Table
 from .response import response_of
@@ -118,6 +119,8 @@ def _score_triage(
         del scored[0]
     if not all(_score_file(context, models.file, outputs, validation, table) for models in scored):
         return False
+    with kept[0].locked():
+        History(context.settings).add_thresholds()
     weights = {entry.weights for models in kept for entry in models.entries()}
     thresholds.delete_all_but(settings.in_use.models_folder, weights)
     return True

@@ -452,7 +452,9 @@ class Teaching:
 
         Nothing speaks against labels that have been `proven` better than the last ones.
         """
-        taught, digest = dict(before.get("taught", {})), self.labels.digest
+        # A restore may have undone a class.
+        taught = {name: noted for name, noted in before.get("taught", {}).items() if name in self._classes}
+        digest = self.labels.digest
         proven = np.zeros_like(taken) if proven is None else proven
         for name, is_taken, is_used, is_proven in zip(self._classes, taken, used, proven, strict=True):
             if is_taken and is_used:

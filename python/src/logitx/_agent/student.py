@@ -112,8 +112,8 @@ def learn_if_due(
 
     def inputs() -> str:
         stamp = settings.export.exists() and keeper.export_stamp(settings.export)
-        is_held = EarlierModels(context.settings, settings).is_held()
-        return fingerprint(outputs.key, context.exchange.classes, stamp, is_held)
+        models = EarlierModels(context.settings, settings)
+        return fingerprint(outputs.key, context.exchange.classes, stamp, models.is_held(), models.is_sound())
 
     is_due = context.online and (renew or context.is_due() or keeper.has_orphaned_class(context))
     if not is_due and record.lesson.get("inputs") == inputs() and not gap.is_closing(context, supply.held):
