@@ -286,7 +286,7 @@ def test_an_undone_class_stays_wrong_and_leaves_no_teachers_behind(tmp_path: Pat
         network = Network(cluster, tmp_path, validated=False)
         network.teach(HOSPITALS[:1])
         cluster.run("backup", tmp_path / "backup")
-        cluster.run("exchange", "append", network.exchange, "--classes", "undone")
+        cluster.run("exchange", "set", network.exchange, "--add-class", "undone")
         with logitx.Site(tmp_path / f"others/{HOSPITALS[0]}.json") as site:
             site.generation()
         with logitx.Site(tmp_path / f"others/{HOSPITALS[0]}.json") as site:
@@ -299,7 +299,7 @@ def test_an_undone_class_stays_wrong_and_leaves_no_teachers_behind(tmp_path: Pat
         with agent.Agent(settings.load(tmp_path / "site.toml")).opened() as running:
             running._members[0].turn(once=False)
         assert "knows undone" in wrong(tmp_path)
-        cluster.run("exchange", "append", network.exchange, "--classes", "later")
+        cluster.run("exchange", "set", network.exchange, "--add-class", "later")
         write_cases(network, 200)
         turn_with_a_cut(tmp_path)
         assert not wrong(tmp_path)
