@@ -9,7 +9,7 @@ Release 0.4 chose one reading and logged the first such file. A patient's row th
 
 | option | why not, or why |
 | --- | --- |
-| Refuse them | An earlier release did, and that stopped sound sites. |
+| Refuse them | That was tried before, and stopped sound sites. |
 | A note beside the flag | Programs read the flag and not the note. |
 | Probabilities and a note, and no flag until the setting is stated | Chosen. One line of the settings ends it, and takes effect with the model that is in use. |
 
