@@ -19,8 +19,11 @@ from test_agent_weaker_labels import HOSPITALS, WIDTH, Network, without_cases
 import logitx
 from lab import files, tables
 from lab.cluster import Cluster, wait_for
+from lab.known_bug import known_bug
 from logitx._agent import agent, cli, export, keeper, settings, status, tracing
+from logitx._agent.contest import CASES, EXPORTED, LEARNER, Contest, Terms
 from logitx._agent.context import Context
+from logitx._agent.head import Head
 
 
 def wrong(folder: Path) -> str:
@@ -304,3 +307,11 @@ def test_an_undone_class_stays_wrong_and_leaves_no_teachers_behind(tmp_path: Pat
         turn_with_a_cut(tmp_path)
         assert not wrong(tmp_path)
         assert "undone" not in network.notes()["taught"]
+
+
+@known_bug("AGENT-308: with no winner, the guard's choice stands even if it was not entered", symptom="it has won")
+def test_a_head_that_has_dropped_out_does_not_win_by_default() -> None:
+    heads = {k: Head(np.full((2, 1), float(k))) for k in (LEARNER, CASES, EXPORTED)}
+    allowed, no = {k: np.array([k != LEARNER]) for k in heads}, np.array([False])
+    contest = Contest(lambda *_: [-1], {}, np.ones((1, 1), np.float32), single_label=False)
+    assert contest.decide(heads, allowed, ~no, Terms(no, no))[0][0] != LEARNER, "it has won"

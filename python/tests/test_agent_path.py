@@ -73,7 +73,7 @@ class Clinic(Network):
     def flagged(self) -> tuple[NDArray[Any], NDArray[Any]]:
         """For each class, the share of the ill and that of the well."""
         flags = flags_in(predicted(self.folder, "new"))
-        return tuple((flags * of).sum(axis=0) / of.sum(axis=0) for of in (self.new, 1 - self.new))  # type: ignore[return-value]
+        return tuple((flags * of).sum(axis=0) / of.sum(axis=0) for of in (self.new, 1 - self.new))
 
     def assert_flags_hold(self) -> None:
         ill, well = self.flagged()
