@@ -233,15 +233,10 @@ def test_flags_hold_or_are_missed_aloud_whatever_changes_at_any_moment(
         if chance.random() < 0.5:
             files.write_cases(tmp_path / "cases.csv", paths, CLASSES, tables.FAULTS["two columns swapped"](truth))
 
-    def validation() -> None:
-        clinic.replace_validation_set()
-        if chance.random() < 0.5:
-            clinic.publish()
-
-    for change in chance.sample([backbone, steps, published, table, validation], 5):
-        if chance.random() < 0.3:  # as a person may, to get a model that no guard has held back
+    for change in chance.sample([backbone, steps, published, table, clinic.replace_validation_set], 5):
+        if chance.random() < 0.5:  # as a person may, to get a model that no guard has held back
             (tmp_path / "triage.onnx").unlink(missing_ok=True)
-        moment = int(chance.uniform(1, 7) ** 2) - 1
+        moment = chance.randrange(chance.choice([4, 40]))  # a turn settles most things at its start
         turn_with_a_change_at(tmp_path, moment, change)
         assert_flags_hold_or_are_missed_aloud(clinic, f"seed {seed}, {change.__name__} at moment {moment}")
     turn_with_a_cut(tmp_path)
