@@ -93,6 +93,8 @@ def test_a_model_from_before_approval_does_not_pass_for_the_approved_one(cluster
     assert "is not the approved model" in network.command("predict", "own0.npy", ok=False)
     assert "the approved model was put back" in status_after_a_turn(tmp_path)
     assert export.digest_of(in_use) == approved
+    in_use.unlink()
+    assert "has been deleted" in wrong(tmp_path)
 
 
 def test_a_mute_of_one_teacher_in_three_is_wrong_until_the_next_approval(cluster: Cluster, tmp_path: Path) -> None:

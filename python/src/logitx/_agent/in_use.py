@@ -28,8 +28,9 @@ def findings(settings: ExchangeSettings, record: Record) -> list[Finding]:
     """It needs no connection, and changes nothing."""
     if not (learner := settings.learner):
         return _of_command(settings, record)
-    if not learner.in_use.export.exists():
-        return []
+    if not (file := learner.in_use.export).exists():
+        gone = Finding(f"{file} has been deleted, so nobody is scored. Run: logitx-site approve", "approval")
+        return [gone] if learner.approved and History(settings).last() else []
     found = _refused(settings, learner), _struck_out(settings, learner, record), _flags(settings, learner, record)
     if (sentence := record.lesson.get(UNDONE)) and sentence not in record.problems:  # only a round finds it
         return [Finding(sentence, "model"), *filter(None, found)]

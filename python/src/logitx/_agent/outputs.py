@@ -21,7 +21,7 @@ from .._reference import Item
 from .._values import Floats
 from .cases import Case
 from .items import note_group
-from .models import Network, fingerprint
+from .models import Network, Onnx, fingerprint
 from .problems import ProblemError, UnreadableError
 from .response import agree, response_of
 from .room import NoRoomError, Room
@@ -62,7 +62,7 @@ class Outputs:
         self._confirm = confirm
         self.network = network
         self._name = key or network.key
-        self._response = [] if network.settings.classes else response_of(network)
+        self._response = response_of(network) if isinstance(network, Onnx) and not network.settings.classes else []
         self.key = self._name
         """It also changes when a backbone computes in another way."""
         self._room = room
