@@ -30,3 +30,11 @@ Of about 670 images from pydicom's samples, Go's test data and the system, the n
 
 Release 0.4 used a few reference items. Those can be away (AGENT-221), be of another kind than the cases (AGENT-301, AGENT-302), or stand in for the next backbone's (AGENT-307).
 To wait for them mended only the first, and left a clinic without scores. So a triage model now states the kind, spread, sides, depth, leads and rate of its cases. Other models have the same measures taken from the reference items.
+
+## Three more misreadings
+
+An independent check suspected these from the code, and a test then showed each. All three now get an error.
+
+- `x.HEA` was read from `x.hea`, which may be another patient's, since wfdb adds the ending itself (`test_a_header_is_not_read_from_its_namesake_in_small_letters`).
+- A moving PNG, GIF or WebP was read as its first frame (`test_a_moving_image_is_not_read_as_its_first_frame`). An MPO is still read as its main image, since cameras put previews there.
+- A model that takes one row of values was given arrays with their axes swapped (`test_an_array_with_its_axes_swapped_is_not_given_to_a_flat_input`).

@@ -271,3 +271,28 @@ def test_a_model_that_states_nothing_scores_only_what_the_reference_items_bear_o
     assert "other units" in predicted(tmp_path, image, ok=False)[0]["error"]
     np.save(tmp_path / "reference/a.npy", rng.normal(size=(1, 4, 4)))
     assert "only arrays" in predicted(tmp_path, image)[0]["note"]
+
+
+def test_a_header_is_not_read_from_its_namesake_in_small_letters(tmp_path: Path) -> None:
+    shutil.copy(write_record(tmp_path / "x.hea"), tmp_path / "x.HEA")
+    with pytest.raises(UnreadableError, match="small letters"):
+        items.load(tmp_path / "x.HEA", Preprocess())
+    with pytest.raises(UnreadableError, match="rename the file or its folder"):
+        items.load(write_record(tmp_path / "a::b/x.hea"), Preprocess())
+
+
+@pytest.mark.parametrize("form", ["png", "gif", "webp"])
+def test_a_moving_image_is_not_read_as_its_first_frame(tmp_path: Path, form: str) -> None:
+    Image.fromarray(FILM).save(path := tmp_path / f"a.{form}", save_all=True, append_images=[Image.fromarray(~FILM)])
+    with pytest.raises(UnreadableError, match="several frames"):
+        items.load(path, Preprocess())
+
+
+def test_an_array_with_its_axes_swapped_is_not_given_to_a_flat_input(tmp_path: Path) -> None:
+    np.save(tmp_path / "a.npy", FILM[:2])
+    np.save(tmp_path / "b.npy", FILM[:2].T)
+    usual = items.usual_of([tmp_path / "a.npy"], lambda _: Preprocess())
+    assert usual
+    items.check_one(usual, tmp_path / "a.npy", lambda _: Preprocess())
+    with pytest.raises(UnreadableError, match="axes in another order"):
+        items.check_one(usual, tmp_path / "b.npy", lambda _: Preprocess())

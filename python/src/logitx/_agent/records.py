@@ -191,6 +191,10 @@ def _lines(header: Path) -> list[list[str]]:
 
 def _check_header(path: Path) -> None:
     """wfdb's own errors for these do not name the cause."""
+    if not ((own := path.with_suffix(".hea")).exists() and own.samefile(path)) and path.exists():  # wfdb opens that
+        raise ValueError("its name must end in .hea, in small letters")
+    if "::" in str(path.absolute()):  # wfdb would open what comes before it
+        raise ValueError('its path has "::" in it, which wfdb misreads: rename the file or its folder')
     if json.detect_encoding(path.read_bytes()) != "utf-8":
         raise ValueError("its header is in UTF-16, or begins with a byte order mark: save it as UTF-8 without BOM")
     first, *further = _lines(path) or [[]]
