@@ -99,6 +99,10 @@ class History:
         files = self._files()
         return (_read(files[-1]) if files else None) or {}
 
+    def latest(self, present: str | None) -> dict[str, Any]:
+        """Unlike `last`, it needs no lock. `present` is the digest of the model in use."""
+        return self._come_about(present) or self.last()
+
     def _come_about(self, present: str | None) -> dict[str, Any] | None:
         coming = _read(self._coming)
         return coming if coming and coming["replaces"] != present else None
@@ -108,6 +112,7 @@ class History:
         self.settle(replaces)
         if digest == replaces:
             return
+        self.add_thresholds()  # patients may have met them since the last turn ended
         sources = self.sources(notes)
         self.receipts.want(sources.values(), self.candidates_receipts)
         number = 1 + max((int(file.stem) for file in self._files()[-1:]), default=0)
@@ -135,7 +140,7 @@ class History:
 
     def _with_thresholds(self, entry: dict[str, Any]) -> dict[str, Any]:
         learner, noted = self._settings.learner, entry["thresholds"]
-        given = learner and thresholds.load(learner.in_use.models_folder, entry["weights"])
+        given = learner and thresholds.in_force(self._settings, entry["weights"])
         if not given or not (given.sensitivity_percent or noted):
             return entry
         described = given.described()

@@ -57,6 +57,18 @@ _CUT = (
     "has more samples than the model takes, so only its beginning is used. Check that rate_hz under [preprocess] is "
     'the rate that the model was made for, and then write fit = "crop" there'
 )
+_OF_ANOTHER_NAME = (
+    "has been renamed, and has no checksum to show that the signal file which it names is still its own. Write the "
+    "new name in its header too"
+)
+_MAY_BE_UNFINISHED = (
+    "ends in a long run of zeros and has no checksum, so it may be a copy that has not finished. If records are meant "
+    'to be filled with 0, write fit = "pad" under [preprocess]'
+)
+_NOTHING_TO_COMPARE = (
+    "is a record, and nothing shows which leads and rate it must have. Set leads and rate_hz under [preprocess]"
+)
+_LONG_RUN = 1 / 10
 _TAKEN_IN_ORDER = (
     "has leads whose names do not show their order. They are taken to be in that of the other records. To state it, "
     f'give both names of each under [preprocess], as in leads = ["I{leads.OR}ch1", "II{leads.OR}ch2"]'
@@ -78,7 +90,7 @@ def read(path: Path, preprocess: Preprocess) -> Floats:
     _check_segments(*headers)
     for file, header in by_file.items():
         _check_rate(file, header)
-        _check_is_whole(file, header)
+        _check_signal(file, header, preprocess)
     per_frame = _samples_per_frame(headers, None)
     # By default wfdb gives the mean of each frame's samples.
     record = need("wfdb", "wfdb", f"Reading {path}").rdrecord(str(path.with_suffix("")), smooth_frames=per_frame == 1)
@@ -136,7 +148,8 @@ def _check_length(path: Path, length: int, rate_hz: float, samples: int, preproc
         )
     if length <= (1 - _MOST_ZEROS) * samples:
         raise ValueError(f"{lengths}, so half or more would be 0. Check rate_hz under [preprocess]. {_SAY_PAD}")
-    depth.tell(path, _FILLED if length < samples else _CUT)
+    if not preprocess.rate_hz or preprocess.fit == "stretch":  # a site may have both longer and shorter records
+        depth.tell(path, _FILLED if length < samples else _CUT)
 
 
 def _resampled(signal: Any, ratio: float) -> Any:
@@ -178,6 +191,10 @@ def _lines(header: Path) -> list[list[str]]:
 
 def _check_header(path: Path) -> None:
     """wfdb's own errors for these do not name the cause."""
+    if not ((own := path.with_suffix(".hea")).exists() and own.samefile(path)) and path.exists():  # wfdb opens that
+        raise ValueError("its name must end in .hea, in small letters")
+    if "::" in str(path.absolute()):  # wfdb would open what comes before it
+        raise ValueError('its path has "::" in it, which wfdb misreads: rename the file or its folder')
     if json.detect_encoding(path.read_bytes()) != "utf-8":
         raise ValueError("its header is in UTF-16, or begins with a byte order mark: save it as UTF-8 without BOM")
     first, *further = _lines(path) or [[]]
@@ -205,15 +222,38 @@ def _check_rate(file: Path, header: Any) -> None:
             raise ValueError(f"its rate {field!r:.40} is not written as in 500 or 128.5")
 
 
-def _check_is_whole(file: Path, header: Any) -> None:
-    """A copy that was cut short can leave zeros. Many sound records have wrong checksums, so it takes both signs."""
-    names = set(getattr(header, "file_name", None) or ()) - {_NO_FILE}
-    if not any(getattr(header, "checksum", None) or ()) or not any(_has_gap(file.parent / name) for name in names):
+def _check_signal(file: Path, header: Any, preprocess: Preprocess) -> None:
+    """Raises if a signal file is unfinished or another record's. Many sound ones have wrong checksums, so it takes a
+    second sign.
+    """
+    signals = [file.parent / name for name in sorted(set(getattr(header, "file_name", None) or ()) - {_NO_FILE})]
+    others = [signal for signal in signals if signal.stem.casefold() != file.stem.casefold()]
+    namesakes = [own for signal in others if (own := file.with_suffix(signal.suffix)) not in signals and own.exists()]
+    is_renamed = bool(others and (namesakes or header.record_name.casefold() != file.stem.casefold()))
+    if not any(getattr(header, "checksum", None) or ()):
+        if namesakes:
+            raise ValueError(f"its header names {others[0].name}, and not {namesakes[0].name}: correct the header")
+        if is_renamed:
+            depth.tell(file, _OF_ANOTHER_NAME)
+        if preprocess.fit != "pad" and any(map(_ends_in_a_long_run, signals)):
+            depth.tell(file, _MAY_BE_UNFINISHED)
         return
     wfdb = need("wfdb", "wfdb", f"Reading {file}")
     stored = wfdb.rdrecord(str(file.with_suffix("")), physical=False, smooth_frames=False, ignore_skew=True).e_d_signal
-    if any(stated and (int(lead.sum()) - stated) % 2**16 for lead, stated in zip(stored, header.checksum, strict=True)):
+    sums = [(int(lead.sum()) - own) % 2**16 != 0 for lead, own in zip(stored, header.checksum, strict=True) if own]
+    firsts = [lead[0] != own for lead, own in zip(stored, header.init_value, strict=True) if own]
+    if any(sums) and any(map(_has_gap, signals)):
         raise ValueError("part of its signal is all zeros, against its checksum: copy it again")
+    if all(sums) and (is_renamed or 2 * sum(firsts) >= len(firsts) > 0):
+        raise ValueError(
+            f"{(others or signals)[0].name} is not the signal that its header describes, by its checksums, and may be "
+            "another patient's: export the record again, under a name of its own"
+        )
+
+
+def _ends_in_a_long_run(signal_file: Path) -> bool:
+    content = signal_file.read_bytes()
+    return len(content) - len(content.rstrip(b"\0")) >= _LONG_RUN * len(content)
 
 
 def _has_gap(signal_file: Path) -> bool:
@@ -295,7 +335,7 @@ def further_files(path: Path) -> list[Path]:
     if not is_record(path):
         return []
     try:
-        headers = _headers(path)
+        headers = _headers(path) if path.is_file() else {}  # to read a pipe would wait for ever
     except ProblemError:
         raise
     except Exception:
@@ -320,6 +360,32 @@ def check_alike(paths: Iterable[Path], preprocess: Preprocess) -> None:
     """A network cannot tell that a record has other leads than the rest, or another order of them, or another rate."""
     if not (preprocess.leads and preprocess.rate_hz):
         _compare(((form_of(path, preprocess.leads), path) for path in paths if is_record(path)), preprocess)
+
+
+def first_form(paths: Iterable[Path], used: Sequence[str] | None) -> Form | None:
+    return next(filter(None, (form_of(path, used) for path in paths if is_record(path))), None)
+
+
+def check_patient(path: Path, examples: Sequence[Path], learnt: Form | None, preprocess: Preprocess) -> list[str]:
+    """Is `check_alike` for one record, against the form that the model has learnt. Gives the doubts.
+
+    Examples of that form can show that leads with other names are in its order. Any others are for another model.
+    """
+    if preprocess.leads and preprocess.rate_hz:
+        return []
+    if not learnt:
+        return [_NOTHING_TO_COMPARE]
+    alike = [
+        (form, example)
+        for example in filter(is_record, examples)
+        if (form := form_of(example, preprocess.leads))
+        and form[1] == learnt[1]
+        and not leads.differ(form[0], learnt[0])
+    ]
+    own = form_of(path, preprocess.leads)
+    with depth.doubts() as told:
+        _compare([(own, path), *alike, (learnt, Path("the model"))], preprocess)
+    return [doubt for file, doubt in told if file == path or all(own != form for form, _ in alike)]
 
 
 def check_reference(

@@ -98,7 +98,7 @@ def suspect_classes(notes: Mapping[str, Any], described: Mapping[str, Any]) -> l
     for c, (name, now) in enumerate(zip(classes, withdrawn_from(described, marks, classes), strict=True)):
         if before := _strength_of(taught, name):
             evidence = Evidence(None, withdrawn=now, muted=_at(described.get("audit_mutes", ()), c))
-            is_suspect = before.after_withdrawals(now) is not before or before.may_be_a_liars(evidence)
+            is_suspect = before.has_lost_teachers(evidence) or before.may_be_a_liars(evidence)
         else:
             is_from_labels = name in taught or name in notes.get("borrowed_classes", ())
             is_suspect = is_from_labels and now.mark != notes.get("withdrawals", {}).get(name, 0)
@@ -452,7 +452,9 @@ class Teaching:
 
         Nothing speaks against labels that have been `proven` better than the last ones.
         """
-        taught, digest = dict(before.get("taught", {})), self.labels.digest
+        # A restore may have undone a class.
+        taught = {name: noted for name, noted in before.get("taught", {}).items() if name in self._classes}
+        digest = self.labels.digest
         proven = np.zeros_like(taken) if proven is None else proven
         for name, is_taken, is_used, is_proven in zip(self._classes, taken, used, proven, strict=True):
             if is_taken and is_used:

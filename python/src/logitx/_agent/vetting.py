@@ -12,9 +12,10 @@ from __future__ import annotations
 
 import hashlib
 import io
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import asdict, dataclass
-from itertools import combinations
+from functools import cached_property
+from itertools import combinations, zip_longest
 from pathlib import Path
 from zipfile import BadZipFile
 
@@ -49,16 +50,19 @@ class Vetted:
     labels: Doubles
     skill: Doubles
     """For each class, the evidence that its labels go with the files, from a witness that has not seen them."""
+    stamps: NDArray[np.uint64]
+    """A digest of the size and times of each case's files, which outlasts a change of the backbone. It may be empty."""
 
     def strengths(self) -> Doubles:
         """They are correlations, which do not grow with the table."""
         return np.asarray(self.skill / np.sqrt(np.maximum(np.isfinite(self.labels).sum(axis=0), 1)))
 
-    def labels_of(self, files: NDArray[np.uint64]) -> Doubles:
+    def labels_of(self, files: NDArray[np.uint64], stamps: NDArray[np.uint64]) -> Doubles:
         """They are NaN for a file that it lacks."""
-        row_of = {file: row for row, file in enumerate(self.files.tolist())}
+        row_of = {key: row for keys in (self.files, self.stamps) for row, key in enumerate(keys.tolist())}
+        pairs = zip_longest(files.tolist(), stamps.tolist())
         padded = np.pad(self.labels, ((0, 1), (0, 0)), constant_values=np.nan)
-        return np.asarray(padded[[row_of.get(file, -1) for file in files.tolist()]])
+        return np.asarray(padded[[row_of.get(stamp, row_of.get(file, -1)) for file, stamp in pairs]])
 
     def save(self, file: Path, classes: Sequence[str]) -> None:
         content = io.BytesIO()
@@ -73,9 +77,14 @@ class Vetted:
                 own = saved["classes"].tolist()
                 columns = [own.index(name) if name in own else len(own) for name in classes]
                 labels = np.pad(saved["labels"], ((0, 0), (0, 1)), constant_values=np.nan)
-                return cls(saved["files"], labels[:, columns], np.append(saved["skill"], 0)[columns])
+                stamps = saved["stamps"] if "stamps" in saved else digests([])  # release 0.4 kept none
+                return cls(saved["files"], labels[:, columns], np.append(saved["skill"], 0)[columns], stamps)
         except (OSError, ValueError, KeyError, EOFError, BadZipFile):
             return None
+
+
+def digests(contents: Iterable[bytes]) -> NDArray[np.uint64]:
+    return np.frombuffer(b"".join(hashlib.sha256(content).digest()[:8] for content in contents), np.uint64)
 
 
 def vet(
@@ -84,23 +93,25 @@ def vet(
     consensus: Consensus,
     exchange: Exchange,
     *,
-    in_use: Head | None,
+    in_use: Head | Doubles | None,
     last: Vetted | None,
     reliable: NDArray[np.bool_],
+    stamps: NDArray[np.uint64] | None = None,
 ) -> tuple[str, Vetted]:
     """Gives a clause that says what is wrong with the table, which is empty if nothing is. The rows are in its order.
 
     Outside the `reliable` classes the consensus may be the one that is wrong, so there it can only show a slip.
+    `in_use` is that model's head, or its logits for the cases.
     """
     names, unknown = exchange.classes, np.full_like(labels, np.nan)
     crossed, taught = _unbiased_logits(features, labels, consensus, single_label=exchange.single_label)
-    files = np.frombuffer(b"".join(hashlib.sha256(row.tobytes()).digest()[:8] for row in features), np.uint64)
-    used = in_use.logits(features) if in_use else unknown
-    remembered = _SURE_LOGIT * (2 * last.labels_of(files) - 1) if last else unknown
+    files, stamps = digests(row.tobytes() for row in features), digests([]) if stamps is None else stamps
+    used = in_use.logits(features) if isinstance(in_use, Head) else unknown if in_use is None else in_use
+    remembered = _SURE_LOGIT * (2 * last.labels_of(files, stamps) - 1) if last else unknown
     itself, teachers, model, earlier = (
         _Witness(logits, labels, single_label=exchange.single_label) for logits in (crossed, taught, used, remembered)
     )
-    table = Vetted(files, labels, np.maximum(itself.skill, teachers.skill))
+    table = Vetted(files, labels, np.maximum(itself.skill, teachers.skill), stamps)
     was_borne_out = last.skill > _BORNE_OUT if last else np.ones(len(names), bool)
     # Or the correction of a slip would pass for one.
     is_weaker = last is None or table.strengths().sum() < last.strengths().sum()
@@ -129,6 +140,9 @@ def vet(
         for c in np.flatnonzero(was_borne_out & ~is_borne_out & is_weaker).tolist():
             if earlier.has_lost_skill([c], share=1.0):
                 yield f"its labels of {names[c]} went with the files before, and now seem to be in a random order"
+        for c in np.flatnonzero(~is_borne_out).tolist():
+            if experts.has_lost_skill([c], experts.share_shown(np.arange(len(names)) != c)):
+                yield f"the consensus predicts its other labels, and not those of {names[c]}, which may be out of order"
         if not is_borne_out.any() and experts.has_lost_skill(range(len(names)), _CONSENSUS_SHARE):
             yield "neither the consensus nor its own other rows can predict its labels, which may be in a random order"
 
@@ -177,7 +191,7 @@ class _Witness:
             return 0.0
         return float(np.corrcoef(scores, labels)[0, 1] * np.sqrt(len(labels) - 1))
 
-    @property
+    @cached_property
     def skill(self) -> Doubles:
         return np.array([self._agreement(ranks, c) for c, ranks in enumerate(self._ranks.T)])
 
@@ -202,15 +216,25 @@ class _Witness:
 
     def has_lost_skill(self, classes: Sequence[int], share: float) -> bool:
         """Whether no skill at all explains these columns far better than this share of the skill that it claims."""
-        log_odds = 0.0
-        for c in classes:
-            rows = self._counted[:, c]
+        expected, shown = share * self._claims[list(classes)], self.skill[list(classes)]
+        return bool(expected @ (expected / 2 - shown) > _BEYOND_CHANCE**2 / 2)
+
+    def share_shown(self, classes: NDArray[np.bool_]) -> float:
+        """How much of the skill that it claims these columns bear out, less a standard error."""
+        claims = self._claims[classes]
+        size = float(np.linalg.norm(claims))
+        return float(np.clip((claims @ self.skill[classes] / size - 1) / size, 0, 1)) if size else 0.0
+
+    @cached_property
+    def _claims(self) -> Doubles:
+        """The skill that it would show in each class, if its probabilities were right."""
+        claims = np.zeros(self._labels.shape[1])
+        for c, rows in enumerate(self._counted.T):
             p, ranks = np.exp(self._log_p[rows, c]), self._ranks[rows, c]
             if 0 < p.sum() < len(p) and np.ptp(ranks):
                 lead = ranks @ p / p.sum() - ranks @ (1 - p) / (1 - p).sum()
-                expected = share * lead * np.sqrt(len(p)) * self._labels[rows, c].std() / ranks.std()
-                log_odds += expected * (expected / 2 - self._agreement(self._ranks[:, c], c))
-        return bool(log_odds > _BEYOND_CHANCE**2 / 2)
+                claims[c] = lead * np.sqrt(len(p)) * self._labels[rows, c].std() / ranks.std()
+        return claims
 
 
 def _centred_ranks(scores: Doubles) -> Doubles:
