@@ -23,7 +23,7 @@ func availableIn(root fs.FS) int64 {
 		available = kB << 10
 	}
 	for _, group := range controlGroups(text("proc/self/cgroup")) {
-		limit, limited := figure(text(group.dir, group.limitFile), "")
+		limit, limited := group.limitIn(root)
 		if !limited {
 			continue
 		}
@@ -37,15 +37,30 @@ func availableIn(root fs.FS) int64 {
 }
 
 // A controlGroup says where its figures are.
-type controlGroup struct{ dir, limitFile, usageFile, statPrefix string }
+type controlGroup struct {
+	dir, usageFile, statPrefix string
+	limitFiles                 []string
+}
+
+// limitIn gives the lowest of its limits. Above memory.high a process is not killed, but is slowed to a crawl.
+func (g controlGroup) limitIn(root fs.FS) (limit int64, limited bool) {
+	limit = math.MaxInt64
+	for _, name := range g.limitFiles {
+		text, _ := fs.ReadFile(root, path.Join(g.dir, name))
+		if bytes, found := figure(string(text), ""); found {
+			limit, limited = min(limit, bytes), true
+		}
+	}
+	return limit, limited
+}
 
 // controlGroups gives those that /proc/self/cgroup names for memory, and all that are above them.
 func controlGroups(memberships string) (groups []controlGroup) {
 	for line := range strings.Lines(memberships) {
-		kind := controlGroup{"sys/fs/cgroup", "memory.max", "memory.current", ""}
+		kind := controlGroup{"sys/fs/cgroup", "memory.current", "", []string{"memory.max", "memory.high"}}
 		name, found := strings.CutPrefix(line, "0::")
 		if !found {
-			kind = controlGroup{"sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"}
+			kind = controlGroup{"sys/fs/cgroup/memory", "memory.usage_in_bytes", "total_", []string{"memory.limit_in_bytes"}}
 			_, name, found = strings.Cut(line, ":memory:")
 		}
 		for name = path.Join("/", strings.TrimSpace(name)); found; name = path.Dir(name) {

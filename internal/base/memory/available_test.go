@@ -17,6 +17,10 @@ func TestAvailableIsTheLeastThatTheMachineAndEachControlGroupHaveLeft(t *testing
 			"sys/fs/cgroup/a/memory.max": "1000\n", "sys/fs/cgroup/a/memory.current": "900\n",
 			"sys/fs/cgroup/a/memory.stat": "anon 600\ninactive_file 200\nactive_file 100\n",
 		}, 400},
+		"a lower limit in memory.high": {map[string]string{
+			"proc/meminfo": machine, "proc/self/cgroup": "0::/a\n", "sys/fs/cgroup/a/memory.max": "2000\n",
+			"sys/fs/cgroup/a/memory.high": "1000\n", "sys/fs/cgroup/a/memory.current": "900\n",
+		}, 100},
 		"groups of version 1": {map[string]string{
 			"proc/meminfo": machine, "proc/self/cgroup": "5:cpu:/\n4:memory:/a\n0::/\n",
 			"sys/fs/cgroup/memory/memory.limit_in_bytes":   "9223372036854771712\n",

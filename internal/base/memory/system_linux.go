@@ -3,7 +3,6 @@ package memory
 import (
 	"log/slog"
 	"os"
-	"path"
 	"slices"
 	"sync"
 	"unsafe"
@@ -40,8 +39,7 @@ func Total() int64 {
 	total := int64(info.Totalram) * int64(info.Unit)
 	groups, _ := os.ReadFile("/proc/self/cgroup")
 	for _, group := range controlGroups(string(groups)) {
-		text, _ := os.ReadFile(path.Join("/", group.dir, group.limitFile))
-		if limit, limited := figure(string(text), ""); limited {
+		if limit, limited := group.limitIn(os.DirFS("/")); limited {
 			total = min(total, limit)
 		}
 	}
