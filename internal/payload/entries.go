@@ -18,6 +18,8 @@ type entries struct {
 	slots []uint64
 	pages []*[pageRows]row
 	count int // rows 0 to count-1 are in use
+	// gaps is open for exactly the referenced entries that have no segment or a faulty copy.
+	gaps gapRows
 }
 
 type row struct {
@@ -42,14 +44,20 @@ func (t *entries) probe(d *wire.Digest) (at, hash uint64) {
 
 // find returns d's entry, or nil. The pointer is good until the next remove.
 func (t *entries) find(d *wire.Digest) *entry {
-	if t.count == 0 {
+	n, known := t.numberOf(d)
+	if !known {
 		return nil
+	}
+	return &t.row(n).entry
+}
+
+// numberOf gives that of d's row, which is good until the next remove.
+func (t *entries) numberOf(d *wire.Digest) (n int, known bool) {
+	if t.count == 0 {
+		return 0, false
 	}
 	at, _ := t.probe(d)
-	if t.slots[at] == 0 {
-		return nil
-	}
-	return &t.row(rowOf(t.slots[at])).entry
+	return rowOf(t.slots[at]), t.slots[at] != 0
 }
 
 // obtain is find, but adds a zero entry if there is none.
@@ -85,12 +93,13 @@ func (t *entries) grow() {
 	}
 }
 
-// remove takes out d, which must be there.
+// remove takes out d, which must be there, and have no gap.
 func (t *entries) remove(d *wire.Digest) {
 	hole, _ := t.probe(d)
 	if n, last := rowOf(t.slots[hole]), t.row(t.count-1); n != t.count-1 {
 		at, hash := t.probe(&last.digest)
 		*t.row(n), t.slots[at] = *last, hash<<32|uint64(n+1)
+		t.gaps.move(t.count-1, n)
 	}
 	t.count--
 	if spare := len(t.pages) - 1; t.count+pageRows <= spare*pageRows {

@@ -13,6 +13,8 @@ import (
 const (
 	// erasePauseFactor leaves four fifths of the disk's time to other work, since that can be nearly every file.
 	erasePauseFactor = 4
+	// longestEraseRest keeps a pause of the node, or a disk that has hung, from being paid for four times over.
+	longestEraseRest = 5 * time.Second
 	// reuseMs is far longer than a node takes to apply an erasure, and so to stop reusing files with payloads from before it.
 	reuseMs = 60 * 60_000
 	// onItsWay is longer than a payload is missing merely because its record has come first.
@@ -48,7 +50,7 @@ func (s *Store) erasureIsDue(cutoff uint64) bool {
 
 // mayHoldErased is for whoever the segment belongs to.
 func (s *Store) mayHoldErased(g *segment) bool {
-	return g.suspicions.Load() > 0 && (g.oldest < s.erasedBefore.Load() && g.heldBytes.Load() < g.recordBytes || s.hasOldTail(g))
+	return g.suspicions.Load() > 0 && (g.oldest < s.erasedBefore.Load() && g.heldBytes.Load() < g.recordBytes || g.hasUnlisted || s.hasOldTail(g))
 }
 
 // hasOldTail is true of a reused file that may still end with payloads from before the erasure.
@@ -78,11 +80,11 @@ func (s *Store) eraseSome(cutoff uint64) {
 	}
 	next.eraseTriedAt = began
 	s.sweep(next)
-	hasDead := next.placedBytes.Load() < next.recordBytes || s.hasOldTail(next)
+	hasDead := next.placedBytes.Load() < next.recordBytes || next.hasUnlisted || s.hasOldTail(next)
 	if next.isEmpty() || hasDead && s.compact(next) {
 		s.drop(next, false)
 	}
-	s.nextEraseAt = time.Now().Add(erasePauseFactor * time.Since(began))
+	s.nextEraseAt = time.Now().Add(min(erasePauseFactor*time.Since(began), longestEraseRest))
 }
 
 // noteSetAside is for a damaged file, of which the store cannot know all that it holds.

@@ -44,7 +44,7 @@ func (s *Store) markFaulty(d wire.Digest, g *segment, offset uint32) bool {
 	p.faulty[d] = true
 	g.faulty.Add(1)
 	if e.references > 0 {
-		p.openGap(d, e.group, time.Since(s.table.began))
+		p.openGap(&d, gap{since: time.Since(s.table.began)})
 	}
 	return true
 }
@@ -56,7 +56,7 @@ func (p *part) clearFaulty(d wire.Digest, g *segment) bool {
 	}
 	delete(p.faulty, d)
 	g.faulty.Add(-1)
-	p.closeGap(d)
+	p.closeGap(&d)
 	return true
 }
 

@@ -51,10 +51,16 @@ var (
 
 func nameOf(mark uint64, kind string) string { return fmt.Sprintf("%016x.%s%s", mark, kind, format) }
 
-// parseName returns no kind for a file that is not the store's.
+// parseName returns no kind for a file that holds no payloads and lists none.
 func parseName(name string) (mark uint64, kind string, err error) {
 	m := fileName.FindStringSubmatch(name)
 	if m == nil {
+		return 0, "", nil
+	}
+	if m[2] == levelKind {
+		if err := checkLevel(m[3]); err != nil {
+			return 0, "", fmt.Errorf("%s: %w", name, err)
+		}
 		return 0, "", nil
 	}
 	if m[3] != format {

@@ -43,8 +43,8 @@ func (s *Store) CountOverdueIn(age time.Duration, counts func(group uint32) bool
 	before := time.Since(s.table.began) - age
 	count := 0
 	s.table.each(func(p *part) {
-		for _, g := range p.missing {
-			if g.cohort().isOverdue(before) && counts(g.group) {
+		for row, g := range p.entries.gaps.all() {
+			if g.cohort().isOverdue(before) && counts(p.entries.row(row).group) {
 				count++
 			}
 		}

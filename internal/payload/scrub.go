@@ -1,7 +1,6 @@
 package payload
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -120,6 +119,6 @@ func (s *Store) scrubIndex(g *segment) []record {
 	case err != nil:
 		records = slices.Clone(s.rebuildIndex(g, err))
 	}
-	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.offset, b.offset) })
+	slices.SortFunc(records, byOffset)
 	return records
 }

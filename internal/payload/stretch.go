@@ -89,11 +89,11 @@ func stretchesOf(records []located) (stretches []stretch) {
 
 var stretchBuffers = sync.Pool{New: func() any { return new([stretchBytes]byte) }}
 
-// readStretch puts the records into room, which has st.bytes. It passes over any that is in doubt: an ordinary read
+// readStretch puts the records into room, which has at least st.bytes. It passes over any that is in doubt: an ordinary read
 // finds out why, and has it repaired. It does not compare them with their digests.
 func (g *segment) readStretch(st stretch, room []byte) {
 	start := int64(st[0].offset)
-	span := room
+	span := room[:st[0].bytes()]
 	if len(st) > 1 {
 		buffer := stretchBuffers.Get().(*[stretchBytes]byte)
 		defer stretchBuffers.Put(buffer)

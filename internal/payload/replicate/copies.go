@@ -70,7 +70,7 @@ type Copies struct {
 
 type address struct{ name, peer string }
 
-// New serves peers and starts the repair. clock is the ledger's, in milliseconds, as applied here.
+// New serves peers and starts the repair. clock is the ledger's, in milliseconds, as far as the store has been told of its uses.
 // log may be nil.
 func New(self string, store *payload.Store, network *peer.Network, cluster Cluster, table *health.Table, clock func() uint64,
 	repairPermit sched.Job, log *slog.Logger,
