@@ -105,12 +105,7 @@ func (b *blending) formVoices() {
 // divideClasses follows the ballots in dividing the classes among the seats. It drops the kept voices that no longer serve.
 func (b *blending) divideClasses() {
 	b.division.set(b.ballots)
-	b.averaged = 0
-	for _, ballot := range b.ballots {
-		if voters := ballot.voters(b.rule); voters.count() < VoicesForAVote {
-			b.averaged |= voters
-		}
-	}
+	b.averaged = averagedIn(b.ballots, b.rule)
 	for s := range seat(seatCount) {
 		v := b.voices[s]
 		if v != nil && (!slices.Equal(v.classes, b.division.classesOf(s)) || !v.pooled() && b.needsTotals(s, v.uploads)) {
@@ -119,9 +114,24 @@ func (b *blending) divideClasses() {
 	}
 }
 
-// needsTotals says whether a voice of so many uploads needs more than its values. A single upload's are exact.
+// averagedIn gives the voices of the classes that have too few for a vote.
+func averagedIn(ballots []ballot, rule wire.Rule) (averaged seatSet) {
+	for _, ballot := range ballots {
+		if voters := ballot.voters(rule); voters.count() < VoicesForAVote {
+			averaged |= voters
+		}
+	}
+	return averaged
+}
+
+// needsTotals says whether a voice of so many uploads needs more than its values.
 func (b *blending) needsTotals(s seat, uploads int) bool {
-	return b.averaged&(1<<s) != 0 && uploads > 1 || b.trimming != nil && !s.isHospital() || b.kept && uploads >= fewestKeptMembers
+	return votesByTotals(s, uploads, b.averaged, b.trimming != nil) || b.kept && uploads >= fewestKeptMembers
+}
+
+// votesByTotals says whether the labels cannot be made from a voice's values. A single upload's are exact.
+func votesByTotals(s seat, uploads int, averaged seatSet, isTrimming bool) bool {
+	return averaged&(1<<s) != 0 && uploads > 1 || isTrimming && !s.isHospital()
 }
 
 func (b *blending) dropClinics() {
@@ -219,8 +229,11 @@ func (b *blending) mix(parts []part) error {
 			if v != nil {
 				s := rest[0].seatOf(which)
 				b.scratch.awaited[s] -= count
-				votesAsItIs := b.scratch.awaited[s] == 0 && b.trimming == nil && b.averaged&(1<<s) == 0
+				votesAsItIs := b.scratch.awaited[s] == 0 && (b.trimming == nil || s.isHospital()) && b.averaged&(1<<s) == 0
 				v.mix(rest[:count], votesAsItIs, b.halfLife, b.scratch)
+				if votesAsItIs && !b.kept {
+					v.releaseTotals() // to the next voice
+				}
 			}
 			rest = rest[count:]
 		}

@@ -78,11 +78,15 @@ func (v *voice) takeTotals() {
 	v.totals = t
 }
 
-func (v *voice) release() {
+func (v *voice) releaseTotals() {
 	if v.pooled() {
 		reusableTotals.Put(v.totals)
 		v.totals = nil
 	}
+}
+
+func (v *voice) release() {
+	v.releaseTotals()
 	reusableVoices.Put(v)
 }
 

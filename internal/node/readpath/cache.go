@@ -21,6 +21,8 @@ type caches struct {
 	mu     sync.Mutex
 	labels labelCache
 	sums   sumsCache
+	// erasedBeforeS has, by exchange, the time of its latest erasure as dropSuperseded last saw it.
+	erasedBeforeS []uint32
 }
 
 func newCaches(sumsBytes int64) *caches {
@@ -67,6 +69,8 @@ type cachedShard struct {
 	// sums is nil, or has exactly the uploads of version. Whoever has the turn takes it away, so eviction never has to wait.
 	sums             *blend.Twins
 	inLabels, inSums place
+	// cleanFrom is a version from which on none has an upload that was erased while the shard was in the cache.
+	cleanFrom uint64
 }
 
 // find returns the shard under key, which becomes the most recently used.
@@ -140,19 +144,29 @@ func (c *caches) storeLocked(s *cachedShard, v *sharedVersion, sums *blend.Twins
 }
 
 // dropSuperseded forgets the labels of versions that are no longer the newest, and the sums that are too far behind
-// to be of use. On a busy cluster that is nearly all of them. It is called under the terms of State.View.
+// to be of use. On a busy cluster that is nearly all of them. It also forgets the sums from before an erasure or a deletion,
+// since they have the values of each hospital that is a voice by itself. It is called under the terms of State.View.
 func (c *caches) dropSuperseded(state *exchange.State) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	hasErased := c.noteErasures(state)
 	for _, s := range c.labels.byKey {
+		e := exchangeOf(state, s.key)
+		if e == nil { // a state that has been reset may give its number to another
+			s.cleanFrom = 0
+		} else if hasErased[e.ID] {
+			s.cleanFrom = e.NewestNumber(s.key.shard)
+		}
 		v := s.version.Load()
-		e := s.key.state.Value()
-		if v == nil || s.key.purpose == forGivenLists {
+		if v == nil {
 			continue
 		}
-		// Nobody finds the shards of an exchange object that has been replaced, as it is when its settings change.
-		if e != nil && int(e.ID) < len(state.Exchanges) && state.Exchanges[e.ID] == e {
-			if newest := e.NewestNumber(s.key.shard); newest == v.number || s.isFollowed() && v.mayHelpWith(newest) {
+		if e != nil && v.number >= s.cleanFrom {
+			if s.key.purpose == forGivenLists {
+				continue
+			}
+			// Nobody finds the shards of an exchange object that has been replaced, as it is when its settings change.
+			if newest := e.NewestNumber(s.key.shard); e == s.key.state.Value() && (newest == v.number || s.isFollowed() && v.mayHelpWith(newest)) {
 				continue
 			}
 		}
@@ -162,6 +176,31 @@ func (c *caches) dropSuperseded(state *exchange.State) {
 			c.labels.charge(s)
 		}
 	}
+}
+
+// exchangeOf returns nil if the state no longer has the key's shard.
+func exchangeOf(state *exchange.State, key cacheKey) *exchange.Exchange {
+	if int(key.exchange) >= len(state.Exchanges) {
+		return nil
+	}
+	if e := state.Exchanges[key.exchange]; !e.Deleted && key.shard < e.Shards {
+		return e
+	}
+	return nil
+}
+
+// noteErasures says of each exchange whether a site of it has been erased since the last call. It needs the lock.
+func (c *caches) noteErasures(state *exchange.State) (hasErased []bool) {
+	before := c.erasedBeforeS
+	c.erasedBeforeS = make([]uint32, len(state.Exchanges))
+	hasErased = make([]bool, len(state.Exchanges))
+	for id, e := range state.Exchanges {
+		for _, site := range e.Sites {
+			c.erasedBeforeS[id] = max(c.erasedBeforeS[id], site.ReleasedBeforeS)
+		}
+		hasErased[id] = c.erasedBeforeS[id] != 0 && (id >= len(before) || c.erasedBeforeS[id] != before[id])
+	}
+	return hasErased
 }
 
 // tidyCache gives back the memory that is of no more use, until ctx ends.

@@ -13,6 +13,7 @@
 //   - Labels are a pure function of the list. The caches, the peers and the state of the store change only what they cost.
 //   - Nothing waits under the state's lock or the caches' lock.
 //   - A read holds at most one permit, and none while it waits for a peer or for a turn. Only lease.run ends its use (permit.go).
+//   - A blend waits until the node's budget has the memory for it (budget.go).
 //   - Turns are taken in one order (turn.go). A read that a peer has passed here is never passed on.
 //   - Sums are kept only together with the version that they gave. A blend takes them out of the cache, and returns them only
 //     if it succeeds (cache.go).

@@ -73,7 +73,7 @@ func (r *reader) stepTo(view View, s *sighting, memory *reading) (*sharedVersion
 	}
 	v := &memory.version
 	copied := versionLayout.Of(0, v)
-	labels, err := from.sums.Advance(memory.left(), memory.uploadsOf(v), r.fetcher(v.Shard, s.config.ShapeWith(v.Classes)))
+	labels, err := r.advance(from.sums, s.config, memory)
 	if errors.Is(err, blend.ErrChanged) {
 		r.ReportBadMemory(v.Shard)
 		return nil, errFar

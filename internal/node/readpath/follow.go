@@ -141,7 +141,7 @@ func (p *Path) takeList(view View, q Query, s *cachedShard, memory *reading) (st
 func (r *reader) newestLabels(step *step, memory *reading) (*blend.Labels, *blend.Twins, error) {
 	v, last, sums := &memory.version, step.from.version, step.from.sums
 	if step.followed {
-		labels, err := sums.Advance(memory.left(), memory.uploadsOf(v), r.fetcher(step.shard.key.shard, step.config.ShapeWith(v.Classes)))
+		labels, err := r.advance(sums, step.config, memory)
 		if errors.Is(err, blend.ErrChanged) {
 			r.ReportBadMemory(step.shard.key.shard)
 			return nil, nil, errKeptChanged

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/node/relay"
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 const (
@@ -45,6 +46,8 @@ type task struct {
 func (p *Path) taskOf(job *job) task { return task{job, p.divides(len(job.Uploads))} }
 
 func (t task) shardKey() shardKey { return shardKey{t.Exchange, t.Shard} }
+
+func (t task) size() blend.Size { return blend.SizeOf(t.Shape, t.Rule, t.Uploads) }
 
 var versionLayout = checksum.LayoutOf[exchange.Version]()
 
@@ -90,7 +93,7 @@ func (r *reader) labelsOf(job *job, own *base) (*blend.Labels, *blend.Twins, err
 // blendGiven blends a list with the sums that any version of its shard may use. It compares lists, never version numbers.
 func (r *reader) blendGiven(t task) (*blend.Labels, error) {
 	if !t.Keep && !t.divided {
-		return r.blendAnew(t)
+		return r.blendAnew(t, t.size())
 	}
 	given := t.checksum()
 	inputs, err := blend.Inputs(t.Shape, t.HalfLife, t.Rule, t.Uploads)
@@ -151,15 +154,21 @@ func (r *reader) blendList(t task, from base) (*blend.Labels, *blend.Twins, erro
 
 // blendFrom is one attempt of blendList. The base's sums are used up, whatever the outcome.
 func (r *reader) blendFrom(t task, from base) (*blend.Labels, *blend.Twins, error) {
-	sums, keepsSums := from.sums, r.worthSums(t, from.version)
+	sums, size := from.sums, t.size()
+	keepsSums := r.worthSums(t, from.version) && r.hasRoomFor(t, size)
 	if sums == nil && !keepsSums {
-		labels, err := r.blendAnew(t)
+		labels, err := r.blendAnew(t, size)
 		return labels, nil, err
 	}
 	if sums == nil {
 		sums = blend.NewTwins(t.Shape, t.HalfLife, t.Rule)
 	}
-	labels, left, err := sums.BecomeAndList(t.Uploads, r.fetcher(t.Shard, t.Shape))
+	var labels *blend.Labels
+	var left []wire.Digest
+	err := r.withMemory(size.Kept, func() (err error) {
+		labels, left, err = sums.BecomeAndList(t.Uploads, r.fetcher(t.Shard, t.Shape))
+		return err
+	})
 	if t.divided && from.version != nil && from.version.number < t.Number && !r.isLate(t) {
 		r.store.Retire(left)
 	}
@@ -191,11 +200,29 @@ func (p *Path) worthSums(t task, last *sharedVersion) bool {
 	return last.isNear(t.Uploads) && p.cache.wouldKeep(last)
 }
 
+// hasRoomFor is false for large sums that would not fit the cache even at rest, or would take more memory than the payloads that they stand for.
+func (p *Path) hasRoomFor(t task, size blend.Size) bool {
+	return size.Kept <= largestOrdinaryBytes || size.Kept/2 <= min(p.cache.mostSumsBytes(), int64(len(t.Uploads))*int64(t.Shape.ContentBytes()))
+}
+
 // blendAnew keeps no sums.
-func (r *reader) blendAnew(t task) (*blend.Labels, error) {
-	labels, err := blend.Twice(t.Shape, t.HalfLife, t.Rule, t.Uploads, r.fetcher(t.Shard, t.Shape))
+func (r *reader) blendAnew(t task, size blend.Size) (labels *blend.Labels, _ error) {
+	err := r.withMemory(size.Anew, func() (err error) {
+		labels, err = blend.Twice(t.Shape, t.HalfLife, t.Rule, t.Uploads, r.fetcher(t.Shard, t.Shape))
+		return err
+	})
 	if errors.Is(err, blend.ErrChanged) {
 		r.ReportBadMemory(t.Shard)
 	}
+	return labels, err
+}
+
+// advance moves sums on by the changes that a reading has.
+func (r *reader) advance(sums *blend.Twins, config *exchange.Config, memory *reading) (labels *blend.Labels, _ error) {
+	v := &memory.version
+	err := r.withMemory(sums.BytesToAdvance(), func() (err error) {
+		labels, err = sums.Advance(memory.left(), memory.uploadsOf(v), r.fetcher(v.Shard, config.ShapeWith(v.Classes)))
+		return err
+	})
 	return labels, err
 }

@@ -107,6 +107,7 @@ type Path struct {
 	panics  *panics.Catcher
 
 	cache     *caches
+	budget    budget
 	pastRows  pastRows
 	cold      coldness
 	residency residency
@@ -120,6 +121,7 @@ func New(c Config) *Path {
 		lists: c.Thresholds.withDefaults(), timeout: c.Timeout, log: c.Log, panics: c.Panics,
 	}
 	p.cache = newCaches(p.lists.FollowedBytes)
+	p.budget = newBudget()
 	p.cold.blends = make(chan struct{}, coldBlendsAtOnce)
 	p.peers = calls.NewClient(func(ctx context.Context, to calls.Address) (net.Conn, error) {
 		return c.Network.Dial(ctx, to.Name, to.Peer, relay.Service)

@@ -89,6 +89,12 @@ func (c *caches) roomForSums() int64 {
 	return int64(roomForUnread*float64(c.sums.mostBytes)) - c.sums.bytes
 }
 
+func (c *caches) mostSumsBytes() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.sums.mostBytes
+}
+
 // mayFollow is hasRoomForSums, but is also true of a shard that is followed already.
 func (c *caches) mayFollow(key cacheKey) bool {
 	c.mu.Lock()

@@ -113,7 +113,7 @@ func (p *Path) sweep(ctx context.Context, shards []shardBehind, leastShards int)
 			room -= bytesPerSumsByte * b.sumsBytes
 		}
 	}
-	if len(blends) < max(leastShards, 1) || blends[0].shape.ContentBytes() > payload.MostResidentBytes {
+	if len(blends) < max(leastShards, 1) {
 		return errNotWorthSweeping
 	}
 	if err := p.giveInDiskOrder(ctx, blends); err != nil {
@@ -220,6 +220,9 @@ func (b *waitingBlend) run(r *reader, waits chan<- struct{}) error {
 	})
 	if err != nil || !r.divides(len(v.List)) {
 		return cmp.Or(err, errShortList)
+	}
+	if b.shape.ContentBytes() > payload.MostResidentBytes {
+		return errNotWorthSweeping
 	}
 	copied, uploads := versionLayout.Of(0, v), memory.uploadsOf(v)
 	sums := blend.NewTwins(b.shape, halfLife, v.Rule)

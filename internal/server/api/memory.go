@@ -147,7 +147,7 @@ const (
 	bytesPerListed = 360
 )
 
-// versionBytes estimates the memory that reading a version takes, with its binary form.
+// versionBytes estimates the memory that reading a version takes, with its binary form. Its blend has a budget of its own, in package readpath.
 func versionBytes(q node.Query, shape wire.Shape, receipts int) int {
 	const weightsPerClass = 4
 	const bytesPerLabel = 8 + 2 + 2 // its sum, the label, and the label in the answer
