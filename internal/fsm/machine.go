@@ -320,6 +320,10 @@ func (a archive) prove(ex, shard uint32, searches []exchange.Search, lacking boo
 // Clock reads the ledger's clock as applied here.
 func (m *Machine) Clock() Clock { return *m.clock.Load() }
 
+// CountedMs is the ledger's clock as far as the payload store has been told, which in a replay can be far behind Clock.
+// A payload that the store still needs has not been erased before that time.
+func (m *Machine) CountedMs() uint64 { return m.uses.countedMs.Load() }
+
 // Resets counts the times that the state has gone back to nothing, which voids a barrier passed before.
 func (m *Machine) Resets() uint64 { return m.resets.Load() }
 
@@ -479,34 +483,6 @@ func (m *Machine) snapshot(mostArchiveBytes int64) (_ ledger.Mark, rows io.ReadC
 		return err
 	})
 	return ledger.Mark(at), rows, err
-}
-
-// Restore implements ledger.Machine.
-func (m *Machine) Restore(r io.Reader) (ledger.Mark, error) {
-	m.storeMu.Lock()
-	defer m.storeMu.Unlock()
-	_, _ = m.save() // so that the store can keep all of its archive, unless the state has changed in memory
-	st, at, err := m.store.Restore(unlockedReader{r, &m.storeMu})
-	if err != nil {
-		return ledger.Mark{}, err
-	}
-	if err := m.adopt(st, at); err != nil {
-		panic(fmt.Errorf("adopting a restored state: %w", err)) // the ledger has decoded the same mark
-	}
-	return m.Mark(), nil
-}
-
-// unlockedReader gives up a lock while it waits for bytes. A snapshot can take twenty minutes to arrive, and only then takes
-// the place of the store's contents. Whoever waited for the store so long would keep the node from stopping.
-type unlockedReader struct {
-	from io.Reader
-	held sync.Locker
-}
-
-func (r unlockedReader) Read(b []byte) (int, error) {
-	r.held.Unlock()
-	defer r.held.Lock()
-	return r.from.Read(b)
 }
 
 // Reset implements ledger.Machine.

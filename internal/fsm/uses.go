@@ -26,11 +26,12 @@ const timeToPinAgain = 3 * time.Second
 // that this node holds receipts use.
 // A tick can end a hundred thousand at once, and no receipt need wait for that.
 type uses struct {
-	self     string
-	members  *ledger.Membership // as of the last add or recount
-	payloads *payload.Store
-	counted  atomic.Uint64 // up to this index
-	counting sync.WaitGroup
+	self      string
+	members   *ledger.Membership // as of the last add or recount
+	payloads  *payload.Store
+	counted   atomic.Uint64 // up to this index
+	countedMs atomic.Uint64 // the ledger's clock there
+	counting  sync.WaitGroup
 	// Nothing is collected before this index and this time. They change only while nothing is being counted.
 	collectFrom  uint64
 	collectAfter time.Time
@@ -46,15 +47,27 @@ type uses struct {
 
 // usesAt is what some entries did.
 type usesAt struct {
-	uses        exchange.Uses
-	first, last uint64
-	cutoffMs    uint64
+	uses              exchange.Uses
+	first, last       uint64
+	clockMs, cutoffMs uint64
 	// erasedBeforeMs is 0 unless the entries have erased something.
 	erasedBeforeMs uint64
 	// held is the partitions whose uses count here.
 	held ledger.Partitions
-	// shifted takes up or lets go of the payloads in partitions that the entries gave to this node or took from it.
-	shifted []exchange.Rows[exchange.Use]
+	// gained and lost are the uses in the partitions that the entries gave to this node, or took from it.
+	gained, lost []shifted
+}
+
+// shifted is what one worker has found of the uses in some partitions. They can be millions, so they are let go as they are counted.
+type shifted struct{ pieces [][]exchange.Use }
+
+func (s *shifted) add(u exchange.Use) {
+	const pieceUses = 4096
+	if len(s.pieces) == 0 || len(s.pieces[len(s.pieces)-1]) == pieceUses {
+		s.pieces = append(s.pieces, make([]exchange.Use, 0, pieceUses))
+	}
+	last := &s.pieces[len(s.pieces)-1]
+	*last = append(*last, u)
 }
 
 // eachUseOf is for the goroutine that applies.
@@ -71,12 +84,16 @@ func (q *uses) withShare(u usesAt, st *exchange.State, members *ledger.Membershi
 	if held := members.HeldBy(q.self); held != u.held {
 		// What is lost dies at once, as at a restart, since no later erasure would release it here.
 		gained, lost, untilMs := held.Without(u.held), u.held.Without(held), max(st.ClockMs, 1)
-		u.shifted = make([]exchange.Rows[exchange.Use], parallel.Workers())
-		q.eachUseOf(st, func(shard uint32) bool { return lost.Has(shard) || gained.Has(shard) }, len(u.shifted), func(worker int, use exchange.Use) {
+		workers := parallel.Workers()
+		u.gained = make([]shifted, workers)
+		u.lost = make([]shifted, workers)
+		q.eachUseOf(st, func(shard uint32) bool { return lost.Has(shard) || gained.Has(shard) }, workers, func(worker int, use exchange.Use) {
 			if lost.Has(use.Shard) {
 				use.UntilMs = untilMs
+				u.lost[worker].add(use)
+			} else {
+				u.gained[worker].add(use)
 			}
-			u.shifted[worker].Add(use)
 		})
 	}
 	return u
@@ -85,9 +102,11 @@ func (q *uses) withShare(u usesAt, st *exchange.State, members *ledger.Membershi
 // add and recount are for the goroutine that applies. st and members are as the entries left them.
 func (q *uses) add(u usesAt, st *exchange.State, members *ledger.Membership) {
 	u = q.withShare(u, st, members)
+	u.clockMs = st.ClockMs
 	if st.CheckIntact() != nil {
 		return // wrong uses, or a wrong clock, could free a payload that a receipt needs
 	}
+	q.payloads.NoteLevel(st.Level)
 	q.mu.Lock()
 	q.queue, q.uncounted = append(q.queue, u), q.uncounted+min(u.uses.Len(), maxUncounted/4) // one large window is no backlog
 	start, wait := !q.running, q.uncounted > maxUncounted
@@ -122,12 +141,11 @@ func (q *uses) countAt(at usesAt) {
 		q.payloads.InGroups(len(uses), func(i int) *wire.Digest { return &uses[i].Digest }, func(i int) { q.tell(uses[i], at.first) })
 	}
 	// A payload may be in a partition that comes and in one that goes, and must not look unused in between.
-	for _, gained := range []bool{true, false} {
-		for _, uses := range at.shifted {
-			for i := range uses.Len() {
-				if u := uses.At(i); gained == (u.UntilMs == 0) {
-					q.tell(*u, 0) // as in recount
-				}
+	for _, found := range slices.Concat(at.gained, at.lost) {
+		for i, uses := range found.pieces {
+			found.pieces[i] = nil
+			for _, u := range uses {
+				q.tell(u, 0) // as in recount
 			}
 		}
 	}
@@ -141,6 +159,7 @@ func (q *uses) countAt(at usesAt) {
 	case time.Now().After(q.collectAfter):
 		q.payloads.Collect(at.cutoffMs)
 	}
+	q.countedMs.Store(at.clockMs)
 	q.counted.Store(at.last)
 }
 
@@ -217,6 +236,7 @@ func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Members
 	q.members = members
 	held := members.HeldBy(q.self)
 	q.counted.Store(0)
+	q.countedMs.Store(min(q.countedMs.Load(), st.ClockMs))
 	// The state lists what is within its payload retention, so the rest is kept only for the reads that are under way.
 	q.payloads.Recount(keepUntil(st.ClockMs), func(func(wire.Digest, uint32, uint64)) {
 		// The state does not say which entry made a use, so any may have. A node asks whether it is
@@ -232,6 +252,8 @@ func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Members
 	})
 	q.erase(st.ErasedBeforeMs())
 	if st.CheckIntact() == nil { // or the pass may have stopped short, and the node would seem to have all that it needs
+		q.payloads.NoteLevel(st.Level)
+		q.countedMs.Store(st.ClockMs)
 		q.counted.Store(index)
 	}
 }

@@ -196,7 +196,28 @@ func writeRowsBefore(end []byte, out *rowStream, snap *pebble.Snapshot) error {
 // changed, so the new rows are loaded before they take the place of the old.
 //
 // A snapshot without the archive must be of a later state of the same ledger, since the store keeps all that it can read of its own.
-func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err error) {
+func (s *Store) Restore(from io.Reader) (*exchange.State, Position, error) {
+	return s.restore(from, (*database).load)
+}
+
+// A Loader builds a state in memory from its rows.
+type Loader func() (*exchange.State, Position, error)
+
+// RestoreWith is Restore for a caller who must make room for the new state. Once the new rows are on the disk and have matched
+// their checksum, and so little can still fail, it has them loaded through makeRoomAnd.
+func (s *Store) RestoreWith(from io.Reader, makeRoomAnd func(Loader) (*exchange.State, Position, error)) (*exchange.State, Position, error) {
+	return s.restore(from, func(db *database) (*exchange.State, Position, error) {
+		if err := db.flush(); err != nil {
+			return nil, Position{}, err
+		}
+		if _, _, err := readChecked(db, parallel.Workers()); err != nil {
+			return nil, Position{}, err
+		}
+		return makeRoomAnd(db.load)
+	})
+}
+
+func (s *Store) restore(from io.Reader, load func(*database) (*exchange.State, Position, error)) (st *exchange.State, at Position, err error) {
 	if err := s.checkRoomToReplace(); err != nil {
 		return nil, Position{}, err
 	}
@@ -217,7 +238,7 @@ func (s *Store) Restore(from io.Reader) (st *exchange.State, at Position, err er
 			err = s.inheritArchive(db, shared)
 		}
 		if err == nil {
-			st, at, err = db.load()
+			st, at, err = load(db)
 		}
 		return err
 	}
