@@ -31,6 +31,7 @@ func Inspect(cfg *config.Node, env Env, scratch string, look func(*fsm.Machine) 
 		}
 		defer lock.Close()
 	}
+	defer limitGarbageAsANode()()
 	dir, err := os.MkdirTemp(scratch, "logitx-inspect-")
 	if err != nil {
 		return err

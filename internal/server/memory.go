@@ -45,6 +45,13 @@ func PrepareHeap() {
 	}
 }
 
+// limitGarbageAsANode is for a command that loads a node's state on the node's machine, which has no memory for twice that.
+func limitGarbageAsANode() (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go limitGarbage(ctx, func() bool { return false })
+	return stop
+}
+
 // limitGarbage runs until ctx ends, unless the operator has set GOGC or GOMEMLIMIT. Nearly all of the heap has no pointers,
 // so collecting often is cheap, and doubling it is not. A fixed limit would instead bring a larger state to a crawl.
 func limitGarbage(ctx context.Context, starved func() bool) {

@@ -68,6 +68,7 @@ func RestoreWithRevocations(cfg *config.Node, env Env, backup io.Reader, later *
 }
 
 func stage(cfg *config.Node, env Env, dir string, backup io.Reader, later *wire.Revocations, at ledger.Mark) (err error) {
+	defer limitGarbageAsANode()()
 	var head wire.Backup
 	parts, err := wire.NewPartReader(backup, wire.MediaBackup, &head)
 	if err != nil {
