@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -16,7 +17,10 @@ import (
 func (m *Machine) Restore(r io.Reader) (ledger.Mark, error) {
 	m.storeMu.Lock()
 	defer m.storeMu.Unlock()
-	_, _ = m.save() // so that the store can keep all of its archive, unless the state has changed in memory
+	// The store can then keep all of its archive, and give this state back, unless that has changed in memory.
+	if _, err := m.save(); errors.Is(err, state.ErrAbandoned) {
+		return ledger.Mark{}, err
+	}
 	before, isSwapped := m.Mark(), false
 	st, at, err := m.store.RestoreWith(unlockedReader{r, &m.storeMu}, func(load state.Loader) (*exchange.State, state.Position, error) {
 		st, at, err := m.swap(load, before)
@@ -31,7 +35,12 @@ func (m *Machine) Restore(r io.Reader) (ledger.Mark, error) {
 	if err != nil {
 		return ledger.Mark{}, err
 	}
-	if err := m.adopt(st, at); err != nil {
+	members, err := m.marks.Membership(ledger.Mark(at))
+	if err == nil {
+		m.uses.forgetReplaced(st, at.Index, members)
+		err = m.adopt(st, at)
+	}
+	if err != nil {
 		panic(fmt.Errorf("adopting a restored state: %w", err)) // the ledger has decoded the same mark
 	}
 	return m.Mark(), nil

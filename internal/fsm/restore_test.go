@@ -2,6 +2,7 @@ package fsm
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"log/slog"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/fsm/state"
+	"github.com/lanternway/logitx/internal/ledger"
 	"github.com/lanternway/logitx/internal/payload"
 	"github.com/lanternway/logitx/internal/wire"
 )
@@ -158,6 +160,64 @@ func TestTheStoreIsToldTheLevel(t *testing.T) {
 	for deadline := time.Now().Add(time.Minute); !slices.Contains(must(disk.List("payloads")), "0000000000000000.level4"); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the store has no file with the level")
+		}
+	}
+}
+
+func TestANodeThatWasAwayForLongForgetsReplacedPayloadsBeforeItListsTheirSuccessors(t *testing.T) {
+	contentOf := func(value byte) payload.Item {
+		content := wire.NewContent(1, []byte{1}, []byte{value})
+		return payload.Item{Digest: content.Digest(), Data: content}
+	}
+	replaced, pinned, live, inRetention, onItsWay := contentOf(1), contentOf(2), contentOf(3), contentOf(4), contentOf(5)
+	upload := func(r *rig, shard uint32, revision uint64, item payload.Item) {
+		r.apply(exchange.Command{Record: &exchange.Record{StampMs: r.Clock().Ms, Epoch: 1, Holders: []uint64{1}, Uploads: []exchange.Upload{
+			{Shard: shard, Revision: revision, Generation: 1, Digest: item.Digest, Positives: []byte{1}},
+		}}})
+	}
+	for name, c := range map[string]struct {
+		replayEnd       uint64
+		peersHavePinned bool
+		forgets         bool
+	}{
+		"a node that knows its past":        {0, true, true},
+		"one that may have applied more":    {ledger.UnknownEnd, true, false},
+		"one whose peers have yet to repin": {0, false, false},
+	} {
+		settings := wire.Settings{Shards: 4, PayloadRetention: wire.Duration(5 * time.Second)}
+		leader, away := newRig(t, alone(), settings), newRig(t, alone(), settings)
+		for shard, item := range []payload.Item{replaced, pinned, live, inRetention} {
+			upload(leader, uint32(shard), 1, item)
+			upload(away, uint32(shard), 1, item)
+		}
+		upload(leader, 0, 2, contentOf(6))
+		upload(leader, 1, 2, contentOf(7))
+		for leader.Clock().Ms < 3*exchange.GraceMs {
+			leader.apply(exchange.Command{Tick: &exchange.Tick{FromMs: leader.Clock().Ms, StepMs: 1000}})
+		}
+		upload(leader, 3, 2, contentOf(8))
+		if err := errors.Join(
+			away.payloads.Put([]payload.Item{replaced, pinned, live, inRetention}, 0),
+			away.payloads.Put([]payload.Item{onItsWay}, leader.Clock().Ms),
+		); err != nil {
+			t.Fatal(err)
+		}
+		away.payloads.Pin([]wire.Digest{pinned.Digest}, payload.Firm)
+		away.uses.collectFrom = c.replayEnd
+		if !c.peersHavePinned {
+			away.uses.collectAfter = time.Now().Add(time.Hour)
+		}
+		must(away.Restore(bytes.NewReader(leader.snapshotBytes())))
+		if away.payloads.Has(replaced.Digest) == c.forgets {
+			t.Errorf("%s: whether it has forgotten the replaced payload is %t", name, !c.forgets)
+		}
+		for i, item := range []payload.Item{pinned, live, inRetention, onItsWay} {
+			if !away.payloads.Has(item.Digest) {
+				t.Errorf("%s: payload %d has gone", name, i)
+			}
+		}
+		if missing := away.payloads.Stats().Missing; missing != 3 {
+			t.Errorf("%s: %d payloads are missing", name, missing)
 		}
 	}
 }

@@ -230,6 +230,20 @@ func (q *uses) moveHold(last uint64) {
 	q.collectFrom = last
 }
 
+// forgetReplaced comes before the recount for a snapshot of index. It frees only what countAt would have by then, had the node applied the log.
+func (q *uses) forgetReplaced(st *exchange.State, index uint64, members *ledger.Membership) {
+	q.counting.Wait()
+	if index < q.collectFrom || !time.Now().After(q.collectAfter) {
+		return
+	}
+	q.counted.Store(0)
+	held := members.HeldBy(q.self)
+	q.payloads.ForgetAllBut(st.CutoffMs(), func(needed func(wire.Digest)) bool {
+		q.eachUseOf(st, held.Has, parallel.Workers(), func(_ int, u exchange.Use) { needed(u.Digest) })
+		return st.CheckIntact() == nil
+	})
+}
+
 // recount starts again from a state that stands at index.
 func (q *uses) recount(st *exchange.State, index uint64, members *ledger.Membership) {
 	q.counting.Wait()

@@ -87,6 +87,7 @@ func (a *applier) restore(offer replica.Offer, mark replica.Mark, body io.Reader
 
 // restoreMachine replaces the machine by the snapshot in body, which was taken at mark.
 func (a *applier) restoreMachine(mark replica.Mark, body io.Reader) error {
+	a.findReplayEnd() // so that the machine may free what the snapshot has made useless
 	restored, err := a.l.cfg.Machine.Restore(body)
 	if err != nil {
 		return err
