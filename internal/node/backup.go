@@ -1,15 +1,17 @@
 package node
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/lanternway/logitx/internal/base/checksum"
+	"github.com/lanternway/logitx/internal/consensus/blend"
 	"github.com/lanternway/logitx/internal/exchange"
 	"github.com/lanternway/logitx/internal/fsm"
 	"github.com/lanternway/logitx/internal/fsm/state"
@@ -62,7 +64,7 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	unsaved := time.NewTimer(requestTimeout)
 	saved, err := runAside(&n.hung, unsaved.C, patientPolls, func() (savedState, error) {
 		return n.stateForBackup(ctx, allowMissing, func() { unsaved.Stop() }, func(uploads int) error {
-			return request.use(func() error { return notePrepared(w, uploads, 2*slots) }) // the pins take as long again
+			return request.use(func() error { return notePrepared(w, uploads, slots) })
 		})
 	})
 	request.cut()
@@ -70,25 +72,11 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 		return n.refusal(err)
 	}
 	head.Uploads, head.MissingReceipts = saved.uploads, saved.missingReceipts
-	live := saved.live
 	if n.Machine.Resets() != resets {
 		return n.refusal(fsm.ErrReset)
 	}
-	unpins, elsewhere := map[uint32]func(){}, map[uint32][]wire.Digest{}
-	pinned := 0
-	for shard, digests := range live {
-		if err := notePrepared(w, head.Uploads+pinned, 2*head.Uploads); err != nil {
-			return n.refusal(err)
-		}
-		pinned += len(digests)
-		unpins[shard] = n.Payloads.Pin(digests, payload.Firm)
-		defer unpins[shard]()
-		if n.Copies.NeedsPeers(shard, digests) {
-			elsewhere[shard] = digests
-		}
-	}
 	resumeCollection()
-	defer n.Copies.PinAtPeers(elsewhere, payload.Firm)()
+	defer n.Copies.PinAtPeers(saved.elsewhere, payload.Firm)()
 
 	out, err := wire.NewPartWriter(w, wire.MediaBackup, head)
 	if err == nil {
@@ -97,40 +85,71 @@ func (n *Node) Backup(c Caller, w io.Writer, allowMissing bool) error {
 	if err == nil {
 		_, err = io.Copy(out.Writer(wire.PartState), &promptReader{from: saved.rows, hung: &n.hung})
 	}
-	for _, shard := range slices.Sorted(maps.Keys(live)) {
-		if err == nil {
-			err = n.writeSurvivors(out, shard, live[shard], allowMissing)
-			unpins[shard]()
-			delete(live, shard)
-		}
+	uses := bufio.NewReaderSize(&promptReader{from: saved.rows.Uses, hung: &n.hung}, usesBufferBytes)
+	for i := 0; err == nil && i < len(saved.shards); i++ {
+		err = n.writeShard(out, &saved.shards[i], uses, allowMissing)
 	}
 	err = cmp.Or(err, out.Flush())
 	_ = out.End(wire.AsRefusal(n.refusal(err))) // a client that has gone will ask again
 	return nil
 }
 
-// A savedState is a snapshot, with the payloads of the receipts that are live in it, by shard.
+// usesBufferBytes has the digests of many short lists read from the disk together.
+const usesBufferBytes = 256 << 10
+
+// A savedState is a snapshot, with the payloads of the receipts that are live in it pinned.
 type savedState struct {
-	rows            io.ReadCloser
-	live            map[uint32][]wire.Digest
+	rows   state.RowsWithUses
+	shards []pinnedShard
+	// elsewhere has, by shard, the payloads for which this node needs its peers.
+	elsewhere       map[uint32][]wire.Digest
 	uploads         int
 	missingReceipts uint64
 }
 
-// stateForBackup closes the rows when ctx ends, since the backup may have left it behind.
+// A pinnedShard stands for the next so many of a snapshot's uses.
+type pinnedShard struct {
+	shard   uint32
+	uploads int
+	// sum is of their digests, which are read from the disk a second time.
+	sum   checksum.Sum
+	unpin func()
+}
+
+func sumOfDigests(digests []wire.Digest) (sum checksum.Sum) {
+	for i := range digests {
+		sum = checksum.Of(sum, digests[i][:])
+	}
+	return sum
+}
+
+func (n *Node) pinShard(saved *savedState, shard uint32, digests []wire.Digest) {
+	if len(digests) == 0 {
+		return
+	}
+	saved.shards = append(saved.shards, pinnedShard{shard, len(digests), sumOfDigests(digests), n.Payloads.Pin(digests, payload.Firm)})
+	if n.Copies.NeedsPeers(shard, digests) {
+		saved.elsewhere[shard] = append(saved.elsewhere[shard], digests...)
+	}
+}
+
+// stateForBackup closes the rows and ends the pins when ctx ends, since the backup may have left it behind.
 // It calls isSaved before it reads any, and an error from progress ends it.
 func (n *Node) stateForBackup(ctx context.Context, allowMissing bool, isSaved func(), progress func(uploads int) error) (savedState, error) {
-	saved := savedState{live: map[uint32][]wire.Digest{}}
+	saved := savedState{elsewhere: map[uint32][]wire.Digest{}}
+	defer context.AfterFunc(ctx, saved.unpinAll)
+	var shard uint32
+	var digests []wire.Digest
 	err := n.Machine.Saved(func(s *state.Store) (err error) {
 		isSaved()
-		var last uint32
 		anyGaps := allowMissing && !s.HasArchiveWithinReach() && !n.Ledger.CanFetchMoreArchive(s.ArchiveGivers())
 		saved.missingReceipts, _ = s.ArchiveLacks()
 		saved.rows, err = s.SnapshotWithUses(anyGaps, func(u exchange.Use) error {
-			if u.Shard != last { // they come by shard, and room to grow would be half as much again
-				saved.live[last], last = slices.Clone(saved.live[last]), u.Shard
+			if u.Shard != shard {
+				n.pinShard(&saved, shard, digests)
+				shard, digests = u.Shard, digests[:0]
 			}
-			saved.live[u.Shard] = append(saved.live[u.Shard], u.Digest)
+			digests = append(digests, u.Digest)
 			saved.uploads++
 			if saved.uploads%4096 != 0 {
 				return nil
@@ -140,9 +159,29 @@ func (n *Node) stateForBackup(ctx context.Context, allowMissing bool, isSaved fu
 		return err
 	})
 	if err == nil {
+		n.pinShard(&saved, shard, digests)
 		context.AfterFunc(ctx, func() { _ = saved.rows.Close() })
 	}
 	return saved, err
+}
+
+func (s *savedState) unpinAll() {
+	for i := range s.shards {
+		s.shards[i].unpin()
+	}
+}
+
+// writeShard takes the shard's digests from uses, and ends its pins.
+func (n *Node) writeShard(out *wire.PartWriter, s *pinnedShard, uses io.Reader, allowMissing bool) error {
+	defer s.unpin()
+	digests, err := state.ReadUses(uses, s.uploads)
+	if err != nil {
+		return fmt.Errorf("reading the list of shard %d from the saved state: %w", s.shard, err)
+	}
+	if sumOfDigests(digests) != s.sum {
+		return blend.ErrChanged
+	}
+	return n.writeSurvivors(out, s.shard, digests, allowMissing)
 }
 
 // whileRecognised gives the test that ends a backup or an export whose token has expired, or been revoked or replaced, since it began.

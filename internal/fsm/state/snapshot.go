@@ -84,34 +84,17 @@ func (s *Store) SnapshotForPeer(mostArchiveBytes int64) (Position, io.ReadCloser
 	})
 }
 
-// SnapshotWithUses is Snapshot, and first reports the payload of every receipt that is live in those rows. An error from use ends it.
-// Without anyGaps, it refuses while the archive has a gap that another member may be able to fill.
-func (s *Store) SnapshotWithUses(anyGaps bool, use func(exchange.Use) error) (io.ReadCloser, error) {
-	if !anyGaps && !s.HasArchiveWithinReach() {
-		return nil, ErrArchiveLacking
-	}
-	snap := s.db.NewSnapshot()
-	err := scanSlots(snap, func(r *exchange.Row) error {
-		if r.Status != exchange.Live {
-			return nil
-		}
-		return use(exchange.Use{Digest: r.Digest, Shard: r.Shard})
-	})
-	if err != nil {
-		return nil, errors.Join(err, snap.Close())
-	}
-	_, rows, err := s.streamOf(snap, writeAllRows)
-	return rows, err
-}
+var errClosed = errors.New("the state was closed")
 
 // A streamer chooses the rows of a stream.
 type streamer func(out *rowStream, snap *pebble.Snapshot, h *head) error
 
 func (s *Store) stream(write streamer) (Position, io.ReadCloser, error) {
-	return s.streamOf(s.db.NewSnapshot(), write)
+	return s.streamOf(s.db.NewSnapshot(), write, func(*database) {})
 }
 
-func (s *Store) streamOf(snap *pebble.Snapshot, write streamer) (Position, io.ReadCloser, error) {
+// streamOf closes the snapshot. If the stream has begun, it first calls then, once the stream has ended.
+func (s *Store) streamOf(snap *pebble.Snapshot, write streamer, then func(*database)) (Position, io.ReadCloser, error) {
 	h, err := readHead(snap)
 	if err != nil {
 		return Position{}, nil, errors.Join(err, snap.Close())
@@ -119,14 +102,16 @@ func (s *Store) streamOf(snap *pebble.Snapshot, write streamer) (Position, io.Re
 	d := s.db
 	r, w := io.Pipe()
 	d.readers.Go(func() {
-		defer context.AfterFunc(d.closing, func() { w.CloseWithError(errors.New("the state was closed")) })()
+		defer context.AfterFunc(d.closing, func() { w.CloseWithError(errClosed) })()
 		out := &rowStream{to: w, format: format}
 		err := write(out, snap, &h)
 		if err == nil {
 			err = out.end()
 		}
 		s.condemnIfChanged(d, err) // every later snapshot would fail too
-		w.CloseWithError(errors.Join(err, snap.Close()))
+		w.CloseWithError(err)
+		then(d)
+		_ = snap.Close() // it was only read
 	})
 	return h.Position, r, nil
 }

@@ -33,11 +33,11 @@ func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest, f payload.Firmness)
 		if m.Members[i].Name == c.self {
 			continue
 		}
-		var digests []wire.Digest
+		var digests [][]wire.Digest // not copied, since a backup has millions for each peer
 		theirs := m.Members[i].Held()
 		for group, some := range groups {
-			if theirs.Has(group) {
-				digests = append(digests, some...)
+			if theirs.Has(group) && len(some) > 0 {
+				digests = append(digests, some)
 			}
 		}
 		if len(digests) > 0 {
@@ -56,7 +56,7 @@ func (c *Copies) PinAtPeers(groups map[uint32][]wire.Digest, f payload.Firmness)
 }
 
 // pin holds the pins for as long as one connection lasts.
-func (l *link) pin(ctx context.Context, digests []wire.Digest, f payload.Firmness) {
+func (l *link) pin(ctx context.Context, lists [][]wire.Digest, f payload.Firmness) {
 	conn, err := l.dial(ctx, pinService)
 	if err != nil {
 		return
@@ -72,10 +72,21 @@ func (l *link) pin(ctx context.Context, digests []wire.Digest, f payload.Firmnes
 		_, err := conn.Write(request)
 		return err == nil
 	}
-	for some := range slices.Chunk(digests, maxFetchDigests) {
-		if !send(some) {
-			return
+	// Short lists go together, since the peer keeps some memory for each request.
+	waiting := make([]wire.Digest, 0, maxFetchDigests)
+	for _, list := range lists {
+		for _, d := range list {
+			if waiting = append(waiting, d); len(waiting) < maxFetchDigests {
+				continue
+			}
+			if !send(waiting) {
+				return
+			}
+			waiting = waiting[:0]
 		}
+	}
+	if !send(waiting) {
+		return
 	}
 	for pace.Sleep(ctx, heartbeat) && send(nil) {
 	}
