@@ -137,7 +137,7 @@ func (n *Node) pinShard(saved *savedState, shard uint32, digests []wire.Digest) 
 // It calls isSaved before it reads any, and an error from progress ends it.
 func (n *Node) stateForBackup(ctx context.Context, allowMissing bool, isSaved func(), progress func(uploads int) error) (savedState, error) {
 	saved := savedState{elsewhere: map[uint32][]wire.Digest{}}
-	defer context.AfterFunc(ctx, saved.unpinAll)
+	defer func() { context.AfterFunc(ctx, saved.unpinAll) }() // once it has them all
 	var shard uint32
 	var digests []wire.Digest
 	err := n.Machine.Saved(func(s *state.Store) (err error) {
