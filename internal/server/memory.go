@@ -37,6 +37,17 @@ func garbagePercent(liveBytes int64, goroutines int, starved bool) int64 {
 	return percent
 }
 
+// tightPercent costs a large heap about three times the usual collecting, which is better than being killed.
+const tightPercent = 3
+
+// percentWithin lowers a large heap's percent so that it leaves an eighth of the node's memory, which is 0 if that is unknown.
+func percentWithin(memoryBytes, liveBytes, percent int64) int64 {
+	if memoryBytes == 0 || liveBytes < heapBytes {
+		return percent
+	}
+	return min(percent, max(100*(memoryBytes-memoryBytes/8)/liveBytes-100, tightPercent))
+}
+
 // PrepareHeap is for a process that is about to become a node, and does nothing else yet. A node of the full size fills
 // heapBytes anyway, so huge pages cost it no memory. An operator who limits the heap gets small pages.
 func PrepareHeap() {
@@ -64,10 +75,11 @@ func limitGarbage(ctx context.Context, starved func() bool) {
 	}
 	sample := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	var percent, limit int64
+	memoryBytes := memory.Total()
 	for tick := time.Tick(adjustEvery); ctx.Err() == nil; <-tick {
 		metrics.Read(samples)
 		live, overhead := max(sample(0), 1), sample(1)-sample(2)-sample(3)-sample(4)
-		if p := garbagePercent(live, runtime.NumGoroutine(), starved()); p != percent {
+		if p := percentWithin(memoryBytes, live, garbagePercent(live, runtime.NumGoroutine(), starved())); p != percent {
 			percent = p
 			debug.SetGCPercent(int(p))
 		}
