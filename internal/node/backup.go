@@ -151,7 +151,7 @@ func (n *Node) stateForBackup(ctx context.Context, allowMissing bool, isSaved fu
 			}
 			digests = append(digests, u.Digest)
 			saved.uploads++
-			if saved.uploads%4096 != 0 {
+			if saved.uploads%4096 != 1 {
 				return nil
 			}
 			return progress(saved.uploads)
