@@ -20,7 +20,7 @@ func TestRepairTakesNoPermitWhileANodeCatchesUpUnlessItOnlyDelaysReceipts(t *tes
 	}{{false, false, true, batches}, {true, false, true, 0}, {true, true, true, batches}, {true, true, false, 0}} {
 		n.fenced.Store(test.catchingUp)
 		var taken atomic.Int32
-		c := &Copies{ctx: t.Context(), store: n.store, cluster: n, receiptsLate: func() bool { return test.late }, repairPermit: func() func() {
+		c := &Copies{clock: func() uint64 { return 1 }, ctx: t.Context(), store: n.store, cluster: n, receiptsLate: func() bool { return test.late }, repairPermit: func() func() {
 			taken.Add(1)
 			return func() {}
 		}}
