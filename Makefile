@@ -149,7 +149,7 @@ $(STATICCHECK):
 	GOBIN=$(CURDIR)/bin go install honnef.co/go/tools/cmd/staticcheck@$(STATICCHECK_VERSION)
 	mv bin/staticcheck $@
 
-.venv/installed: python/pyproject.toml
+.venv/installed: python/pyproject.toml python/src/logitx/_release.py
 	$(PYTHON) -m venv .venv
 	$(VENV)/pip install --quiet --disable-pip-version-check --editable python
 	touch $@

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/lanternway/logitx/internal/cli/local"
-	"github.com/lanternway/logitx/test/knownbug"
 )
 
 const notSaved = "in force, but not yet in the log backup, so a restore could undo it"
@@ -115,9 +114,6 @@ func TestASeriesOfBackupsIsNotBegunAgainInABareMountPoint(t *testing.T) {
 }
 
 func TestAfterARestoreOfTheFirstFullBackupCommandsWaitForTheLogBackup(t *testing.T) {
-	if knownbug.Expect(t, "REST-311", "has succeeded without the log backup") {
-		return
-	}
 	old := newDesk(t)
 	node, follower, host := old.foundWithLogBackup()
 	end(follower, syscall.SIGKILL)

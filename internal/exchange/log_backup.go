@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternway/logitx/internal/wire"
@@ -13,6 +14,9 @@ type LogBackup struct {
 	InUse bool `json:",omitempty"`
 	// Interrupted says that a restore or an override has ended that, and that nobody has begun it again or turned it off since.
 	Interrupted bool `json:",omitempty"`
+	// Announced says that a follower has begun its first full backup, which so knows that the cluster is to have a log backup.
+	// It needs level 4.
+	Announced bool `json:",omitempty"`
 	// AuditEntries and ClockMs are those of the latest state that the copy is known to lead to.
 	// While it is not in use, AuditEntries is how far a copy must have come to put it in use.
 	AuditEntries uint64 `json:",omitempty"`
@@ -50,8 +54,22 @@ func (s *State) noteLogSaved(c *LogSaved) *wire.Refusal {
 	return nil
 }
 
+// LogAnnounced says that a follower is about to take a full backup.
+type LogAnnounced struct{ By Principal }
+
+func (s *State) announceLogBackup(c *LogAnnounced) *wire.Refusal {
+	if refusal := cmp.Or(s.Require(wire.Level4, "announcing a log backup"), s.Recognise(c.By)); refusal != nil {
+		return refusal
+	}
+	s.LogBackup.Announced = true
+	return nil
+}
+
+// IsWanted says whether the cluster has a log backup, or should have one.
+func (b LogBackup) IsWanted() bool { return b.InUse || b.Interrupted || b.Announced }
+
 func (s *State) stopLogBackup() string {
-	if !s.LogBackup.InUse && !s.LogBackup.Interrupted {
+	if !s.LogBackup.IsWanted() {
 		return ""
 	}
 	s.LogBackup = LogBackup{AuditEntries: s.AuditEntries + 1}
@@ -60,7 +78,7 @@ func (s *State) stopLogBackup() string {
 
 // interruptLogBackup is for a restore or an override, which may end the follower's token. No act could then be confirmed.
 func (s *State) interruptLogBackup() {
-	s.LogBackup = LogBackup{Interrupted: s.LogBackup.InUse || s.LogBackup.Interrupted}
+	s.LogBackup = LogBackup{Interrupted: s.LogBackup.IsWanted()}
 }
 
 // AuditPoint is the present length of the audit log.

@@ -69,6 +69,15 @@ func (n *Node) auditPoint() (p wire.AuditPoint) {
 	return p
 }
 
+// AnnounceLogBackup has the next full backup know that the cluster is to have a log backup. Below level 4 it does nothing.
+func (n *Node) AnnounceLogBackup(c Caller) error {
+	var isNews bool
+	if err := n.ReadCluster(c, func(s *exchange.State) { isNews = s.Level >= wire.Level4 && !s.LogBackup.IsWanted() }); err != nil || !isNews {
+		return err
+	}
+	return n.command(exchange.Command{LogAnnounced: &exchange.LogAnnounced{By: c.Principal}})
+}
+
 // NoteLogSaved records how far the log backup has come, which puts it in use.
 func (n *Node) NoteLogSaved(c Caller, saved wire.SavedLog) error {
 	if n.level() < wire.Level3 { // an earlier release would stop at the command

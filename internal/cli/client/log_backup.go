@@ -32,6 +32,14 @@ func (c *Client) ReadLogAt(ctx context.Context, node int, after *wire.LogPositio
 	return wire.ParseLogBatch(answer)
 }
 
+// AnnounceLogBackup comes before a follower's full backup. A node that lacks the route is at a level that keeps no such note.
+func (c *Client) AnnounceLogBackup(ctx context.Context) error {
+	if err := c.Call(ctx, http.MethodPut, "/v1/log/announced", nil, nil); !LacksRoute(err) {
+		return err
+	}
+	return nil
+}
+
 // NoteLogSaved tells the cluster how far its log has been saved.
 func (c *Client) NoteLogSaved(ctx context.Context, saved wire.SavedLog) error {
 	return c.Call(ctx, http.MethodPut, savedLogPath, saved, nil)

@@ -59,13 +59,23 @@ func (f *follower) tendFullBackup(ctx context.Context, incarnation uint32) {
 	done := make(chan fullResult, 1)
 	b.done = done
 	go func() {
-		_ = os.Remove(next) // Save says so if it is still there
-		s, err := backup.Save(ctx, f.client, next, f.Timeout, false, f.recipients...)
-		if err == nil { // it may have been damaged while it was being written
-			err = (&knownFile{Stored: s.Stored}).test(next)
-		}
+		s, err := f.saveFull(ctx, next)
 		done <- fullResult{s, err}
 	}()
+}
+
+func (f *follower) saveFull(ctx context.Context, path string) (backup.Summary, error) {
+	announcing, cancel := context.WithTimeout(ctx, min(f.Timeout, longestRequest))
+	defer cancel()
+	if err := f.client.AnnounceLogBackup(announcing); err != nil {
+		return backup.Summary{}, err
+	}
+	_ = os.Remove(path) // Save says so if it is still there
+	s, err := backup.Save(ctx, f.client, path, f.Timeout, false, f.recipients...)
+	if err != nil {
+		return s, err
+	}
+	return s, (&knownFile{Stored: s.Stored}).test(path) // it may have been damaged while it was being written
 }
 
 func (f *follower) acceptFull(ctx context.Context, next string, result fullResult, incarnation uint32) error {

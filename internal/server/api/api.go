@@ -102,6 +102,7 @@ func (a *API) routes() []route {
 		{"GET /v1/backup", backups, a.backup},
 		{"PUT /v1/backup/saved", backups, a.noteBackup},
 		{"GET /v1/log", backups, a.readLog},
+		{"PUT /v1/log/announced", backups, a.announceLogBackup},
 		{"PUT /v1/log/saved", backups, a.noteLogSaved},
 		{"GET /v1/log/saved", admin, a.awaitLogSaved},
 		{"DELETE /v1/log/saved", admin, a.stopLogBackup},

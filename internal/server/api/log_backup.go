@@ -29,6 +29,10 @@ func (a *API) readLog(w http.ResponseWriter, r *http.Request, c node.Caller) err
 	return send(w, wire.MediaLog, batch.Encode())
 }
 
+func (a *API) announceLogBackup(w http.ResponseWriter, _ *http.Request, c node.Caller) error {
+	return noContent(w, a.node.AnnounceLogBackup(c))
+}
+
 func (a *API) noteLogSaved(w http.ResponseWriter, r *http.Request, c node.Caller) error {
 	var saved wire.SavedLog
 	if err := readJSON(w, r, maxSiteBody, &saved); err != nil {
