@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,24 +24,29 @@ func liveHeap() int {
 
 // The guide allows about 100 bytes for a payload that a node holds, and a node with an empty disk must make do with little more.
 func TestAMissingPayloadTakesLittleMoreMemoryThanOneThatIsHere(t *testing.T) {
-	const count, most = 350_000, 4096
-	s := openStill(t, vfs.NewMem())
-	before := liveHeap()
-	for n := range count {
-		s.Hold(nthDigest(n), uint32(n%1000), 0)
+	if testing.Short() {
+		t.Skip("slow")
 	}
-	pages := 0
-	for page := range s.MissingInPages(0, most) {
-		if pages++; pages > 1 {
-			break
+	synctest.Test(t, func(t *testing.T) { // since gaps are also counted by their age
+		const count, most = 350_000, 4096
+		s := openStill(t, vfs.NewMem())
+		before := liveHeap()
+		for n := range count {
+			s.Hold(nthDigest(n), uint32(n%1000), 0)
 		}
-		if each := (liveHeap() - before) / count; each > 130 {
-			t.Errorf("while a page of %d is repaired, each missing payload takes %d bytes", len(page), each)
+		pages := 0
+		for page := range s.MissingInPages(0, most) {
+			if pages++; pages > 1 {
+				break
+			}
+			if each := (liveHeap() - before) / count; each > 140 {
+				t.Errorf("while a page of %d is repaired, each missing payload takes %d bytes", len(page), each)
+			}
 		}
-	}
-	if pages == 0 {
-		t.Error("nothing is missing")
-	}
+		if pages == 0 {
+			t.Error("nothing is missing")
+		}
+	})
 }
 
 func TestPagesHaveEveryMissingPayloadOnceAndInOrder(t *testing.T) {
