@@ -38,6 +38,16 @@ Each is one run on four shared cores, with the node in a control group of the gu
 | A snapshot | 3,213 | 2,383 | killed | 2,859 |
 | An empty disk | 3,213 | 2,422 | killed | 2,668 |
 | A dead neighbour, at 10.1 million uploads | 3,866 | 2,875 | killed | 3,310 |
-BACKUPROWS
+| A backup | 3,213 | 2,351 and 2,531 | 3,200 | 2,774, stopped at 72% of its preparation |
+| A restore | 3,213 | | not measured | 2,585 |
+| A return after all 10.1 million were replaced, under load | 3,866 | 3,080 | not measured | 3,493 |
+| An empty disk at 10.1 million, under load | 3,866 | 3,080 | not measured | 3,317 |
 
-None of these had uploads going on meanwhile. A node that returns after most uploads have been replaced also has an entry of about 100 bytes for each old payload, until it has swept its files. That was not measured.
+Only the last two had uploads going on, about 2,200 a second. The first three were measured before the changes of the next paragraph.
+
+## What the first fix missed
+
+It passed those three scenes, and was still killed in the return under load, minutes into the repair. The collector's trace showed a live heap of about 3,100 MB with steps of 300 MB, and 8% of garbage on top.
+A page was then a sixteenth of the whole memory, and a sorted run's list of tiny payloads was larger than the run. Now a page goes by what is left, a run counts its list, and the garbage shrinks near the limit. The three were measured only together.
+
+A node that restarts after a snapshot, before it has deleted its replaced payloads, still has an entry of about 100 bytes for each of them. That was not measured.
