@@ -45,6 +45,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Waking up](waking-up.md): Clients' handshakes take turns on half of the cores.
 - [Generations after a restore](generations-after-a-restore.md): Sites prove the generation that they have seen, and a restored exchange returns to it.
 - [Log backup](log-backup.md): We back up the log, and restore by replaying it.
+- [Evidence for confirming](evidence-for-confirming.md): An act is confirmed only on evidence that a replay would have it.
 - [Closed after a restore](closed-after-a-restore.md): No restore is trusted to be complete, so the operator opens the cluster.
 - [Clocks and backups](clocks-and-backups.md): No wall clock orders or refuses a backup.
 - [A panic in work that only reads](panics-in-readers.md): It ends the job and not the node.
@@ -83,6 +84,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Resident payloads and sorted runs](residents-and-runs.md): A blender keeps its payloads in memory, and the disk is sorted by shard.
 - [A return, and what a storm leaves of a disk](spare-time.md): Repair and flushes take spare time, peers say in what order to fetch, and an unsorted disk is swept.
 - [Full size](full-size.md): Slots and the payload table are packed, so that 2.5 million uploads fit in 2 GB.
+- [Recovery within the guide's memory](recovery-memory.md): A node holds one state at a time, and repairs in pages.
 - [Work under the lock](work-under-the-lock.md): What each command and read costs under the state's lock, at 634 sites and 4,000 shards.
 
 ## The consensus
@@ -98,6 +100,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [Nightly training](nightly-training.md): The default staleness bound stays at eight hours, and the agent learns every two.
 - [Withheld lists](withheld-lists.md): Participants get the same form of list, with the other sites' weights left at zero.
 - [Judging the audit's labels](judging-audit-labels.md): How release 0.3 told wrong labels from liars.
+- [When the audit protects a class](protection-of-every-shard.md): Every shard needs a label.
 - [Check rows](check-rows.md): The audit's table is tested when it is loaded, on rows whose answers are known.
 
 ## Sites
@@ -114,6 +117,8 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [The agent's bundle](agent-bundle.md): Locked wheels for five Pythons, and an installer that needs neither pip nor a network.
 - [Student](student.md): The student and clinics with no cases distil the same labels, so no weights pass through the cluster.
 - [Misread inputs](misread-inputs.md): The agent refuses a file that it would have to guess about.
+- [Files in doubt](files-in-doubt.md): A patient whose file can be read in two ways gets a note and no flag.
+- [One path to a score, and one gate to use](one-path-and-one-gate.md): Thresholds hold for the path that patients take, and `status` goes by the model in use.
 - [Reading records](reading-records.md): How the agent finds the order and the length of a record's leads.
 - [Ordinary surroundings](ordinary-surroundings.md): Common proxies, authorities and forms of DICOM work as they are.
 - [Agent costs](agent-costs.md): Each thread takes an image from start to end, and a slow link carries only the labels that differ.

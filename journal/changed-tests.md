@@ -1168,3 +1168,11 @@ That check ended at d8e28d419. Of the tests that it does not name, it says that 
 | The planner's tests | That of hot shards went with [its rule](bugs/LOG-204-moves-that-fill-disks.md). Zones must end within 3% of even, and not 21%. | |
 | `TestAZoneMakesUpForItsVoterAndKeepsItAsAMember` | A removal must give a share to a member that has none, where it had to give none. | That was LOG-202. |
 | The lanes | Timed lanes run first, beside no others, on at most two thirds of the cores. Each has the cores that it had. | A host takes time from a guest that is mostly busy. |
+| `TestMutesAndANewRuleReachThoseWhoFollowALongList`, `TestAuditLabelsComeInPartsAndWrongOnesAreRefused`, and the crosscheck's probe of trimming | Every shard in use has an audit label. The assertions are the same. | They relied on [ADM-202](bugs/ADM-202-appended-shards-called-protected.md). |
+| `TestARegionIncludesItsHospitalsAndALoneTeacherTakesItsClassAlong`, `TestEveryContributorIsOnExactlyOnePage`, `TestTheFiguresFollowTheSitesOverTheGenerations` | Their sites upload too. The assertions are the same. | They relied on [ADM-205](bugs/ADM-205-auroc-of-sites-with-no-upload.md). |
+| `TestALateClinicIsJudgedByThinnedPredictions` | It sets up at level 3, and judges at level 4. | It used up the room by enrolment alone, which was [ADM-209](bugs/ADM-209-clinics-left-out-by-their-place.md). |
+| `test/compat` | The tests of the last release run for both 0.3 and 0.4. `make check-upgrade` starts from 0.4. | |
+| `TestAConsortiumRunsByTheGuide`, `TestBackupsAtOnceLeaveOne`, `TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce` | They pass over the one file `.logitx-folder` when they list the backups. | The folder has [a mark](bugs/FILE-203-backup-in-a-bare-mount-point.md). |
+| `test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_away` | It confirms its inverted table. The assertions are the same. | It relied on [AGENT-205](bugs/AGENT-205-a-new-backbone-silences-the-witnesses.md). |
+| The tests of AGENT-1, AGENT-77, AGENT-100, L-15, L-49 and LIAR-1 to LIAR-9 in Python, and that of L-13 | They asserted the harm as a limit. Each now asks for the right result, and is expected to fail. The scenes and the ceilings are the same. | These are open bugs. |
+| Two tests of the dashboard's login | They take "Serving, needs attention" beside "Healthy". | The verdict now counts silent exchanges, which other tests leave in their shared cluster. |

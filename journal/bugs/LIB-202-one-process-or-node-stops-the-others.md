@@ -1,5 +1,7 @@
 # LIB-201, LIB-202, LIB-208, LIB-210, LIB-212. One route, process or node held up a site
 
+State: fixed, but a process that is stopped while it has uploads to send still keeps the turn.
+
 **Found by** an independent check.
 
 | id | cause | fix | test |

@@ -7,6 +7,8 @@ import (
 	"path"
 	"strconv"
 	"strings"
+
+	"github.com/lanternway/logitx/internal/base/cgroup"
 )
 
 // Available is how many more bytes this process could take, were the page cache to make way: what the machine has left,
@@ -22,7 +24,7 @@ func availableIn(root fs.FS) int64 {
 	if kB, found := figure(text("proc/meminfo"), "MemAvailable:"); found {
 		available = kB << 10
 	}
-	for _, group := range controlGroups(text("proc/self/cgroup")) {
+	for _, group := range controlGroups(root) {
 		limit, limited := group.limitIn(root)
 		if !limited {
 			continue
@@ -54,20 +56,12 @@ func (g controlGroup) limitIn(root fs.FS) (limit int64, limited bool) {
 	return limit, limited
 }
 
-// controlGroups gives those that /proc/self/cgroup names for memory, and all that are above them.
-func controlGroups(memberships string) (groups []controlGroup) {
-	for line := range strings.Lines(memberships) {
-		kind := controlGroup{"sys/fs/cgroup", "memory.current", "", []string{"memory.max", "memory.high"}}
-		name, found := strings.CutPrefix(line, "0::")
-		if !found {
-			kind = controlGroup{"sys/fs/cgroup/memory", "memory.usage_in_bytes", "total_", []string{"memory.limit_in_bytes"}}
-			_, name, found = strings.Cut(line, ":memory:")
-		}
-		for name = path.Join("/", strings.TrimSpace(name)); found; name = path.Dir(name) {
-			group := kind
-			group.dir = path.Join(kind.dir, name)
-			groups = append(groups, group)
-			found = name != "/"
+func controlGroups(root fs.FS) (groups []controlGroup) {
+	for _, g := range cgroup.Of(root, "memory") {
+		if g.Legacy {
+			groups = append(groups, controlGroup{g.Dir, "memory.usage_in_bytes", "total_", []string{"memory.limit_in_bytes"}})
+		} else {
+			groups = append(groups, controlGroup{g.Dir, "memory.current", "", []string{"memory.max", "memory.high"}})
 		}
 	}
 	return groups

@@ -37,9 +37,9 @@ func Total() int64 {
 		return 0
 	}
 	total := int64(info.Totalram) * int64(info.Unit)
-	groups, _ := os.ReadFile("/proc/self/cgroup")
-	for _, group := range controlGroups(string(groups)) {
-		if limit, limited := group.limitIn(os.DirFS("/")); limited {
+	root := os.DirFS("/")
+	for _, group := range controlGroups(root) {
+		if limit, limited := group.limitIn(root); limited {
 			total = min(total, limit)
 		}
 	}

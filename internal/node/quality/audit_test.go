@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/logitx/internal/exchange/wording"
 	"github.com/lanternway/logitx/internal/node/quality/qualitytest"
 	"github.com/lanternway/logitx/internal/wire"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // auditedNetwork has 100 shards with four audit items each, and three sound hospitals.
@@ -156,8 +157,11 @@ func TestWhatAllSitesLoseAlikeMutesNoneOfThem(t *testing.T) {
 	})
 }
 
-// A limit (L-13): half of the known cases are still marked, which is far beyond luck, so the table is taken.
-func TestATableOfWhichHalfIsARowOffMutesSomeSoundSitesButNeverAWholeClass(t *testing.T) {
+// Half of the known cases are still marked, which is far beyond luck, so the table is taken.
+func TestATableOfWhichHalfIsARowOffMutesNoSoundSite(t *testing.T) {
+	if knownbug.Expect(t, "L-13", "some sound sites are muted") {
+		return
+	}
 	n := newNetwork(t, &qualitytest.Task{Classes: 3, Shards: 100, Items: 20, ValidationItems: 2000, Spread: 2})
 	n.publishHonest(5, 3)
 	labels := n.Audit(4)
@@ -170,8 +174,10 @@ func TestATableOfWhichHalfIsARowOffMutesSomeSoundSitesButNeverAWholeClass(t *tes
 	for _, class := range wording.Quality(n.exchange()).Classes {
 		muted = append(muted, class.MutedSites)
 	}
-	if most := slices.Max(muted); most == 0 || most > 4 {
-		t.Errorf("of eight sound sites, the classes have %v muted; the limit is up to half", muted)
+	if most := slices.Max(muted); most > 4 {
+		t.Errorf("of eight sound sites, the classes have %v muted; the ceiling is half", muted)
+	} else if most > 0 {
+		t.Errorf("some sound sites are muted: %v of eight in each class", muted)
 	}
 }
 
