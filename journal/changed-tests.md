@@ -1158,6 +1158,9 @@ That check ended at d8e28d419. Of the tests that it does not name, it says that 
 
 ## For release 0.5
 
+An independent check judged the first eight rows. It found them as strict or stricter, with two reservations.
+**The fault `starve` is easier than it was.** With the quota hidden from the node, the election scene's gaps were 3.6 and 3.2 s, against 2.7 and 2.3 s. No scene has a hidden cap yet. And the timed lanes no longer show what a busy host does.
+
 | test | change | why |
 | --- | --- | --- |
 | Every test with the fault `starve` | The node can read its quota. Limits, loads and seeds are the same. | A node [no longer infers one](bugs/FILE-202-stops-pass-for-a-quota.md), and a container shows it too. |
@@ -1167,7 +1170,7 @@ That check ended at d8e28d419. Of the tests that it does not name, it says that 
 | `TestAReplacedReceiptOutlivesEveryDiskThatFirstHadIt` | It compares whole answers less the advice `slow`. | That advice is no part of a receipt. |
 | The planner's tests | That of hot shards went with [its rule](bugs/LOG-204-moves-that-fill-disks.md). Zones must end within 3% of even, and not 21%. | |
 | `TestAZoneMakesUpForItsVoterAndKeepsItAsAMember` | A removal must give a share to a member that has none, where it had to give none. | That was LOG-202. |
-| The lanes | Timed lanes run first, beside no others, on at most two thirds of the cores. Each has the cores that it had. | A host takes time from a guest that is mostly busy. |
+| The lanes | Timed lanes run first, beside no others, on at most two thirds of the cores. Each has the cores that it had, but the untimed lane `python` has 12 for 8. | A host takes time from a guest that is mostly busy. |
 | `TestMutesAndANewRuleReachThoseWhoFollowALongList`, `TestAuditLabelsComeInPartsAndWrongOnesAreRefused`, and the crosscheck's probe of trimming | Every shard in use has an audit label. The assertions are the same. | They relied on [ADM-202](bugs/ADM-202-appended-shards-called-protected.md). |
 | `TestARegionIncludesItsHospitalsAndALoneTeacherTakesItsClassAlong`, `TestEveryContributorIsOnExactlyOnePage`, `TestTheFiguresFollowTheSitesOverTheGenerations` | Their sites upload too. The assertions are the same. | They relied on [ADM-205](bugs/ADM-205-auroc-of-sites-with-no-upload.md). |
 | `TestALateClinicIsJudgedByThinnedPredictions` | It sets up at level 3, and judges at level 4. | It used up the room by enrolment alone, which was [ADM-209](bugs/ADM-209-clinics-left-out-by-their-place.md). |
