@@ -1178,4 +1178,5 @@ An independent check judged the first eight rows. It found them as strict or str
 | `TestAConsortiumRunsByTheGuide`, `TestBackupsAtOnceLeaveOne`, `TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce` | They pass over the one file `.logitx-folder` when they list the backups. | The folder has [a mark](bugs/FILE-203-backup-in-a-bare-mount-point.md). |
 | `test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_away` | It confirms its inverted table. The assertions are the same. | It relied on [AGENT-205](bugs/AGENT-205-a-new-backbone-silences-the-witnesses.md). |
 | The tests of AGENT-1, AGENT-77, AGENT-100, L-15, L-49 and LIAR-1 to LIAR-9 in Python, and that of L-13 | They asserted the harm as a limit. Each now asks for the right result, and is expected to fail. The scenes and the ceilings are the same. | These are open bugs. |
+| `TestSharesNoRuleCodeWithTheServer` | The checker may also depend on `internal/base/cgroup`. | That code has moved out of `internal/base/memory`, and has no rule. |
 | Two tests of the dashboard's login | They take "Serving, needs attention" beside "Healthy". | The verdict now counts silent exchanges, which other tests leave in their shared cluster. |

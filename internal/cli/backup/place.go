@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -9,8 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,15 +15,23 @@ import (
 	"github.com/lanternway/logitx/internal/disk/dirs"
 )
 
-// markFile, in a folder of backups, has a random text that no other folder has, and after that the one which it replaced.
+// markFile, in a folder of backups, has its mark.
 const markFile = ".logitx-folder"
+
+// A mark has a random id that no other folder has, and the number of times that it has been renewed.
+type mark struct {
+	id       string
+	renewals int
+}
 
 // A Place tells a folder of backups from whatever else its path may lead to, above all the bare mount point of its volume.
 // The folder has a mark, and a copy of that lies outside it, where the next process finds it.
 type Place struct {
 	dir, copyPath string
+	// home is the directory of the copy, as this process first found it.
+	home fs.FileInfo
 	// mark is empty until a folder has been taken.
-	mark string
+	mark mark
 	// NotRemembered says why the copy could not be written. Only this process then knows the folder.
 	NotRemembered error
 }
@@ -35,83 +40,97 @@ type Place struct {
 func NewPlace(dir, home string) (*Place, error) {
 	absolute, err := filepath.Abs(dir)
 	name := sha256.Sum256([]byte(absolute))
-	return &Place{dir: dir, copyPath: filepath.Join(home, fmt.Sprintf("%s-%x", markFile, name[:8]))}, err
+	p := &Place{dir: dir, copyPath: filepath.Join(home, fmt.Sprintf("%s-%x", markFile, name[:8]))}
+	p.home, _ = os.Stat(filepath.Dir(p.copyPath)) // without it the copy cannot be written, which Enter says
+	return p, err
 }
 
 // ErrElsewhere says that a path no longer leads to the folder that has the backups.
 var ErrElsewhere = errors.New("is not the folder that has the earlier backups, as when its volume is not mounted")
 
 // Enter is Check, but makes and marks the folder if none is known at this path.
-func (p *Place) Enter() error {
-	if p.NotRemembered == nil {
-		mark, err := readMark(p.copyPath)
+func (p *Place) Enter() (err error) {
+	// A copy that has gone with its own volume has not been deleted.
+	home, _ := os.Stat(filepath.Dir(p.copyPath))
+	if p.NotRemembered == nil && os.SameFile(home, p.home) {
+		remembered, err := readMark(p.copyPath)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		p.mark = mark
+		p.mark = remembered
 	}
-	if p.mark != "" {
+	if p.mark != (mark{}) {
 		return p.Check()
 	}
 	if err := dirs.Make(vfs.Default, p.dir); err != nil {
 		return err
 	}
-	path := filepath.Join(p.dir, markFile)
-	if err := config.CreateLine(path, rand.Text()); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := (mark{id: rand.Text()}).write(p.markPath(), config.CreateLine); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	mark, err := readMark(path)
-	if err != nil {
+	if p.mark, err = readMark(p.markPath()); err != nil {
 		return err
 	}
-	p.mark = mark
-	if err := config.WriteLine(p.copyPath, mark); err != nil {
+	if err := p.mark.write(p.copyPath, config.WriteLine); err != nil {
 		p.NotRemembered = fmt.Errorf("the next run will not notice if the volume of %s is not mounted: %w\n"+
 			"Next: put the credentials file into a folder that this command can write to", p.dir, err)
 	}
 	return nil
 }
 
-// Check fails unless the path leads to the folder that was entered, or to a whole copy of it with the newest mark.
+func (p *Place) markPath() string { return filepath.Join(p.dir, markFile) }
+
+// Check fails unless the path leads to the folder that was entered, or to a whole copy of it from since its last renewal.
 func (p *Place) Check() error {
-	mark, err := readMark(filepath.Join(p.dir, markFile))
+	_, err := p.checkedMark()
+	return err
+}
+
+func (p *Place) checkedMark() (mark, error) {
+	found, err := readMark(p.markPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return found, err
 	}
-	if slices.Contains(strings.Fields(mark), p.newest()) {
-		return nil
+	if found.id == p.mark.id && found.renewals >= p.mark.renewals {
+		return found, nil
 	}
 	anew := "delete " + p.copyPath
 	if p.NotRemembered != nil {
 		anew = "start this command again"
 	}
-	return fmt.Errorf("%s %w\nNext: mount the volume. If that folder is gone for good, and backups are to begin anew at this path, %s", p.dir, ErrElsewhere, anew)
+	return found, fmt.Errorf("%s %w\nNext: mount the volume. If that folder is gone for good, and backups are to begin anew at this path, %s", p.dir, ErrElsewhere, anew)
 }
 
-func (p *Place) newest() string { return strings.Fields(p.mark)[0] }
-
-// Renew gives the folder a new mark, so that no earlier copy passes for it, such as one that is left beneath a new volume.
-// The folder keeps the mark before too, in case the process dies between the two writes.
+// Renew keeps any earlier copy of the folder from passing for it, such as one that is left beneath a new volume.
 func (p *Place) Renew() error {
-	if p.NotRemembered != nil {
-		return nil
-	}
-	mark := rand.Text()
-	if err := config.WriteLine(filepath.Join(p.dir, markFile), mark+" "+p.newest()); err != nil {
+	renewed, err := p.checkedMark()
+	if err != nil || p.NotRemembered != nil {
 		return err
 	}
-	if err := config.WriteLine(p.copyPath, mark); err != nil {
+	renewed.renewals++
+	if err := renewed.write(p.markPath(), config.WriteLine); err != nil {
 		return err
 	}
-	p.mark = mark
+	p.mark = renewed
+	return renewed.write(p.copyPath, config.WriteLine)
+}
+
+// write lets everybody read the mark, since a command that root has typed must not lock the job's account out.
+func (m mark) write(path string, writeLine func(path, line string) error) error {
+	if err := writeLine(path, fmt.Sprint(m.id, " ", m.renewals)); err != nil {
+		return err
+	}
+	_ = os.Chmod(path, 0o644) // some volumes have no modes
 	return nil
 }
 
 // readMark never gives an empty mark without an error, so that a file which has lost its content still marks its folder.
-func readMark(path string) (string, error) {
+func readMark(path string) (mark, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return "", err
+		return mark{}, err
 	}
-	return cmp.Or(strings.TrimSpace(string(text)), "empty"), nil
+	m := mark{id: "empty"}
+	_, _ = fmt.Sscan(string(text), &m.id, &m.renewals)
+	return m, nil
 }

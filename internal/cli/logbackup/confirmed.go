@@ -54,15 +54,14 @@ func readGoal(dir string) goal {
 }
 
 // check fails if acts may have been confirmed beyond the point that a replay of some chains has reached.
-// isWhole says that the chains were given as a whole folder, which must then have its confirmedFile.
-func (g goal) check(reached wire.AuditPoint, chains []*chain, isWhole bool) error {
+func (g goal) check(reached wire.AuditPoint, chains []*chain) error {
 	switch {
 	case g.unknown == nil:
 		if reached.Incarnation < g.Incarnation || reached.Incarnation == g.Incarnation && reached.AuditEntries < g.AuditEntries {
 			return fmt.Errorf("it ends at line %d of the audit log in history %d, but %s says that acts were confirmed up to line %d in history %d, by chain %d",
 				reached.AuditEntries, reached.Incarnation, g.path, g.AuditEntries, g.Incarnation, g.Chain)
 		}
-	case !errors.Is(g.unknown, fs.ErrNotExist), isWhole && slices.ContainsFunc(chains, (*chain).hasSum):
+	case !errors.Is(g.unknown, fs.ErrNotExist), slices.ContainsFunc(chains, (*chain).hasSum):
 		return fmt.Errorf("nothing shows where it should end, since %s cannot be read: %w", g.path, g.unknown)
 	}
 	// Where the file does not speak for a chain, this is the only sign: a follower goes on saving the log after a full backup.

@@ -2,6 +2,7 @@ package logbackup
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
 	"net/http"
 	"os"
@@ -13,7 +14,9 @@ import (
 	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternway/logitx/internal/config"
 	"github.com/lanternway/logitx/internal/fsm/state"
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 // messages collects a follower's log.
@@ -325,4 +328,44 @@ func TestAFollowerDoesNotGoBackToTheFolderThatItsOwnWasCopiedFrom(t *testing.T) 
 	if m.hasConfirmed(act) {
 		t.Error("the act is confirmed")
 	}
+}
+
+func TestAChainThatWasCopiedAloneIsNotTakenForWhole(t *testing.T) {
+	t.Parallel()
+	m, dir := newModel(t), t.TempDir()
+	stop := follow(t, serve(t, always(m)), dir)
+	m.confirmedAct()
+	stop()
+	removeAll(dir, confirmedFile)
+	if _, _, err := replayOf(t, filepath.Join(dir, "chain-000000001")); err == nil || !strings.Contains(err.Error(), "nothing shows where it should end") {
+		t.Errorf("the replay gave %v", err)
+	}
+}
+
+func TestADamagedHeadOfAnOldChainDoesNotEndTheFollower(t *testing.T) {
+	if knownbug.Expect(t, "REST-316", "is of history 1") {
+		return
+	}
+	m, dir := newModel(t), t.TempDir()
+	c := serve(t, always(m))
+	stop := follow(t, c, dir)
+	m.confirmedAct()
+	stop()
+	first := must(listChains(dir))[0]
+	first.Incarnation++
+	ensure(config.WriteJSON(filepath.Join(first.dir, chainFile), first.chainHead))
+	m.locked(func() { m.tick(1); m.trim() })
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var following sync.WaitGroup
+	following.Go(func() {
+		defer cancel()
+		if err := Follow(ctx, c, testOptions(dir)); err != nil {
+			t.Error(err)
+		}
+	})
+	act := m.addUser()
+	await(t, "a confirmation or the follower's end", func() bool { return ctx.Err() != nil || m.hasConfirmed(act) })
+	cancel()
+	following.Wait()
 }

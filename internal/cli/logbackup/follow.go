@@ -288,11 +288,11 @@ func (f *follower) beginChain(batch *wire.LogBatch, continues bool) error {
 	for _, c := range chains {
 		// The other cluster's backups would be pruned, and a replay would give whichever cluster had been followed last.
 		if c.damage == nil && c.Authority != batch.Authority {
-			return fmt.Errorf("%w: %s is of a cluster with another authority\nNext: give this cluster a folder of its own", errRefused, c.dir)
+			return fmt.Errorf("%w: %s is of a cluster with another authority\nNext: give this cluster a folder of its own. If only that chain is wrong, it is damaged: move it out", errRefused, c.dir)
 		}
 		if c.Incarnation > batch.Incarnation {
 			return fmt.Errorf("%w: %s is of history %d, and the cluster is in the earlier history %d\n"+
-				"Next: if these nodes are left from before a restore, stop them. Otherwise give this cluster a folder of its own", errRefused, c.dir, c.Incarnation, batch.Incarnation)
+				"Next: if these nodes are left from before a restore, stop them. If only that chain is wrong, it is damaged: move it out. Otherwise give this cluster a folder of its own", errRefused, c.dir, c.Incarnation, batch.Incarnation)
 		}
 		number = c.number + 1
 	}

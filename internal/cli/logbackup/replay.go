@@ -176,7 +176,7 @@ func (r *replay) run(ctx context.Context) (err error) {
 // checkEnd fails a log that has ended before the last confirmed act, unless that was asked for.
 func (r *replay) checkEnd() error {
 	from := r.source
-	switch err := cmp.Or(r.checkOrder(), from.goal.check(r.state.AuditPoint(), r.chains, !from.isOneChain)); {
+	switch err := cmp.Or(r.checkOrder(), from.goal.check(r.state.AuditPoint(), r.chains)); {
 	case err == nil, r.stopAt != math.MaxUint64:
 	case from.isOneChain && from.goal.Chain > r.chains[0].number:
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%s is an earlier chain: %v", r.Dir, err))

@@ -282,7 +282,7 @@ func TestSharesNoRuleCodeWithTheServer(t *testing.T) {
 	// Of package memory, the generator of values uses only a hint to the processor's cache.
 	allowed := []string{
 		"internal/base/crc32c", "internal/base/checksum", "internal/base/multisha", "internal/base/rice",
-		"internal/wire", "internal/base/memory", "test/lab/history", "test/lab/check",
+		"internal/wire", "internal/base/cgroup", "internal/base/memory", "test/lab/history", "test/lab/check",
 	}
 	if diff := cmp.Diff(allowed, ours); diff != "" {
 		t.Error(diff)
