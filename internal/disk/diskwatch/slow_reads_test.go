@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lanternway/logitx/test/knownbug"
 )
 
 func TestADiskThatReadsSlowlyMakesItsNodeSlowAndABusyOneDoesNot(t *testing.T) {
@@ -52,4 +54,30 @@ func TestADiskThatReadsSlowlyMakesItsNodeSlowAndABusyOneDoesNot(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Peers pass a blender over only once it says that it is slow. Until then each read that they pass to it waits, for up to 3 s.
+func TestADiskThatTakes120MsForEveryReadMakesItsNodeSlow(t *testing.T) {
+	if knownbug.Expect(t, "STORE-204", "the node does not say that it is slow") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const each = 120 * time.Millisecond
+		w := New(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				time.Sleep(each)
+			}
+			return nil
+		})), "/data")
+		must(t, w.MkdirAll("/data", 0o700))
+		create(t, w, "/data/segment")
+		f, err := w.Open("/data/segment")
+		must(t, err)
+		for range 30 * time.Second / each {
+			_, _ = f.ReadAt(make([]byte, 4), 0)
+		}
+		if w.Health().Delay() == 0 {
+			t.Errorf("after 30 s in which every read took %v, the node does not say that it is slow", each)
+		}
+	})
 }
