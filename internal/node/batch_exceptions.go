@@ -37,7 +37,7 @@ func (b *batch) finishAside(ctx context.Context, aside setAside) (open []*Upload
 	if len(aside.waiting)+len(aside.known) == 0 {
 		return nil, nil
 	}
-	b.passTurn() // what the waiting ones wait for may be in a later batch
+	b.place.leave() // what the waiting ones wait for may be in a later batch
 	open = aside.waiting
 	if len(aside.known) == 0 {
 		return open, nil

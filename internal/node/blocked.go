@@ -47,8 +47,7 @@ func (b *batch) detach(uploads []*Upload) {
 	if len(copied) == 0 {
 		return
 	}
-	outOfLine := func() {}
-	rest := &batch{n: b.n, group: b.group, uploads: copied, archive: b.archive, takeTurn: outOfLine, passTurn: outOfLine, detached: true}
+	rest := &batch{n: b.n, group: b.group, uploads: copied, archive: b.archive, detached: true}
 	b.running.Go(rest.run)
 }
 

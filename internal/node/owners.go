@@ -34,8 +34,7 @@ const (
 type ownerGroup struct {
 	// alone is true of a group that has every shard. It holds up no other, so it is never blocked.
 	alone bool
-	// turn closes when the group's latest batch has been proposed. It belongs to Node.gather.
-	turn <-chan struct{}
+	line  line
 
 	mu            sync.Mutex
 	stalled       int // saves in progress that have stalled
@@ -132,9 +131,7 @@ func (gs *ownerGroups) regroup(members *ledger.Membership) {
 	for _, set := range partitionsByOwners(members) {
 		g := before[set]
 		if g == nil {
-			turn := make(chan struct{})
-			close(turn)
-			g = &ownerGroup{alone: set == roster.Everything, turn: turn}
+			g = &ownerGroup{alone: set == roster.Everything}
 		}
 		gs.byPartitions[set] = g
 		for partition := range set.All() {
