@@ -1160,6 +1160,7 @@ That check ended at d8e28d419. Of the tests that it does not name, it says that 
 
 An independent check judged the first eight rows. It found them as strict or stricter, with two reservations.
 **The fault `starve` is easier than it was.** With the quota hidden from the node, the election scene's gaps were 3.6 and 3.2 s, against 2.7 and 2.3 s. No scene has a hidden cap yet. And the timed lanes no longer show what a busy host does.
+Two more checks judged the rows about the audit, the figures, `test/compat` and the agent, and found each as strict. The rows about the mark, the checker's imports, the dashboard and L-13 have had no such check.
 
 | test | change | why |
 | --- | --- | --- |
@@ -1174,7 +1175,7 @@ An independent check judged the first eight rows. It found them as strict or str
 | `TestMutesAndANewRuleReachThoseWhoFollowALongList`, `TestAuditLabelsComeInPartsAndWrongOnesAreRefused`, and the crosscheck's probe of trimming | Every shard in use has an audit label. The assertions are the same. | They relied on [ADM-202](bugs/ADM-202-appended-shards-called-protected.md). |
 | `TestARegionIncludesItsHospitalsAndALoneTeacherTakesItsClassAlong`, `TestEveryContributorIsOnExactlyOnePage`, `TestTheFiguresFollowTheSitesOverTheGenerations` | Their sites upload too. The assertions are the same. | They relied on [ADM-205](bugs/ADM-205-auroc-of-sites-with-no-upload.md). |
 | `TestALateClinicIsJudgedByThinnedPredictions` | It sets up at level 3, and judges at level 4. | It used up the room by enrolment alone, which was [ADM-209](bugs/ADM-209-clinics-left-out-by-their-place.md). |
-| `test/compat` | The tests of the last release run for both 0.3 and 0.4. `make check-upgrade` starts from 0.4. | |
+| `test/compat` | The tests of the last release run for both 0.3 and 0.4. `make check-upgrade` starts from 0.4, and loads its audit table with `--unchecked`. | The drill's table has no check rows. |
 | `TestAConsortiumRunsByTheGuide`, `TestBackupsAtOnceLeaveOne`, `TestAnEncryptedBackupIsRestoredWithLaterRevocationsInForce` | They pass over the one file `.logitx-folder` when they list the backups. | The folder has [a mark](bugs/FILE-203-backup-in-a-bare-mount-point.md). |
 | `test_the_triage_model_keeps_a_class_while_the_only_site_that_knows_it_is_away` | It confirms its inverted table. The assertions are the same. | It relied on [AGENT-205](bugs/AGENT-205-a-new-backbone-silences-the-witnesses.md). |
 | The tests of AGENT-1, AGENT-77, AGENT-100, L-15, L-49 and LIAR-1 to LIAR-9 in Python, and that of L-13 | They asserted the harm as a limit. Each now asks for the right result, and is expected to fail. The scenes and the ceilings are the same. | These are open bugs. |
