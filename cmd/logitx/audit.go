@@ -261,7 +261,7 @@ func printProtection(w io.Writer, x *wire.Exchange, q *wire.Quality) {
 		case c.UnauditedShards > 0:
 			partial = append(partial, fmt.Sprintf("%s (%s)", c.Class, words.Count(int(c.UnauditedShards), "shard")))
 		case c.AuditItems-c.SurplusAuditItems >= q.AuditItemsNeeded:
-			others = append(others, c.Class+" (its share of cases is far from the validation set's, so it is not audited)")
+			others = append(others, c.Class+" (its share of cases is far from the validation set's)")
 		default:
 			others = append(others, fmt.Sprintf("%s (%d)", c.Class, c.AuditItems-c.SurplusAuditItems))
 		}

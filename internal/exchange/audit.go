@@ -218,7 +218,7 @@ type AuditScale struct {
 	Usable bool
 	// Counted is Labelled without the items that a shard has beyond its share. BareShards counts the shards that have none.
 	Counted, BareShards int
-	// Protects says that it is usable, and has enough items on all the shards.
+	// Protects says that it is usable, has a guess that fits the audit, and has enough items on all the shards.
 	Protects bool
 }
 
@@ -235,6 +235,8 @@ func (e *Exchange) AuditScales() []AuditScale {
 			Labelled: among, Cases: found, BareShards: int(e.Shards), Fitted: min(cases, items-cases) >= scoring.FewestCases,
 			Usable: !scoring.DifferInPrevalence(found, among, cases, items),
 		}
+		// Few validation labels cannot prove that the shares differ, but a liar gains from their guess all the same.
+		hasDoubtfulGuess := s.Fitted && items < protectingItems && scoring.SharesAreApart(found, among, cases, items)
 		// A guess from so few cases is easy to beat, and a liar would pay for its lies with that.
 		// In a fitted class the models are calibrated to the validation set, so only its own guess is fair to them.
 		if !s.Fitted {
@@ -246,7 +248,7 @@ func (e *Exchange) AuditScales() []AuditScale {
 			s.Counted += min(labelled, share)
 			s.BareShards -= min(labelled, 1)
 		}
-		s.Protects = s.Usable && s.BareShards == 0 && s.Counted >= e.auditItemsNeeded()
+		s.Protects = s.Usable && !hasDoubtfulGuess && s.BareShards == 0 && s.Counted >= e.auditItemsNeeded()
 		scales[class] = s
 	}
 	return scales

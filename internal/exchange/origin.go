@@ -65,6 +65,16 @@ func (e *Exchange) noteFixed(u *Upload) {
 	}
 }
 
+// noteNotFixed clears that mark, from level 4, for a site that uploads a later model without having it numbered.
+// It is not for a lost upload that is sent again, whose revision is no model's.
+func (e *Exchange) noteNotFixed(u *Upload) {
+	site := e.Sites[u.Site]
+	if e.state.Level >= wire.Level4 && site.Models.NewestIsFixed && !site.Models.isFixed(u.Revision) && u.Revision >= e.highestRevision(u.Site) {
+		site.Models.NewestIsFixed = false
+		e.saveSite(u.Site)
+	}
+}
+
 // In a record of formatRecordFor, each upload ends with a byte of these flags. Nearly all uploads of a record are
 // for the same exchange, so the marks follow only where they differ from those of the upload before.
 const (

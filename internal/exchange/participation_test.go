@@ -212,3 +212,19 @@ func TestAGenerationDoesNotWaitForSitesWhoseFixedModelsAreForbidden(t *testing.T
 		r.run(0, 2, 5, passed)
 	}
 }
+
+func TestOneSiteCannotAgeOutThoseWhoseFixedModelsHaveBeenReplaced(t *testing.T) {
+	for _, isBannedFirst := range []bool{true, false} {
+		r := newRollOut(t, wire.Level4)
+		r.revision++
+		for site := range uint32(10) {
+			u := flipUpload(site, site, r.revision, r.x().Generation)
+			u.For.Fixed = true
+			r.Apply(Command{Record: &Record{StampMs: r.clockMs, Uploads: []Upload{u}}})
+		}
+		r.adminOp(AdminOp{Change: &wire.ExchangeChange{ForbidFixedModels: &isBannedFirst}})
+		r.run(0, 10, 1, 1)
+		r.adminOp(AdminOp{Change: &wire.ExchangeChange{ForbidFixedModels: new(true)}})
+		r.run(0, 1, 5, 0)
+	}
+}

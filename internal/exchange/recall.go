@@ -89,7 +89,7 @@ func (s *State) noteResumption(g *Genesis) {
 		atS, _ = wire.IncarnationAt(g.BackupTime, 0)
 	}
 	for _, e := range s.Exchanges {
-		e.noteKeptShards()
+		e.KeptShards = e.keptShardsAtEnd()
 		e.resume(max(e.Generation, e.mostReached()), atS)
 		if g.LacksRecords && s.Level >= wire.Level2 && !e.Deleted {
 			if g.Provisional { // an override cannot tell how much time it has lost, and mostly it is none
@@ -115,11 +115,14 @@ func (e *Exchange) resume(generation, atS uint32) {
 
 // noteRepeatedBound is for a bound that the lost incarnation may have had in any of the undone generations, even if it is raised again.
 func (e *Exchange) noteRepeatedBound(bound *uint32) {
-	mayBeRepeat := e.state.IsClosed() || e.Unsettled.From != 0
-	if e.state.Level >= wire.Level4 && mayBeRepeat && e.Resumed.Bound != nil && *bound < *e.Resumed.Bound {
+	if e.mayRepeatBound() && e.Resumed.Bound != nil && *bound < *e.Resumed.Bound {
 		e.Resumed.Bound = bound
 		e.saveProgress()
 	}
+}
+
+func (e *Exchange) mayRepeatBound() bool {
+	return e.state.Level >= wire.Level4 && (e.state.IsClosed() || e.Unsettled.From != 0)
 }
 
 // MayHaveReached says whether a generation is in the future, and yet may have begun in the incarnation that was lost.

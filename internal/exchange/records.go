@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+
+	"github.com/lanternway/logitx/internal/wire"
 )
 
 // From level 2, a list of revocations has a record of each exchange and site, and a tombstone keeps the same.
@@ -19,6 +21,10 @@ type exchangeRecord struct {
 	Progress Progress
 	// MostReached is as far as sites may still take the generation, after an earlier restore.
 	MostReached uint32 `json:",omitempty"`
+	// These are only in lists, from level 4. LowestBound is the Resumed.Bound of the generations that have yet to return.
+	LowestBound *uint32 `json:",omitempty"`
+	// KeptShards is what Progress.KeptShards would be if the incarnation ended with the list.
+	KeptShards *[]wire.KeptShards `json:",omitempty"`
 }
 
 // siteRecord is wire.Member.Record. An operator may correct the member's other fields by hand.
@@ -88,6 +94,10 @@ func (e *Exchange) record() exchangeRecord {
 // listedRecord is record for a list of revocations.
 func (e *Exchange) listedRecord() exchangeRecord {
 	r := e.record()
+	r.KeptShards = e.keptShardsAtEnd()
+	if e.mayRepeatBound() {
+		r.LowestBound = e.Resumed.Bound
+	}
 	if r.Progress.Awaited != nil {
 		r.Progress.Awaited = new(*r.Progress.Awaited)
 		r.Progress.Awaited.Weighs = true

@@ -1,6 +1,7 @@
 package exchange_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lanternway/logitx/internal/exchange"
@@ -23,11 +24,13 @@ func TestWhatALowerBoundMadeStaleStaysSoWhenItsLoweringAndRaisingAreRepeated(t *
 	}
 
 	twice := repeat(lost.restore(backup, nil))
+	listed := twice.list()
 	for name, c := range map[string]*cluster{
 		"before the opening":     repeat(lost.restore(backup, nil)).open(),
 		"after the opening":      repeat(lost.restore(backup, nil).open()),
 		"after an override":      repeat(lost.override(backup, nil)).open(),
 		"before another restore": twice.restore(twice.backup(), nil).open(),
+		"before one with a list": twice.restore(backup, listed).open(),
 	} {
 		t.Log(name)
 		c.reload()
@@ -37,5 +40,20 @@ func TestWhatALowerBoundMadeStaleStaysSoWhenItsLoweringAndRaisingAreRepeated(t *
 		c.allCall(lost)
 		c.send("site-0", 0, 1, 5, wire.Stale)
 		c.send("site-0", 0, 2, 7, "")
+	}
+}
+
+func TestAListKeepsTheShardsThatWereAppendedBetweenTwoRestores(t *testing.T) {
+	lost := newCluster(t, wire.Level4)
+	backup := lost.backup()
+	between := lost.restore(backup, nil).open()
+	shards := between.x().Shards + 1
+	between.must("x", exchange.AdminOp{Change: &wire.ExchangeChange{Shards: shards}})
+	c := between.restore(backup, between.list()).open()
+	c.must("x", exchange.AdminOp{Change: &wire.ExchangeChange{Shards: shards + 1}})
+	c.reload()
+	want := []wire.KeptShards{{Incarnation: between.state.Incarnation, Shards: shards}}
+	if got := c.x().UnconfirmedAppends(); got == nil || !slices.Equal(got.Kept, want) {
+		t.Errorf("got %+v, want %+v to be kept", got, want)
 	}
 }

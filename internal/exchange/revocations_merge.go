@@ -203,7 +203,13 @@ func (m *merge) progress(e *Exchange, r *exchangeRecord) {
 		e.endWaitFor(e.Validation.Name)
 	}
 	atS, _ := wire.IncarnationAt(m.list.Time, 0)
+	if r.KeptShards != nil && m.Level >= wire.Level4 && e.Shards == r.Config.Shards {
+		e.KeptShards = r.KeptShards
+	}
 	e.resume(max(own.Generation, r.Progress.Generation, r.MostReached), atS)
+	if r.LowestBound != nil {
+		e.noteRepeatedBound(r.LowestBound)
+	}
 	if r.Progress.Generation > own.Generation {
 		e.returnTo(r.Progress.Generation)
 		m.note(e.Name, fmt.Sprintf("returned to generation %d", e.Generation), nil)

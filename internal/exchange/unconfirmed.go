@@ -55,14 +55,14 @@ func (e *Exchange) UnconfirmedAppends() *wire.Appends {
 	return &wire.Appends{FromClass: e.Unconfirmed.Classes, FromShard: e.Unconfirmed.Shards, Kept: *cmp.Or(e.KeptShards, new([]wire.KeptShards))}
 }
 
-// noteKeptShards is for the end of an incarnation. Its own uploads are for the shards that it has now, even if those are in doubt
-// for the uploads of earlier ones. The caller must save the progress.
-func (e *Exchange) noteKeptShards() {
+// keptShardsAtEnd is for the end of an incarnation. Its own uploads are for the shards that it has now, even if those are in doubt
+// for the uploads of earlier ones.
+func (e *Exchange) keptShardsAtEnd() *[]wire.KeptShards {
 	doubted := e.UnconfirmedAppends()
-	e.KeptShards = nil
-	if e.state.Level >= wire.Level4 && doubted != nil && doubted.FromShard < e.Shards {
-		e.KeptShards = new(append(slices.Clip(doubted.Kept), wire.KeptShards{Incarnation: e.state.Incarnation, Shards: e.Shards}))
+	if e.state.Level < wire.Level4 || doubted == nil || doubted.FromShard >= e.Shards {
+		return nil
 	}
+	return new(append(slices.Clip(doubted.Kept), wire.KeptShards{Incarnation: e.state.Incarnation, Shards: e.Shards}))
 }
 
 // AwaitConfirmation is for a client that has not compared its classes and items with the exchange's.

@@ -62,10 +62,9 @@ func (e *Entry) Total() int32 { return int32(e.gain - int64(e.Claim)*e.guessCost
 // DifferInPrevalence says whether two sets are too unlike for a model that is calibrated on one to be audited on the
 // other: cases, or their absence, are over three times as common in one, and by more than five standard errors.
 func DifferInPrevalence(casesA, itemsA, casesB, itemsB int) bool {
-	const mostRatio, standardErrors = 3, 5
+	const standardErrors = 5
 	a, m, b, n := int64(casesA), int64(itemsA), int64(casesB), int64(itemsB)
-	apart := func(x, y int64) bool { return x*n > mostRatio*y*m || y*m > mostRatio*x*n }
-	if !apart(a, b) && !apart(m-a, n-b) {
+	if !SharesAreApart(casesA, itemsA, casesB, itemsB) {
 		return false
 	}
 	// Pearson's statistic, with Yates's correction for few cases. Nodes must agree, so it is in whole numbers.
@@ -78,4 +77,12 @@ func DifferInPrevalence(casesA, itemsA, casesB, itemsB int) bool {
 	}
 	gap := max(2*max(a*n-b*m, b*m-a*n)-(m+n), 0)
 	return product(m+n, gap, gap).Cmp(product(4*standardErrors*standardErrors, m, n, a+b, m+n-a-b)) > 0
+}
+
+// SharesAreApart says whether cases, or their absence, are over three times as common in one set as in the other, if only by chance.
+func SharesAreApart(casesA, itemsA, casesB, itemsB int) bool {
+	const mostRatio = 3
+	a, m, b, n := int64(casesA), int64(itemsA), int64(casesB), int64(itemsB)
+	apart := func(x, y int64) bool { return x*n > mostRatio*y*m || y*m > mostRatio*x*n }
+	return apart(a, b) || apart(m-a, n-b)
 }

@@ -56,3 +56,25 @@ func TestOneFitTestsEachOpinionOnce(t *testing.T) {
 		t.Error("the next fit has not tested them")
 	}
 }
+
+func TestClinicsWhoseScoresHaveLapsedGiveUpTheRoomForWholePredictions(t *testing.T) {
+	n := newNetwork(t, largeSet())
+	n.administer(exchange.AdminOp{Change: &wire.ExchangeChange{StalenessBound: new(uint32(2)), ParticipationPercent: new(uint32(0))}})
+	values := make([]byte, n.Classes*n.ValidationItems)
+	for i := range 32 {
+		n.keep(fmt.Sprint("c", i), values)
+	}
+	late := n.site("c-late").ID
+	for passed := range 4 {
+		if hasRoom := n.exchange().KeptItems(late) == n.ValidationItems; hasRoom != (passed > 2) {
+			t.Fatalf("after %d generations, there is room: %t", passed, hasRoom)
+		}
+		n.nextGeneration()
+	}
+	if !n.exchange().Sites[n.site("c0").ID].HasPredictions() {
+		t.Error("no sample is left to judge a clinic's uploads by")
+	}
+	if refusal := n.state.CheckIntact(); refusal != nil {
+		t.Error(refusal)
+	}
+}

@@ -92,3 +92,14 @@ func TestAReversedColumnIsSaidToDisagree(t *testing.T) {
 		t.Errorf("left out: %+v", leftOut)
 	}
 }
+
+func TestAClassIsNotProtectedByAHandfulOfValidationLabelsThatAreRichInCases(t *testing.T) {
+	for others, rule := range map[int]wire.Rule{6: wire.RuleUnaudited, 54: wire.RuleAudited} {
+		n := newNetwork(t, &qualitytest.Task{Classes: 2, Shards: 20, Items: 50, ValidationItems: 2000, Spread: 2})
+		labels := n.Labels()
+		copy(labels, slices.Concat(bytes.Repeat([]byte{1}, 6), make([]byte, others), bytes.Repeat([]byte{wire.NotLabelled}, n.ValidationItems-6-others)))
+		n.administer(exchange.AdminOp{Validation: &wire.ValidationSet{Name: "partial", Labels: labels}})
+		n.administer(exchange.AdminOp{Audit: n.Audit(20)})
+		n.wantProtection(rule == wire.RuleAudited, rule)
+	}
+}
