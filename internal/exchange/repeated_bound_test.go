@@ -25,12 +25,15 @@ func TestWhatALowerBoundMadeStaleStaysSoWhenItsLoweringAndRaisingAreRepeated(t *
 
 	twice := repeat(lost.restore(backup, nil))
 	listed := twice.list()
+	thrice := twice.restore(backup, listed).open()
 	for name, c := range map[string]*cluster{
-		"before the opening":     repeat(lost.restore(backup, nil)).open(),
-		"after the opening":      repeat(lost.restore(backup, nil).open()),
-		"after an override":      repeat(lost.override(backup, nil)).open(),
-		"before another restore": twice.restore(twice.backup(), nil).open(),
-		"before one with a list": twice.restore(backup, listed).open(),
+		"before the opening":         repeat(lost.restore(backup, nil)).open(),
+		"after the opening":          repeat(lost.restore(backup, nil).open()),
+		"after an override":          repeat(lost.override(backup, nil)).open(),
+		"before another restore":     twice.restore(twice.backup(), nil).open(),
+		"before one with a list":     twice.restore(backup, listed).open(),
+		"before two with lists":      thrice.restore(backup, thrice.list()).open(),
+		"before a list and a backup": thrice.restore(thrice.backup(), nil).open(),
 	} {
 		t.Log(name)
 		c.reload()

@@ -10,6 +10,6 @@ State: fixed.
 
 **Fix.** From level 4, a list that is saved while the cluster is closed or the generation unsettled has the lowest bound, and a restore takes it.
 
-**Cost.** As in REC-202. A cluster that was itself restored with a list is not unsettled once it is open, so its later lists and backups do not pass the bound on to a third restore.
+**Cost.** As in REC-202.
 
 **Test.** `TestWhatALowerBoundMadeStaleStaysSoWhenItsLoweringAndRaisingAreRepeated`.
