@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -296,3 +297,75 @@ def test_an_array_with_its_axes_swapped_is_not_given_to_a_flat_input(tmp_path: P
     items.check_one(usual, tmp_path / "a.npy", lambda _: Preprocess())
     with pytest.raises(UnreadableError, match="axes in another order"):
         items.check_one(usual, tmp_path / "b.npy", lambda _: Preprocess())
+
+
+@pytest.mark.parametrize("is_renamed", [True, False])
+def test_a_constant_channel_does_not_vouch_for_another_patients_signal(tmp_path: Path, is_renamed: bool) -> None:
+    def export(seed: int) -> None:
+        signal = np.pad(np.random.default_rng(seed).normal(size=(400, 2)), ((0, 0), (0, 3)))
+        scales = {"fmt": ["16"] * 5, "adc_gain": [200] * 5, "baseline": [1024] * 5}
+        wfdb.wrsamp("ecg", 100, ["mV"] * 5, ["I", "II", "a", "b", "c"], signal, write_dir=str(tmp_path), **scales)
+
+    export(0)
+    header, path = (tmp_path / "ecg.hea").read_bytes(), tmp_path / ("smith.hea" if is_renamed else "ecg.hea")
+    path.write_bytes(header)
+    items.load(path, Preprocess())
+    export(1)
+    path.write_bytes(header)
+    with pytest.raises(UnreadableError, match="another patient's"):
+        items.load(path, Preprocess())
+
+
+def doubts_beside(case: Path, patient: Path) -> str:
+    usual = items.usual_of([case], lambda _: Preprocess())
+    assert usual
+    with depth.doubts() as told:
+        items.check_one(usual, patient, lambda _: Preprocess())
+    return " ".join(doubt for _, doubt in told)
+
+
+@pytest.mark.parametrize("shape", [(400, 2), (2, 400), (1, 800), (800,), (20, 20, 3)])
+def test_an_array_that_ends_in_zeros_is_in_doubt_unless_the_cases_do(tmp_path: Path, shape: tuple[int, ...]) -> None:
+    values, whole, cut = np.random.default_rng(0).normal(size=shape), tmp_path / "a.npy", tmp_path / "b.npy"
+    np.save(whole, values)
+    values.flat[300:] = 0
+    np.save(cut, values)
+    assert "has not finished" in doubts_beside(whole, cut)
+    assert not doubts_beside(whole, whole) + doubts_beside(cut, cut)
+
+
+@pytest.mark.parametrize("level", [0, 0.3])
+@pytest.mark.parametrize("form", ["hea", "npy"])
+def test_a_flat_lead_is_in_doubt_unless_the_cases_have_it_too(tmp_path: Path, form: str, level: float) -> None:
+    signal, sound, off = np.random.default_rng(0).normal(size=(400, 2)), tmp_path / f"a.{form}", tmp_path / f"b.{form}"
+    write: Any = write_record if form == "hea" else np.save
+    write(sound, signal)
+    signal[:, 1] = level
+    write(off, signal)
+    assert "flat line" in doubts_beside(sound, off)
+    assert not doubts_beside(sound, sound) + doubts_beside(off, off)
+
+
+def test_a_shutter_whose_lower_edge_steps_by_a_row_is_no_unfinished_copy(tmp_path: Path) -> None:
+    for step in range(10, 70, 7):
+        film = np.pad(FILM, 8)
+        film[-9, step:] = 0
+        with depth.doubts() as told:
+            items.load(saved(tmp_path / "a.dcm", film), Preprocess())
+        assert not told
+
+
+def test_a_copy_of_a_framed_film_that_lacks_a_quarter_is_refused_or_in_doubt(tmp_path: Path) -> None:
+    content = (path := saved(tmp_path / "a.dcm", np.pad(np.tile(FILM, (3, 3)), 60))).read_bytes()
+    for kept in range(4096, len(content) * 73 // 100, 4096)[-20:]:
+        path.write_bytes(content[:kept].ljust(len(content), b"\0"))
+        with depth.doubts() as told, suppress(UnreadableError):
+            items.load(path, Preprocess())
+            assert told
+
+
+@known_bug("AGENT-328: such a film has the bytes of an unfinished copy", symptom="a whole film is in doubt")
+def test_a_whole_film_whose_field_lies_high_on_the_plate_is_not_in_doubt(tmp_path: Path) -> None:
+    with depth.doubts() as told:
+        items.load(saved(tmp_path / "a.dcm", np.pad(FILM, ((6, 48), (6, 6)))), Preprocess())
+    assert not told, "a whole film is in doubt"

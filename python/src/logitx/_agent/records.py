@@ -241,10 +241,13 @@ def _check_signal(file: Path, header: Any, preprocess: Preprocess) -> None:
     wfdb = need("wfdb", "wfdb", f"Reading {file}")
     stored = wfdb.rdrecord(str(file.with_suffix("")), physical=False, smooth_frames=False, ignore_skew=True).e_d_signal
     sums = [(int(lead.sum()) - own) % 2**16 != 0 for lead, own in zip(stored, header.checksum, strict=True) if own]
-    firsts = [lead[0] != own for lead, own in zip(stored, header.init_value, strict=True) if own]
+    # A constant channel is the same for every patient.
+    live = [one for one in zip(stored, header.checksum, header.init_value, strict=True) if np.ptp(one[0])]
+    live_sums = [(int(lead.sum()) - own) % 2**16 != 0 for lead, own, _ in live if own]
+    firsts = [lead[0] != own for lead, _, own in live if own]
     if any(sums) and any(map(_has_gap, signals)):
         raise ValueError("part of its signal is all zeros, against its checksum: copy it again")
-    if all(sums) and (is_renamed or 2 * sum(firsts) >= len(firsts) > 0):
+    if any(sums) and (is_renamed or (all(live_sums) and 2 * sum(firsts) >= len(firsts) > 0)):
         raise ValueError(
             f"{(others or signals)[0].name} is not the signal that its header describes, by its checksums, and may be "
             "another patient's: export the record again, under a name of its own"

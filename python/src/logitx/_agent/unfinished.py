@@ -21,6 +21,11 @@ _LEAST_WIDTH = 1 / 4
 """The share of the width that a row must fill to be more than the foot of a marker."""
 _SHARPER = 4
 _LONG_BAND = 1 / 4
+_UNEVEN = 1 / 20
+"""By this share of the height, the borders above and below a centred field may differ."""
+_BLOCK_BYTES = 4096
+_LONG_RUN_OF_A_SIGNAL = 1 / 50
+_RUN = "ends in a longer run of zeros than the model's items, so it may be a copy that has not finished: copy it again"
 _BAND = (
     "ends in a wide band of zeros that its beginning lacks, so it may be a copy that has not finished. If it is whole, "
     "crop that band, or save it as PNG"
@@ -40,13 +45,39 @@ def check_pixels(path: Path, stored: Any) -> None:
         raise ValueError(COPY_AGAIN)
     if not ends_in_zeros(path):
         return
-    for plane in planes:
-        check_rows(plane)
     filled = (planes != planes[:, -1:, -1:]).any(axis=0).sum(axis=1)
-    rows = np.flatnonzero(filled)
-    is_abrupt = rows.size and 2 * filled[rows[-2:]].max() >= filled.max()
-    if is_abrupt and len(stored) - 1 - rows[-1] - rows[0] >= _LONG_BAND * len(stored):
+    if not (rows := np.flatnonzero(filled)).size:
+        return
+    above, below = rows[0] / len(stored), (len(stored) - 1 - rows[-1]) / len(stored)
+    is_centred, pixel_bytes = above > 0 and below - above < _UNEVEN, stored[:1, :1].nbytes
+    to_next_block = -len(path.read_bytes().rstrip(b"\0")) % _BLOCK_BYTES  # most copies stop at the end of one
+    if not is_centred or to_next_block < pixel_bytes:  # the edge of a shutter can step by a row too
+        for plane in planes:
+            check_rows(plane)
+    is_abrupt = 2 * filled[rows[-2:]].max() >= filled.max()
+    may_stop_in_margin = not is_centred and to_next_block <= (stored.shape[1] - filled[rows[-1]] + 1) * pixel_bytes
+    if is_abrupt and below - (0 if may_stop_in_margin else above) >= _LONG_BAND:
         depth.tell(path, _BAND)
+
+
+def is_signal(array: Any) -> bool:
+    """Whether it is a few long leads, along either axis."""
+    *leads, samples = sorted(array.squeeze().shape) or [1]
+    return bool(len(leads) <= 1 and sum(leads) < _NARROWEST and samples >= _LEAST_ZEROS)
+
+
+def zeros_at_end(path: Path) -> float:
+    """The share of an array's values by which the zeros at the end of its file outnumber those at the beginning."""
+    values = np.load(path, allow_pickle=False).ravel(order="K") != 0
+    run = int(values[::-1].argmax() - values.argmax())
+    return float(run / values.size) if run >= _LEAST_ZEROS else 0.0
+
+
+def check_array(path: Path, usual_zeros: float) -> None:
+    """`usual_zeros` is the `zeros_at_end` of sound arrays, which may have been filled with 0 on purpose."""
+    is_of_leads = is_signal(np.load(path, allow_pickle=False))
+    if zeros_at_end(path) - usual_zeros >= (_LONG_RUN_OF_A_SIGNAL if is_of_leads else _LONG_BAND):
+        depth.tell(path, _RUN)
 
 
 def check_rows(plane: Any) -> None:
