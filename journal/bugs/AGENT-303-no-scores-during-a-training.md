@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** `predict` refused whenever a training was unfinished.
 
-**Fix.** The accepted models are known by their digests, which is enough. Only a function with no known file of weights still waits.
+**Fix.** An accepted ONNX model is known by its digest, which is enough. A function still waits: see AGENT-322.
 
 **Test.** `test_a_failed_training_leaves_an_unchanged_model_in_use`.
 

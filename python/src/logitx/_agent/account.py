@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from .problems import ProblemError
+from .record import Record
 from .settings import Settings
 
 
@@ -18,13 +19,14 @@ def refuse_another(settings: Settings) -> None:
     import pwd
 
     for state in (x.state for x in settings.exchanges if x.state.exists()):
-        if (owner := state.stat().st_uid) != os.geteuid() and not _gives_files_to(state, owner):
+        if (owner := Record.owner(state)) != os.geteuid() and not _gives_files_to(state, owner):
             name = f"'#{owner}'"
             with suppress(KeyError):
                 name = pwd.getpwuid(owner).pw_name
             raise ProblemError(
-                f"{state} belongs to the account {name}, which could not use the files that this one writes. So "
-                f"nothing was done. Type the command again after: sudo -u {name}"
+                f"The files in {state} belong to the account {name}, which could not use those that this one writes. "
+                f"So nothing was done. Type the command again after: sudo -u {name}\n"
+                "If this account is to run the agent from now on, give it the site's folder with `chown -R`."
             )
 
 

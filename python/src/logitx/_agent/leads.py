@@ -142,6 +142,15 @@ def find(wanted: str, leads: Sequence[str]) -> Found | None:
     return None
 
 
+def are_in_place(wanted: Sequence[str], leads: Sequence[str]) -> bool:
+    """Whether the settings' leads, by any of their names, take a record with these just as it is."""
+    try:
+        found = [find(name, leads) for name in wanted]
+    except ValueError:  # it is reported when a record is read
+        return False
+    return [one and (one.place, one.sign) for one in found] == [(place, 1) for place in range(len(leads))]
+
+
 @lru_cache(maxsize=256)
 def _known(leads: tuple[str, ...]) -> tuple[list[str], list[int | None]]:
     return plain(leads), signs(leads)

@@ -19,7 +19,7 @@ from .earlier import EarlierModels
 from .function import EndedError
 from .models import ModelChangedError
 from .problems import ProblemError, UnreadableError, duration
-from .record import Record
+from .record import FORM_STEPS, Record
 from .response import response_of
 from .settings import ExchangeSettings, LearnerSettings, Preprocess, Settings
 
@@ -98,13 +98,14 @@ class Scorer:
             self._form = tuple(form[0]), form[1]
         self._usual = items.Usual(**cases["usual"]) if cases.get("usual") else None
         self._stated, form = network.preprocess, self._learnt_form(network)
-        network.preprocess = _for_the_sites_files(network.preprocess, self._settings.preprocess, form)
+        usual = self._reference_form(network)
+        network.preprocess = _for_the_sites_files(network.preprocess, self._settings.preprocess, form, usual)
         return network
 
     def _own_model(self, threads: int | None) -> models.Network:
         settings, record = self._settings, self._record
-        has_unlisted_weights = all(file.suffix == ".py" for file in models.files_of(settings.model))
-        if settings.command and record.training_from is not None and has_unlisted_weights:
+        # A function may read weights that its digest lacks, however many files that has.
+        if settings.command and record.training_from is not None and settings.model.function:
             raise ProblemError(f"{settings.model.file} may be unfinished, since its training has not succeeded yet.")
         network = models.load(settings.model, settings.preprocess, threads, self._on_wait)
         if network.reading not in record.accepted:
@@ -199,11 +200,15 @@ class Scorer:
         return doubts
 
     def _learnt_form(self, network: models.Network) -> records.Form | None:
-        """If the model states none, it is that of the reference items. Stand-ins have the present settings' instead."""
+        return self._form or self._reference_form(network)
+
+    def _reference_form(self, network: models.Network) -> records.Form | None:
+        """Stand-ins do not show it if they were made with a step that the model lacks."""
         own, present = self._stated or network.preprocess, self._settings.preprocess
-        has_changed = (present.leads and not own.leads) or (present.rate_hz and not own.rate_hz)
-        if self._form or (self._record.held_as_features and has_changed):
-            return self._form
+        added = {step for step in FORM_STEPS if getattr(present, step) and not getattr(own, step)}
+        if self._record.held_as_features and added:
+            noted = self._record.examples_form
+            return (tuple(noted[0]), noted[1]) if noted and added <= {*self._record.examples_lack} else None
         return records.first_form(self._examples(), network.preprocess.leads)
 
     def _output(self, path: Path) -> Floats:
@@ -252,15 +257,20 @@ class Scorer:
         return " ".join(f"No flag for {', '.join(names)}: {reason}." for reason, names in by_reason.items())
 
 
-def _for_the_sites_files(learnt: Preprocess, present: Preprocess, form: records.Form | None) -> Preprocess:
+def _for_the_sites_files(
+    learnt: Preprocess, present: Preprocess, form: records.Form | None, reference: records.Form | None
+) -> Preprocess:
     """A model's steps, with what the settings now say of the site's own machines. Its input stays what it was.
 
-    `form` is that of the records which it has learnt from, if it is for records.
+    `form` is that of the records which it has learnt from, if it is for records. Where those had the leads' other
+    names, the form of the `reference` items must bear out the order.
     """
     steps = replace(learnt, bits=present.bits)
     names, rate_hz = form or ((), None)
     wanted, stated = learnt.leads or names, present.leads or ()
-    if stated and leads.plain(stated) == leads.plain(wanted) and not leads.differ(stated, wanted):
+    are_same = leads.plain(stated) == leads.plain(wanted) and not leads.differ(stated, wanted)
+    are_aliases = reference and all(leads.are_in_place(stated, of) for of in (wanted, reference[0]))
+    if stated and (are_same or are_aliases):
         steps = replace(steps, leads=stated)
     if not learnt.rate_hz and present.rate_hz == rate_hz:
         steps = replace(steps, rate_hz=rate_hz)

@@ -1,6 +1,7 @@
 """The thresholds at which a triage model flags a patient. The coordinator takes them from the validation set.
 
 They lie beside the kept models, in a file for each model's weights. So no model is ever used with another's.
+The model's response is in a second file, which is named for those very thresholds and is written first.
 """
 
 from __future__ import annotations
@@ -8,6 +9,7 @@ from __future__ import annotations
 import json
 import math
 from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -109,8 +111,13 @@ def load(folder: Path, weights: str) -> Thresholds | None:
     """Damaged ones count as missing, and are asked for again."""
     try:
         saved = json.loads(_file(folder, weights).read_bytes())
-        if saved.pop("checksum") != fingerprint(weights, json.dumps(saved)):
+        if (checksum := saved.pop("checksum")) != fingerprint(weights, json.dumps(saved)):
             return None
+        with suppress(FileNotFoundError):
+            noted = json.loads(_response_file(folder, weights, checksum).read_bytes())
+            if noted["checksum"] != fingerprint(checksum, json.dumps(noted["response"])):
+                return None
+            saved["response"] = noted["response"]
         return Thresholds(**saved | {"classes": {name: Threshold(**own) for name, own in saved["classes"].items()}})
     except (FileNotFoundError, ValueError, TypeError, KeyError, AttributeError):
         return None
@@ -130,17 +137,37 @@ def has_flags(settings: ExchangeSettings, weights: str) -> bool:
 def save(folder: Path, weights: str, thresholds: Thresholds) -> None:
     if load(folder, weights) != thresholds:
         saved = asdict(thresholds)
-        saved["checksum"] = fingerprint(weights, json.dumps(saved))
-        disk.replace(_file(folder, weights), json.dumps(saved).encode(), lambda unfinished: unfinished.chmod(0o644))
+        response = saved.pop("response")
+        checksum = fingerprint(weights, json.dumps(saved))
+        beside = _response_file(folder, weights, checksum)
+        _write(beside, {"response": response, "checksum": fingerprint(checksum, json.dumps(response))})
+        _write(_file(folder, weights), saved | {"checksum": checksum})
+        for file in _responses(folder, weights) - {beside}:
+            file.unlink()
+
+
+def _write(file: Path, content: Mapping[str, Any]) -> None:
+    disk.replace(file, json.dumps(content).encode(), lambda unfinished: unfinished.chmod(0o644))
 
 
 def delete(folder: Path, weights: str) -> None:
-    _file(folder, weights).unlink(missing_ok=True)
+    for file in (_file(folder, weights), *_responses(folder, weights)):
+        file.unlink(missing_ok=True)
 
 
 def delete_all_but(folder: Path, weights: Collection[str]) -> None:
-    for file in set(folder.glob("thresholds-*")) - {_file(folder, one) for one in weights}:
-        file.unlink()
+    kept = {file for one in weights for file in (_file(folder, one), *_responses(folder, one))}
+    for file in (*folder.glob("thresholds-*"), *folder.glob("response-*")):
+        if file not in kept:
+            file.unlink()
+
+
+def _responses(folder: Path, weights: str) -> set[Path]:
+    return {*folder.glob(_response_file(folder, weights, "*").name)}
+
+
+def _response_file(folder: Path, weights: str, checksum: str) -> Path:
+    return folder / f"response-{weights}-{checksum}.json"
 
 
 def _file(folder: Path, weights: str) -> Path:
