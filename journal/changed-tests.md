@@ -1181,3 +1181,4 @@ Two more checks judged the rows about the audit, the figures, `test/compat` and 
 | The tests of AGENT-1, AGENT-77, AGENT-100, L-15, L-49 and LIAR-1 to LIAR-9 in Python, and that of L-13 | They asserted the harm as a limit. Each now asks for the right result, and is expected to fail. The scenes and the ceilings are the same. | These are open bugs. |
 | `TestSharesNoRuleCodeWithTheServer` | The checker may also depend on `internal/base/cgroup`. | That code has moved out of `internal/base/memory`, and has no rule. |
 | Two tests of the dashboard's login | They take "Serving, needs attention" beside "Healthy". | The verdict now counts silent exchanges, which other tests leave in their shared cluster. |
+| `TestReleasesCatchEachOtherUpUntilTheUpgradeIsFinalized` | An old release that stops at a finalized node's disk may also name the remedy in the words of its payload store. | From level 4 that store [refuses it first](bugs/REST-206-an-old-release-harms-the-store.md). |

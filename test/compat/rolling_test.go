@@ -227,7 +227,7 @@ func (c *cluster) expectStopped(number int) {
 	case <-time.After(timeout):
 		c.t.Fatalf("node%d goes on", number)
 	}
-	remedy := regexp.MustCompile("run that release|run the release that wrote it|install a later release")
+	remedy := regexp.MustCompile("run that release|run the (release|version of logitx) that wrote it|install a later release")
 	if last := local.Tail(c.logFile(number), 40); !remedy.MatchString(last) {
 		c.t.Fatalf("node%d has ended with:\n%s", number, last)
 	}
