@@ -165,7 +165,7 @@ An entry describes its own time. [The manual](../docs/README.md) describes the p
 - [A check of a pilot](check-of-a-pilot.md): An independent check ran the guide and combined the clinics' features, and found no wrong score, teacher or leak.
 - [The final check of release 0.4](final-check.md): An independent record of real processes had no loss and no wrong answer, and one wait that is too long.
 - [The last sweep of 0.4](last-sweep-of-0.4.md): The scripts of earlier bugs, new seeds and the planted bugs were run whole, and five tests had missed their bug.
-- [The first checks of release 0.5](checks-of-release-0.5.md): Eight independent checks lost no receipt, and found eleven bugs that fixes had brought.
+- [The first checks of release 0.5](checks-of-release-0.5.md): Ten independent checks lost no receipt, and found sixteen bugs that fixes had brought.
 - [Following the guides](following-the-guides.md): An independent check typed the manual, and found a rehearsal that would have stopped the real backup.
 - [Planted bugs](planted-bugs.md): Each safeguard has a deliberate bug that a test must catch.
 - [Suite](suite.md): Tests run in lanes with cores of their own, and an expected failure must have its exact symptom.

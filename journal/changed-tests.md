@@ -1160,7 +1160,7 @@ That check ended at d8e28d419. Of the tests that it does not name, it says that 
 
 An independent check judged the first eight rows. It found them as strict or stricter, with two reservations.
 **The fault `starve` is easier than it was.** With the quota hidden from the node, the election scene's gaps were 3.6 and 3.2 s, against 2.7 and 2.3 s. No scene has a hidden cap yet. And the timed lanes no longer show what a busy host does.
-Two more checks judged the rows about the audit, the figures, `test/compat` and the agent, and found each as strict. The rows about the mark, the checker's imports, the dashboard and L-13 have had no such check.
+Four more checks judged the other rows, and found each as strict.
 
 | test | change | why |
 | --- | --- | --- |

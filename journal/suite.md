@@ -121,3 +121,13 @@ Six are too slow to have finished in that time. Of the product's other goroutine
 **The time.** That run took 18 min 44 s. Its lanes held 515 core-minutes and used 332, so no order can bring it under 16 minutes on 32 cores.
 The lane `computing` began last and ended alone. In a model with that run's times, each varied by up to 15%, starting `clusters` after it shortens the mean from 18.4 to 17.3 minutes. We made that change, and have not timed it.
 The best order that we found gained only 20 s more, and would put the floods beside Python's writes. To get under 15 minutes, the lanes must do less or hold fewer cores.
+
+## Release 0.5
+
+The timed lanes now run first, on at most two thirds of the cores, and the others are packed after them. These runs are of `.ci/run`, from a fresh clone on 32 cores with nothing else running.
+
+| commit | time, with the set-up | result |
+| --- | --- | --- |
+| dd63b20e | 22 min 52 s | One failure, which was no chance. An old release refused a store of level 4 in [words that a test did not expect](changed-tests.md#for-release-05). |
+
+At 94720f26, `make planted-bugs` caught all 102 of its bugs. No run has yet had busy loops beside it.

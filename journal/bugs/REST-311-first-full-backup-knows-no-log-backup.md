@@ -11,3 +11,5 @@ State: fixed from level 4.
 **Cost.** One route, one command and one field of the state. A backup from before the job was first started is of a cluster that had none, and restores as such.
 
 **Test.** `TestAfterARestoreOfTheFirstFullBackupCommandsWaitForTheLogBackup`, which failed before.
+
+A job that is given up during its first full backup stays announced, so commands wait for it after a restore (CORE-331). That errs on the safe side, and their message names `--unfollow`.

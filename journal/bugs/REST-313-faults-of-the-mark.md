@@ -14,3 +14,5 @@ State: fixed, but for REST-316.
 **Still open.** `chain.json` has no checksum. If damage changes its authority or its history, the job ends at each new chain, and confirms nothing more (REST-316). Its message now says to move that chain out.
 
 **Tests.** The three of `internal/cli/backup/place_test.go`, and `TestAChainThatWasCopiedAloneIsNotTakenForWhole`. `TestADamagedHeadOfAnOldChainDoesNotEndTheFollower` is expected to fail.
+
+A further check found that a job whose credentials' folder has been replaced needs a restart to forget its mark (CORE-332). The message now asks for one.

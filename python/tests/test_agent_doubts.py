@@ -20,7 +20,7 @@ from test_agent_predict import CLASSES, Pilot, columns, predicted
 from lab import files
 from lab.cluster import Cluster
 from lab.known_bug import known_bug
-from logitx._agent import depth, items, models
+from logitx._agent import depth, items, models, stand_ins
 from logitx._agent.problems import UnreadableError
 from logitx._agent.record import Record
 from logitx._agent.settings import ModelSettings, Preprocess
@@ -344,6 +344,40 @@ def test_a_flat_lead_is_in_doubt_unless_the_cases_have_it_too(tmp_path: Path, fo
     write(off, signal)
     assert "flat line" in doubts_beside(sound, off)
     assert not doubts_beside(sound, sound) + doubts_beside(off, off)
+
+
+def padded(path: Path, samples: int, level: float | None = None) -> Path:
+    signal = np.random.default_rng(samples).normal(size=(samples, 2))
+    if level is not None:
+        signal[:, 1] = level
+    np.save(path, np.pad(signal, ((0, 512 - samples), (0, 0))))
+    return path
+
+
+def stand_in_for(path: Path) -> Path:
+    return stand_ins.write(stand_ins.outline_of(path, Preprocess()), path.with_name("stand-in"))
+
+
+def test_a_flat_lead_is_in_doubt_though_its_array_is_padded(tmp_path: Path) -> None:
+    assert "flat line" in doubts_beside(padded(tmp_path / "a.npy", 400), padded(tmp_path / "b.npy", 400, 0.05))
+
+
+def test_a_few_short_cases_among_many_show_that_arrays_are_padded(tmp_path: Path) -> None:
+    cases = [padded(tmp_path / f"{n}.npy", 300 if n % 10 == 5 else 512) for n in range(120)]
+    usual = items.usual_of(cases, lambda _: Preprocess())
+    assert usual
+    assert usual.zeros_at_end == pytest.approx(212 / 512)
+
+
+def test_a_stand_in_puts_no_padded_array_in_doubt(tmp_path: Path) -> None:
+    sound = padded(tmp_path / "a.npy", 400, 0)
+    assert not doubts_beside(stand_in_for(sound), sound)
+
+
+@known_bug("AGENT-331: an array's outline has neither its padding nor its leads", symptom="is not in doubt")
+def test_an_unfinished_array_is_in_doubt_beside_a_stand_in(tmp_path: Path) -> None:
+    stand_in = stand_in_for(padded(tmp_path / "a.npy", 512))
+    assert doubts_beside(stand_in, padded(tmp_path / "b.npy", 300)), "an unfinished array is not in doubt"
 
 
 def test_a_shutter_whose_lower_edge_steps_by_a_row_is_no_unfinished_copy(tmp_path: Path) -> None:
