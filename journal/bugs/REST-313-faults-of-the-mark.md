@@ -15,4 +15,4 @@ State: fixed, but for REST-316.
 
 **Tests.** The three of `internal/cli/backup/place_test.go`, and `TestAChainThatWasCopiedAloneIsNotTakenForWhole`. `TestADamagedHeadOfAnOldChainDoesNotEndTheFollower` is expected to fail.
 
-A further check found that a job whose credentials' folder has been replaced needs a restart to forget its mark (CORE-332). The message now asks for one.
+A further check found that a job whose credentials' folder has been replaced needs a restart to forget its mark (CORE-332). The message now says to stop the job first.

@@ -94,7 +94,7 @@ func (p *Place) checkedMark() (mark, error) {
 	if found.id == p.mark.id && found.renewals >= p.mark.renewals {
 		return found, nil
 	}
-	anew := "delete " + p.copyPath + ", and start this command again"
+	anew := "stop any job that uses it, and delete " + p.copyPath
 	if p.NotRemembered != nil {
 		anew = "start this command again"
 	}
