@@ -1160,7 +1160,7 @@ That check ended at d8e28d419. Of the tests that it does not name, it says that 
 
 An independent check judged the first eight rows. It found them as strict or stricter, with two reservations.
 **The fault `starve` is easier than it was.** With the quota hidden from the node, the election scene's gaps were 3.6 and 3.2 s, against 2.7 and 2.3 s. No scene has a hidden cap yet. And the timed lanes no longer show what a busy host does.
-Four more checks judged the other rows, and found each as strict.
+Four more checks judged the other rows but the last, and found each as strict.
 
 | test | change | why |
 | --- | --- | --- |
@@ -1182,3 +1182,4 @@ Four more checks judged the other rows, and found each as strict.
 | `TestSharesNoRuleCodeWithTheServer` | The checker may also depend on `internal/base/cgroup`. | That code has moved out of `internal/base/memory`, and has no rule. |
 | Two tests of the dashboard's login | They take "Serving, needs attention" beside "Healthy". | The verdict now counts silent exchanges, which other tests leave in their shared cluster. |
 | `TestReleasesCatchEachOtherUpUntilTheUpgradeIsFinalized` | An old release that stops at a finalized node's disk may also name the remedy in the words of its payload store. | From level 4 that store [refuses it first](bugs/REST-206-an-old-release-harms-the-store.md). |
+| `advanceClock`, in the tests of `internal/node` | It proposes a step again if no majority was in contact. No assertion has changed, and no independent check has seen this. | The step is set-up, and [failed once by chance](suite.md#release-05). |

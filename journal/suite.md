@@ -130,5 +130,6 @@ The timed lanes now run first, on at most two thirds of the cores, and the other
 | --- | --- | --- |
 | dd63b20e | 22 min 52 s | One failure, which was no chance. An old release refused a store of level 4 in [words that a test did not expect](changed-tests.md#for-release-05). |
 | cc72bcee | 23 min 51 s | One failure, which was no chance, and whose panic ended 43 other tests. A reworded message no longer ended in the name of the file to delete, which a test reads from it. The message ends in that name again. |
+| b71f596a | 24 min 26 s | One failure by chance, in `TestANodeThatCannotCatchUpFreesAnErasedPayloadAndKeepsOneThatIsUsedAgain`, which had passed in both runs before. A step of its clock was refused for want of a majority, probably since the node whose log it fills was the leader. Such a step is now proposed again. |
 
 At 94720f26, `make planted-bugs` caught all 102 of its bugs. No run has yet had busy loops beside it.
